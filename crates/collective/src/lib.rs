@@ -1,0 +1,6 @@
+//! Routing, allgather and membership, as state machines without I/O.
+//!
+//! Nothing here opens a socket, reads a clock or knows what a key is. Inputs are `handle_*`,
+//! outputs are `poll_*`, and the simulator runs the very code that a cluster does.
+
+pub mod view;

@@ -1,0 +1,145 @@
+//! Who takes part in an epoch, and in which order.
+
+use std::{fmt, net::SocketAddr, ops::Range};
+
+use serde::{Deserialize, Serialize};
+
+/// The members of one epoch.
+///
+/// Hosts are listed by seniority, so that a newcomer never displaces the leader. Ranks count the
+/// nodes in that order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The epoch whose record holds this view.
+    pub epoch: Epoch,
+    /// Every host has at least one node.
+    pub hosts: Vec<Host>,
+}
+
+/// One run of the command on one machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// Drawn afresh each time the command starts.
+    pub id: HostId,
+    /// Where the command itself listens. Its nodes use the same IP address.
+    pub address: SocketAddr,
+    /// Worker threads of each node.
+    pub threads: u16,
+    /// The memory budget of each node.
+    pub memory_bytes: u64,
+    /// Its live node processes.
+    pub nodes: Vec<Node>,
+}
+
+/// One node process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Counts the processes that its host has started, so a restarted node is a new one.
+    pub serial: u32,
+    /// Where it listens.
+    pub port: u16,
+}
+
+/// Numbers the views of a job. The first is 1.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u32);
+
+/// A node's place in a view. It means nothing in any other epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rank(pub u32);
+
+/// Names one run of the command on one machine, and is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u64);
+
+/// Names one node process, in every epoch, and is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    /// The command that started it.
+    pub host: HostId,
+    /// See [`Node::serial`].
+    pub serial: u32,
+}
+
+impl View {
+    /// The number of nodes.
+    pub fn node_count(&self) -> usize {
+        self.hosts.iter().map(|host| host.nodes.len()).sum()
+    }
+
+    /// Every node, in rank order.
+    pub fn nodes(&self) -> impl Iterator<Item = (&Host, Node)> {
+        self.hosts.iter().flat_map(|host| host.nodes.iter().map(move |&node| (host, node)))
+    }
+
+    /// Every node's name, in rank order.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().map(|(host, node)| NodeId { host: host.id, serial: node.serial })
+    }
+
+    /// Every host with the ranks of its nodes.
+    pub fn host_ranks(&self) -> impl Iterator<Item = (&Host, Range<u32>)> {
+        self.hosts.iter().scan(0, |next, host| {
+            let first = *next;
+            *next += host.nodes.len() as u32;
+            Some((host, first..*next))
+        })
+    }
+
+    /// The rank of a node, if it is a member.
+    pub fn rank_of(&self, id: NodeId) -> Option<Rank> {
+        self.node_ids().position(|member| member == id).map(|rank| Rank(rank as u32))
+    }
+
+    /// The name and address of the node at a rank.
+    pub fn node_at(&self, rank: Rank) -> Option<(NodeId, SocketAddr)> {
+        let (host, ranks) = self.host_ranks().find(|(_, ranks)| ranks.contains(&rank.0))?;
+        let node = host.nodes[(rank.0 - ranks.start) as usize];
+        let id = NodeId { host: host.id, serial: node.serial };
+        Some((id, SocketAddr::new(host.address.ip(), node.port)))
+    }
+}
+
+impl Epoch {
+    /// The epoch after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Rank {
+    /// The node that writes an epoch's commit records.
+    pub const LEADER: Self = Self(0);
+
+    /// For indexing a table with an entry for each node.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for Rank {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.host, self.serial)
+    }
+}

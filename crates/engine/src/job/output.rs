@@ -1,0 +1,79 @@
+//! What the last stage writes, and how it becomes the output folder.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+
+/// How the parts become the output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Layout {
+    /// Files named `part-*`, whose name order is key order.
+    Parts,
+    /// One file with this name: the job's header, the parts in key order, then its trailer.
+    Joined(String),
+}
+
+/// Takes the bytes of one part of the output. It is buffered.
+pub struct Part<'a> {
+    bytes: &'a mut (dyn Write + Send),
+    /// A few bytes about this part for [`Job::finish`](super::Job::finish), such as its share of
+    /// an index. One process holds the notes of all parts.
+    pub note: Vec<u8>,
+}
+
+/// A part that has been saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WrittenPart {
+    /// Where it starts in the joined file, counting the header.
+    pub offset: u64,
+    /// Its size.
+    pub bytes: u64,
+    /// See [`Part::note`].
+    pub note: Vec<u8>,
+}
+
+/// What completes the output.
+#[derive(Clone, Debug, Default)]
+pub struct Finish {
+    /// What goes after the last part, under [`Layout::Joined`].
+    pub trailer: Vec<u8>,
+    /// More files for the output folder, by name.
+    pub files: Vec<(String, Vec<u8>)>,
+    /// What the job has to say in the report.
+    pub tables: Vec<Table>,
+}
+
+/// A table of figures for the report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its heading.
+    pub title: String,
+    /// What a row is about, such as `Sample`.
+    pub subject: String,
+    /// A heading for each figure in a row.
+    pub columns: Vec<String>,
+    /// Each row's name and figures.
+    pub rows: Vec<(String, Vec<f64>)>,
+}
+
+impl<'a> Part<'a> {
+    /// A part whose bytes go to `bytes`.
+    pub fn new(bytes: &'a mut (dyn Write + Send)) -> Self {
+        Self { bytes, note: Vec::new() }
+    }
+}
+
+impl Write for Part<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.bytes.write(bytes)
+    }
+
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.bytes.write_all(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        // The engine flushes once, when it makes the part durable.
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Pairs on their way out of a job and back into it.
+
+use anyhow::Result;
+
+/// Takes the pairs that a job makes.
+///
+/// A key's values reach its reducer by ascending `order`. Equal ones come in the order of their
+/// tasks, then as emitted; after [`Job::chain`](super::Job::chain), in the order of their groups,
+/// then of their bytes.
+///
+/// Pairs of up to 64 KiB travel in memory. Larger ones, up to [`Context::max_pair_bytes`], go by
+/// way of shared storage.
+///
+/// [`Context::max_pair_bytes`]: super::Context::max_pair_bytes
+pub trait Emit: Send {
+    /// Emits a pair with a place among its key's values, such as a position on a genome.
+    fn emit_ordered(&mut self, key: &[u8], order: u64, value: &[u8]) -> Result<()>;
+
+    /// Emits a pair with order 0.
+    fn emit(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.emit_ordered(key, 0, value)
+    }
+}
+
+/// One pair, borrowed until the next is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pair<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// See [`Emit::emit_ordered`].
+    pub order: u64,
+    /// The value.
+    pub value: &'a [u8],
+}
+
+/// Where [`Pairs`] come from. Jobs need this only to test their reducers.
+pub trait PairSource: Send {
+    /// Moves to the next pair, or to the first.
+    fn advance(&mut self) -> Result<()>;
+
+    /// The pair moved to, or nothing at the end.
+    fn current(&self) -> Option<Pair<'_>>;
+}
+
+/// A stream of pairs in the byte order of their keys. No key needs to fit in memory.
+///
+/// Read it pair by pair with [`next_pair`](Self::next_pair), or key by key with
+/// [`next_key`](Self::next_key).
+pub struct Pairs<'a> {
+    source: &'a mut dyn PairSource,
+    /// Whether the source's current pair is still to be handed out.
+    unread: bool,
+    /// The key that `next_key` gave last.
+    key: Option<Vec<u8>>,
+}
+
+/// The values of one key.
+pub struct Values<'p, 'a>(&'p mut Pairs<'a>);
+
+impl<'a> Pairs<'a> {
+    /// Reads from a source that has not been advanced yet.
+    pub fn new(source: &'a mut dyn PairSource) -> Self {
+        Self { source, unread: false, key: None }
+    }
+
+    /// The next pair, whatever its key.
+    pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        self.look_ahead()?;
+        self.unread = false;
+        Ok(self.source.current())
+    }
+
+    /// Moves to the next key, past any unread values of the last.
+    pub fn next_key(&mut self) -> Result<Option<Values<'_, 'a>>> {
+        while self.key_goes_on()? {
+            self.unread = false;
+        }
+        let Some(pair) = self.source.current() else { return Ok(None) };
+        pair.key.clone_into(self.key.get_or_insert_default());
+        Ok(Some(Values(self)))
+    }
+
+    /// Emits every remaining pair unchanged.
+    pub fn copy_to(&mut self, out: &mut dyn Emit) -> Result<()> {
+        while let Some(pair) = self.next_pair()? {
+            out.emit_ordered(pair.key, pair.order, pair.value)?;
+        }
+        Ok(())
+    }
+
+    fn look_ahead(&mut self) -> Result<()> {
+        if !self.unread {
+            self.source.advance()?;
+            self.unread = true;
+        }
+        Ok(())
+    }
+
+    fn key_goes_on(&mut self) -> Result<bool> {
+        self.look_ahead()?;
+        Ok(self.source.current().is_some_and(|pair| Some(pair.key) == self.key.as_deref()))
+    }
+}
+
+impl Values<'_, '_> {
+    /// The key.
+    pub fn key(&self) -> &[u8] {
+        self.0.key.as_deref().unwrap_or_default()
+    }
+
+    /// The key's next pair.
+    pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        if self.0.key_goes_on()? { self.0.next_pair() } else { Ok(None) }
+    }
+
+    /// The key's next value.
+    pub fn next_value(&mut self) -> Result<Option<&[u8]>> {
+        Ok(self.next_pair()?.map(|pair| pair.value))
+    }
+}

@@ -1,0 +1,144 @@
+//! How a job is cut up, and what its answer depends on.
+
+use std::{
+    fmt, fs,
+    ops::Range,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Layout;
+
+/// The shape of a job. It must depend on the input alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The number of map tasks.
+    pub tasks: u64,
+    /// The first task of each group, ascending from 0, or nothing for a single group.
+    ///
+    /// Groups share no keys in the first stage. In a job of several stages, a group is reduced as
+    /// soon as its tasks are done, and its pairs need never be saved.
+    pub groups: Vec<u64>,
+    /// The number of shuffles.
+    pub stages: u8,
+    /// Whether each task's pairs pass through [`Job::combine`](super::Job::combine).
+    pub combine: bool,
+    /// What the tasks read.
+    pub inputs: Vec<Input>,
+    /// Files that every host needs whole. Their names must differ. Storage serves each byte once.
+    pub shared: Vec<PathBuf>,
+    /// How the parts become the output.
+    pub layout: Layout,
+    /// The job's own notes, such as a table of tasks, for [`Context::plan_data`]. A host holds one
+    /// copy.
+    ///
+    /// [`Context::plan_data`]: super::Context::plan_data
+    #[serde(skip)]
+    pub data: Vec<u8>,
+}
+
+/// Something that tasks read. If it changes after one of them is saved, the job refuses to resume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    /// A path or a pattern, as the user would recognise it.
+    pub name: String,
+    /// Changes when the content does. The user sees the old and the new in a refusal.
+    pub version: String,
+    /// Its size, for estimates.
+    pub bytes: u64,
+    /// The tasks that depend on it.
+    pub tasks: Range<u64>,
+}
+
+/// An option that decides the answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setting {
+    /// As the user would write it, such as `--map`.
+    pub name: String,
+    /// Its value.
+    pub value: String,
+}
+
+/// Tells one version of a file from another without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStamp {
+    /// The file's size.
+    pub bytes: u64,
+    /// When it was last written, in nanoseconds since 1970.
+    pub modified_ns: i64,
+}
+
+impl Plan {
+    /// One stage over `tasks` tasks, with an output file for each part.
+    pub fn new(tasks: u64) -> Self {
+        Self {
+            tasks,
+            groups: Vec::new(),
+            stages: 1,
+            combine: false,
+            inputs: Vec::new(),
+            shared: Vec::new(),
+            layout: Layout::Parts,
+            data: Vec::new(),
+        }
+    }
+}
+
+impl Input {
+    /// A file that `tasks` read.
+    pub fn file(path: &Path, stamp: FileStamp, tasks: Range<u64>) -> Self {
+        let name = path.display().to_string();
+        Self { name, version: stamp.to_string(), bytes: stamp.bytes, tasks }
+    }
+}
+
+impl Setting {
+    /// Names a value.
+    pub fn new(name: &str, value: impl ToString) -> Self {
+        Self { name: name.to_owned(), value: value.to_string() }
+    }
+}
+
+impl FileStamp {
+    /// Stamps a file, and makes sure that it is a regular one that can be read.
+    pub fn of(path: &Path) -> Result<Self> {
+        let unreadable = || format!("cannot read {}", path.display());
+        // Opening a pipe would wait for a writer, so look first.
+        let regular = fs::metadata(path).with_context(unreadable)?.is_file();
+        ensure!(regular, "{} is not a regular file", path.display());
+        // Opening makes NFS drop the attributes that it has cached.
+        let metadata = fs::File::open(path).and_then(|file| file.metadata());
+        Ok(Self::from(&metadata.with_context(unreadable)?))
+    }
+
+    /// Fails if `file`, opened from `path`, is no longer the version that was stamped.
+    pub fn check(self, file: &fs::File, path: &Path) -> Result<()> {
+        let metadata =
+            file.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+        let now = Self::from(&metadata);
+        ensure!(
+            now == self,
+            "{} changed while the job ran: it was {self}, and is {now}",
+            path.display()
+        );
+        Ok(())
+    }
+}
+
+impl From<&fs::Metadata> for FileStamp {
+    fn from(metadata: &fs::Metadata) -> Self {
+        let seconds = metadata.mtime().saturating_mul(1_000_000_000);
+        Self { bytes: metadata.len(), modified_ns: seconds.saturating_add(metadata.mtime_nsec()) }
+    }
+}
+
+impl fmt::Display for FileStamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let since_1970 = std::time::Duration::from_nanos(self.modified_ns.max(0) as u64);
+        let modified = humantime::format_rfc3339_nanos(std::time::UNIX_EPOCH + since_1970);
+        write!(f, "{} bytes, modified {modified}", self.bytes)
+    }
+}

@@ -1,0 +1,5 @@
+//! What the engine's processes tell each other and write down.
+
+pub mod local;
+pub mod progress;
+pub mod record;

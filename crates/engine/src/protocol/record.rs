@@ -1,0 +1,89 @@
+//! The records of the commit log.
+
+use std::path::PathBuf;
+
+use logstep_collective::view::View;
+use serde::{Deserialize, Serialize};
+
+use super::progress::Progress;
+use crate::job::{FileStamp, Setting};
+
+/// One entry of the log. Each is created only if its number is free, so whoever appends one has
+/// seen all that came before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// Opens an epoch, and so fences every earlier one. Written by a host.
+    Epoch(Opening),
+    /// Saves work. Written by the epoch's leader.
+    Phase(SavedPhase),
+    /// Ends a launch with the job unfinished.
+    Halt(Halt),
+    /// Decides the output. Nothing follows it.
+    Sealed(Sealed),
+}
+
+/// The start of an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Its members.
+    pub view: View,
+    /// What they work on. It is carried from epoch to epoch for as long as any host survives.
+    pub launch: Launch,
+    /// When it was opened, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}
+
+/// A job as it was planned when its command was last started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Drawn at random.
+    pub id: u64,
+    /// When its command was started, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+    /// Every host compares these with its own before it does anything else.
+    pub settings: Vec<Setting>,
+    /// The number of map tasks.
+    pub tasks: u64,
+    /// What every host loads before its nodes work: the job's shared files, and the plan itself.
+    pub shared: Vec<SharedFile>,
+}
+
+/// A file that every host holds in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedFile {
+    /// Its name in the folder of shared files.
+    pub name: String,
+    /// Where it lies on shared storage.
+    pub path: PathBuf,
+    /// The version that the job was planned with.
+    pub stamp: FileStamp,
+}
+
+/// Work that is durable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPhase {
+    /// Where the job stands with this phase, so that one record tells its status.
+    pub progress: Progress,
+    /// When it was saved, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}
+
+/// Why a launch ended early.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// On request, with its work saved.
+    Stopped,
+    /// With this message for the user.
+    Failed(String),
+}
+
+/// A complete, durable output that waits for one rename.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The folder that holds it until then.
+    pub staging: PathBuf,
+    /// The folder that it becomes.
+    pub output: PathBuf,
+    /// The job's last progress.
+    pub progress: Progress,
+}

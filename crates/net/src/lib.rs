@@ -1,0 +1,1 @@
+//! Authenticated links, and the collectives driven over them.

@@ -1,0 +1,1 @@
+//! The commit log and sorted runs, on a shared POSIX file system.

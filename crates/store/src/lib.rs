@@ -1,1 +1,4 @@
 //! The commit log and sorted runs, on a shared POSIX file system.
+
+pub mod log;
+pub mod storage;

@@ -1,0 +1,84 @@
+//! The commit log: numbered records on shared storage, each created only if its number is free.
+//!
+//! No call returns a record before it is durable, whoever wrote it. So a crash of the file server
+//! can take back nothing that anyone acted on, and leaves no hole. Records are never deleted, or a
+//! writer that slept could take a number for the second time.
+
+mod envelope;
+mod protocol;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use protocol::Protocol;
+
+use crate::storage::{Folder, block_on};
+
+/// The log of one state folder. Every call blocks for as long as storage does.
+#[derive(Clone, Debug)]
+pub struct Log(Arc<Protocol<Folder>>);
+
+/// Who got a position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// The caller did, and its record is durable.
+    Won,
+    /// Another writer did, with this record.
+    Lost(Vec<u8>),
+}
+
+/// Why the log could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// Storage failed several times running. An append may still have taken effect, and trying
+    /// the same one again tells.
+    #[error("cannot use the commit record {}: {cause}", path.display())]
+    Io {
+        /// The record's file.
+        path: PathBuf,
+        /// The last failure.
+        cause: io::Error,
+    },
+    /// A record fails its checksum.
+    #[error(
+        "the commit record {} is damaged; restore it, or remove the state folder to start over",
+        path.display()
+    )]
+    Damaged {
+        /// The record's file.
+        path: PathBuf,
+    },
+}
+
+impl Log {
+    /// Touches nothing until it is used. No two processes may give the same `writer`.
+    pub fn open(state_dir: &Path, writer: &str) -> io::Result<Self> {
+        let folder = Folder::new(std::path::absolute(state_dir)?.join("log"));
+        Ok(Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..)))))
+    }
+
+    /// See [`Protocol::read`].
+    pub fn read(&self, position: u64) -> Result<Option<Vec<u8>>, LogError> {
+        block_on(self.0.read(position))
+    }
+
+    /// See [`Protocol::append`].
+    pub fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
+        block_on(self.0.append(position, record))
+    }
+
+    /// See [`Protocol::len`].
+    pub fn len(&self, at_least: u64) -> Result<u64, LogError> {
+        block_on(self.0.len(at_least))
+    }
+
+    /// The file of a record, for error messages.
+    pub fn path(&self, position: u64) -> PathBuf {
+        self.0.path(position)
+    }
+}

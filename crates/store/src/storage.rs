@@ -1,0 +1,135 @@
+//! The few file system calls that the commit log rests on.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering},
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+/// One folder of a shared file system.
+///
+/// Any call may fail though it took effect, and "not found" may be stale. The calls are `async`
+/// only so that a simulator can interleave processes between them. [`Folder`] simply blocks.
+#[allow(async_fn_in_trait, reason = "these futures never change threads")]
+pub trait Storage {
+    /// Creates a file that must not exist yet. Its content is durable on return, its name is not.
+    async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Gives a file a second name, unless that name is taken.
+    async fn link(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes a name durable, whoever created it.
+    async fn sync_name(&self, name: &str) -> io::Result<()>;
+    /// Whether a name is taken.
+    async fn exists(&self, name: &str) -> io::Result<bool>;
+    /// Reads a whole file, if it is found.
+    async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+    /// Removes a name.
+    async fn remove(&self, name: &str) -> io::Result<()>;
+    /// Lets time pass before another try.
+    async fn pause(&self, time: Duration);
+    /// Where a file lies, for error messages.
+    fn path(&self, name: &str) -> PathBuf;
+}
+
+/// A real folder, created when it is first written to.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    created: AtomicBool,
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_dir(path: &Path) -> io::Result<()> {
+    sync(&File::open(path)?)
+}
+
+/// Creates a folder and its parents, and makes their names durable. They are synced even if they
+/// exist, since whoever made them may not have got that far.
+pub fn create_dir_durably(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    for parent in std::path::absolute(path)?.ancestors().skip(1) {
+        match sync_dir(parent) {
+            // A folder that we may not even list was not made for this job.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+impl Folder {
+    /// Touches nothing.
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, created: AtomicBool::new(false) }
+    }
+}
+
+impl Storage for Folder {
+    async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if !self.created.load(Ordering::Acquire) {
+            create_dir_durably(&self.path)?;
+            self.created.store(true, Ordering::Release);
+        }
+        let mut file = File::create_new(self.path(name))?;
+        file.write_all(bytes)?;
+        file.sync_all()
+    }
+
+    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::hard_link(self.path(from), self.path(to))
+    }
+
+    async fn sync_name(&self, name: &str) -> io::Result<()> {
+        // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
+        // changed does reach the metadata server. A reader may lack the right to change it.
+        let file = File::open(self.path(name))?;
+        let _ = file.set_permissions(file.metadata()?.permissions());
+        sync(&file)?;
+        sync_dir(&self.path)
+    }
+
+    async fn exists(&self, name: &str) -> io::Result<bool> {
+        self.path(name).try_exists()
+    }
+
+    async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.path(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path(name))
+    }
+
+    async fn pause(&self, time: Duration) {
+        std::thread::sleep(time);
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+}
+
+/// Runs calls on a [`Folder`], which never yield.
+pub(crate) fn block_on<T>(calls: impl Future<Output = T>) -> T {
+    match pin!(calls).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(value) => value,
+        Poll::Pending => unreachable!("a real folder blocks instead of yielding"),
+    }
+}
+
+/// Some mounts have nothing to sync, and say so with an error.
+fn sync(file: &File) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+    match file.sync_all() {
+        Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => {
+            Ok(())
+        }
+        result => result,
+    }
+}

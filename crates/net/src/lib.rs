@@ -1,1 +1,13 @@
 //! Authenticated links, and the collectives driven over them.
+//!
+//! Each process has one [`Switchboard`], which dials and answers. A [`Link`] exists only once both
+//! ends have proved that they know the job's [`Secret`]. Links are not encrypted.
+
+pub mod frame;
+mod label;
+mod link;
+mod switchboard;
+
+pub use label::{Channel, Label, identity};
+pub use link::{Link, LinkError, Receiver, Sender};
+pub use switchboard::{Secret, Switchboard};

@@ -1,0 +1,35 @@
+//! What a link is for, and who is at its ends.
+
+use logstep_collective::view::{Epoch, NodeId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// What a link is for. It is authenticated in the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Label {
+    /// Epoch 0 is for links that outlive every view.
+    pub epoch: Epoch,
+    /// The protocol that the link will carry.
+    pub channel: Channel,
+    /// Who dials, in that protocol's terms: a rank or an identity.
+    pub from: u64,
+}
+
+/// The protocols that share a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    /// Heartbeats and views, between hosts.
+    Membership,
+    /// Chunks of shared files, between hosts.
+    Allgather,
+    /// Reports and orders, between nodes.
+    Tree,
+    /// Blocks and credits, between nodes.
+    Shuffle,
+}
+
+/// The name by which a node's switchboard answers, so that whichever process takes over its port
+/// is not mistaken for it.
+pub fn identity(node: NodeId) -> u64 {
+    xxh3_64_with_seed(&node.serial.to_le_bytes(), node.host.0)
+}

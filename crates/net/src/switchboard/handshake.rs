@@ -1,0 +1,158 @@
+//! Each end proves that it knows the secret, on a challenge that the other has just drawn.
+//!
+//! ```text
+//! caller    hello   magic, nonce, identity, label, patience    tag(hello)
+//! answerer  answer  nonce, identity                            tag(hello, answer)
+//! caller    proof                                              tag(hello, answer)
+//! ```
+//!
+//! Each tag is keyed by the secret and names its step, so none can be reflected as another. The
+//! first could be replayed and proves nothing, but it lets strangers be turned away at once.
+
+use std::{io, time::Duration};
+
+use rustix::rand::{GetRandomFlags, getrandom};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{Label, LinkError, Secret};
+
+/// Its last byte is the version of every protocol that runs over links.
+const MAGIC: [u8; 8] = *b"logstep\x01";
+/// Every message is a padded body and a tag, so that a peer has no say in how much is read.
+const BODY_BYTES: usize = 64;
+
+/// Who this end is, and how it proves it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Credentials {
+    pub me: u64,
+    pub secret: Secret,
+}
+
+/// The caller's first message.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    magic: [u8; 8],
+    nonce: [u8; 16],
+    pub caller: u64,
+    pub label: Label,
+    patience_ms: u32,
+}
+
+impl Hello {
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.patience_ms.into())
+    }
+}
+
+/// The caller's whole part. Returns the answerer's identity.
+pub(super) async fn call(
+    stream: &mut TcpStream,
+    Credentials { me, secret }: Credentials,
+    expected: Option<u64>,
+    label: Label,
+    patience: Duration,
+) -> Result<u64, LinkError> {
+    let patience_ms = patience.as_millis().try_into().unwrap_or(u32::MAX);
+    let hello = encode(&Hello { magic: MAGIC, nonce: nonce()?, caller: me, label, patience_ms })?;
+    write(stream, &hello, secret.tag(Step::Hello, &hello, &[])).await?;
+
+    let (answer, tag) = read(stream).await?;
+    if tag != secret.tag(Step::Answer, &hello, &answer) {
+        return Err(LinkError::Stranger);
+    }
+    let Answer { answerer, .. } = decode(&answer)?;
+    if expected.is_some_and(|expected| expected != answerer) {
+        return Err(LinkError::Replaced);
+    }
+    write(stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;
+    Ok(answerer)
+}
+
+/// The first half of the answerer's part.
+pub(super) async fn hear(stream: &mut TcpStream, ours: Credentials) -> Result<Hello, LinkError> {
+    let (hello, tag) = read(stream).await?;
+    if !hello.starts_with(&MAGIC) {
+        return Err(LinkError::Stranger);
+    }
+    if tag != ours.secret.tag(Step::Hello, &hello, &[]) {
+        // Another job's node. A blank answer tells it so, where hanging up would invite a redial.
+        write(stream, &BLANK, [0; blake3::OUT_LEN].into()).await?;
+        return Err(LinkError::Stranger);
+    }
+    decode(&hello)
+}
+
+/// The second half of the answerer's part.
+pub(super) async fn challenge(
+    stream: &mut TcpStream,
+    Credentials { me, secret }: Credentials,
+    hello: &Hello,
+) -> Result<(), LinkError> {
+    let (hello, answer) = (encode(hello)?, encode(&Answer { nonce: nonce()?, answerer: me })?);
+    write(stream, &answer, secret.tag(Step::Answer, &hello, &answer)).await?;
+    let (_, tag) = read(stream).await?;
+    if tag == secret.tag(Step::Proof, &hello, &answer) { Ok(()) } else { Err(LinkError::Stranger) }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    nonce: [u8; 16],
+    answerer: u64,
+}
+
+enum Step {
+    Hello,
+    Answer,
+    Proof,
+}
+
+type Body = [u8; BODY_BYTES];
+
+const BLANK: Body = [0; BODY_BYTES];
+
+impl Secret {
+    /// Comparing two of these takes constant time.
+    fn tag(&self, step: Step, hello: &Body, answer: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(&[step as u8]).update(hello).update(answer).finalize()
+    }
+}
+
+fn nonce() -> io::Result<[u8; 16]> {
+    let mut nonce = [0; 16];
+    getrandom(&mut nonce, GetRandomFlags::empty())?;
+    Ok(nonce)
+}
+
+fn encode(message: &impl Serialize) -> io::Result<Body> {
+    let mut body = BLANK;
+    postcard::to_slice(message, &mut body).map_err(io::Error::other)?;
+    Ok(body)
+}
+
+fn decode<T: DeserializeOwned>(body: &Body) -> Result<T, LinkError> {
+    postcard::from_bytes(body).map_err(|_| LinkError::Protocol("an unreadable handshake"))
+}
+
+async fn write(stream: &mut TcpStream, body: &Body, tag: blake3::Hash) -> Result<(), LinkError> {
+    stream.write_all(&[&body[..], tag.as_bytes()].concat()).await.map_err(hung_up)
+}
+
+async fn read(stream: &mut TcpStream) -> Result<(Body, blake3::Hash), LinkError> {
+    let mut message = [0; BODY_BYTES + blake3::OUT_LEN];
+    stream.read_exact(&mut message).await.map_err(hung_up)?;
+    let tag = std::array::from_fn(|at| message[BODY_BYTES + at]);
+    Ok((std::array::from_fn(|at| message[at]), blake3::Hash::from_bytes(tag)))
+}
+
+fn hung_up(error: io::Error) -> LinkError {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    match error.kind() {
+        UnexpectedEof | ConnectionReset | BrokenPipe => LinkError::Closed,
+        _ => error.into(),
+    }
+}

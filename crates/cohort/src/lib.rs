@@ -1,0 +1,7 @@
+//! Tools around a campaign. None of them runs on the cluster.
+
+pub mod simulate;
+
+mod allele;
+mod chunks;
+mod fasta;

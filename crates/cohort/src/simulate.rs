@@ -1,0 +1,146 @@
+//! `logstep simulate`: a reference, a cohort's reads, and the variants that they really hold.
+//!
+//! Every random choice comes from a generator named by what it decides (see [`dice`]), so the
+//! files are the same whatever the number of threads.
+
+mod coverage;
+mod genome;
+mod options;
+mod population;
+mod sequencer;
+mod territory;
+mod truth;
+
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use fastrand::Rng;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::coverage::Coverage;
+pub use self::options::Options;
+use self::population::Population;
+use self::sequencer::Sequencer;
+use self::territory::Territory;
+use crate::chunks::{self, Chunk};
+
+/// What was written.
+#[derive(Debug)]
+pub struct Cohort {
+    /// The FASTA file that the reads come from.
+    pub reference: PathBuf,
+    /// The sample sheet.
+    pub sheet: PathBuf,
+    /// The VCF of true genotypes.
+    pub truth: PathBuf,
+    patients: u32,
+    tasks: usize,
+    bases: u64,
+    variants: usize,
+}
+
+/// Writes a cohort into `options.output`, on all cores.
+pub fn run(options: &Options) -> Result<Cohort> {
+    let folder = &options.output;
+    chunks::begin(folder)?;
+    let reference = options.reference.clone().unwrap_or_else(|| folder.join("ref.fa"));
+    if options.reference.is_none() {
+        genome::write(&reference, options.genome_size, options.reference_seed)?;
+    }
+    let territory = Territory::load(&reference, options.targets)?;
+    let population = Population::new(&territory, options.patients, options.seed);
+    let coverage = Coverage::new(territory.len(), options);
+    let sequencer = Sequencer::new(&territory, &population, &coverage, options);
+
+    let tasks = cut_tasks(&coverage, options);
+    let truth = folder.join("truth.vcf.gz");
+    let (truth_written, reads_written) = rayon::join(
+        || truth::write(&truth, &territory, &population),
+        || {
+            tasks.par_iter().try_for_each(|task| {
+                task.chunk.write(folder, &sequencer.sequence(task.patient, task.pairs.clone()))
+            })
+        },
+    );
+    truth_written.and(reads_written)?;
+    chunks::write_sheet(folder, tasks.iter().map(|task| &task.chunk))?;
+
+    let pairs: u64 = tasks.iter().map(|task| task.pairs.end - task.pairs.start).sum();
+    Ok(Cohort {
+        reference,
+        sheet: folder.join(chunks::SHEET),
+        truth,
+        patients: options.patients,
+        tasks: tasks.len(),
+        bases: pairs * 2 * u64::from(options.read_length),
+        variants: population.site_count(),
+    })
+}
+
+impl fmt::Display for Cohort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { patients, tasks, bases, variants, .. } = self;
+        writeln!(f, "{patients} patients, {variants} variants, {bases} bases in {tasks} tasks")?;
+        writeln!(f, "  reference  {}", self.reference.display())?;
+        writeln!(f, "  samples    {}", self.sheet.display())?;
+        write!(f, "  truth      {}", self.truth.display())
+    }
+}
+
+const BASES: [u8; 4] = *b"ACGT";
+
+struct Task {
+    patient: u32,
+    pairs: Range<u64>,
+    chunk: Chunk,
+}
+
+fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Task> {
+    let mut tasks = Vec::new();
+    for patient in 0..options.patients {
+        let name = population::name(patient);
+        let pairs = coverage.pairs(patient);
+        let count = pairs.div_ceil(options.task_pairs);
+        tasks.extend((0..count).map(|number| Task {
+            patient,
+            pairs: pairs * number / count..pairs * (number + 1) / count,
+            chunk: Chunk { patient: name.clone(), sample: name.clone(), number, paired: true },
+        }));
+    }
+    tasks
+}
+
+/// The generator for one decision, such as the errors of a certain read of a certain patient.
+fn dice<const N: usize>(seed: u64, purpose: &str, subject: [u64; N]) -> Rng {
+    let seed = xxh3_64_with_seed(purpose.as_bytes(), seed);
+    Rng::with_seed(xxh3_64_with_seed(subject.map(u64::to_le_bytes).as_flattened(), seed))
+}
+
+fn random_bases(length: usize, rng: &mut Rng) -> Vec<u8> {
+    (0..length).map(|_| BASES[rng.usize(..4)]).collect()
+}
+
+/// Any base but this one.
+fn substitute(base: u8, rng: &mut Rng) -> u8 {
+    let index = BASES.iter().position(|&known| known == base).unwrap_or(0);
+    BASES[(index + rng.usize(1..4)) % 4]
+}
+
+fn reverse_complement(bases: &mut [u8]) {
+    const COMPLEMENTS: [u8; 256] = {
+        let mut table = [b'N'; 256];
+        let mut index = 0;
+        while index < 4 {
+            table[BASES[index] as usize] = BASES[3 - index];
+            index += 1;
+        }
+        table
+    };
+    bases.reverse();
+    for base in bases {
+        *base = COMPLEMENTS[usize::from(*base)];
+    }
+}

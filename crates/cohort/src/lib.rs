@@ -1,5 +1,6 @@
 //! Tools around a campaign. None of them runs on the cluster.
 
+pub mod score;
 pub mod simulate;
 
 mod allele;

@@ -1,0 +1,3 @@
+//! A variant-calling campaign as a logstep job: from FASTQ files to a cohort VCF.
+
+pub mod index;

@@ -5,6 +5,7 @@
 pub mod job;
 pub mod launcher;
 pub mod options;
+pub mod process;
 pub mod protocol;
 
 pub use job::Job;

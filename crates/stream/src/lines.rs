@@ -1,0 +1,123 @@
+//! Lines to pairs, and back.
+//!
+//! The value keeps the tab that ends the key. So a line is always its key and then its value, and
+//! `k` stays apart from `k<TAB>`.
+
+use anyhow::{Result, bail};
+use logstep_engine::job::{Context, Emit, LargePair, Pairs};
+use memchr::{memchr, memchr_iter};
+
+use crate::{Sink, buffer_bytes};
+
+/// How far past the limit a line is measured before it is refused. It might never end.
+const MEASURED_BYTES: usize = 1 << 30;
+
+/// Emits a pair for each line of a stream of bytes.
+pub struct Splitter<'a> {
+    out: &'a mut dyn Emit,
+    cx: &'a Context,
+    /// A line whose end is still to come. Its bytes are dropped once it is too long.
+    open_line: Vec<u8>,
+    open_bytes: usize,
+    large: Option<LargePair>,
+}
+
+/// Gives `sink` a line for each pair.
+pub fn join(pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<()> {
+    let mut buffer = Vec::with_capacity(buffer_bytes(cx));
+    while let Some(pair) = pairs.next_pair()? {
+        let bytes = pair.key.len() + pair.value.len();
+        if buffer.len() + bytes >= buffer.capacity() {
+            sink(&buffer)?;
+            buffer.clear();
+        }
+        if bytes < buffer.capacity() {
+            buffer.extend_from_slice(pair.key);
+            buffer.extend_from_slice(pair.value);
+        } else {
+            // There may be no room for a copy.
+            sink(pair.key)?;
+            sink(pair.value)?;
+        }
+        buffer.push(b'\n');
+    }
+    sink(&buffer)
+}
+
+impl<'a> Splitter<'a> {
+    pub fn new(out: &'a mut dyn Emit, cx: &'a Context) -> Self {
+        Self { out, cx, open_line: Vec::new(), open_bytes: 0, large: None }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> Result<()> {
+        let mut start = 0;
+        for newline in memchr_iter(b'\n', bytes) {
+            let line = &bytes[start..newline];
+            if self.open_bytes == 0 {
+                emit(self.out, line)?;
+            } else {
+                self.extend_line(line)?;
+                self.close_line()?;
+            }
+            start = newline + 1;
+        }
+        self.extend_line(&bytes[start..])
+    }
+
+    /// Like `sort`, takes a last line that has no newline.
+    pub fn finish(mut self) -> Result<()> {
+        if self.open_bytes > 0 { self.close_line() } else { Ok(()) }
+    }
+
+    fn extend_line(&mut self, bytes: &[u8]) -> Result<()> {
+        self.open_bytes += bytes.len();
+        let limit = self.cx.max_pair_bytes();
+        if self.open_bytes > limit + MEASURED_BYTES {
+            return self.refuse("over ");
+        }
+        if self.open_bytes > limit {
+            self.free_line();
+            return Ok(());
+        }
+        if self.large.is_none() && self.open_bytes > self.cx.scratch_bytes() / 2 {
+            self.large = Some(self.cx.hold_large_pair());
+            // Growing by steps could hold two copies at once. Untouched pages cost nothing.
+            self.open_line.reserve_exact(limit - self.open_line.len());
+        }
+        self.open_line.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn close_line(&mut self) -> Result<()> {
+        if self.open_bytes > self.cx.max_pair_bytes() {
+            return self.refuse("");
+        }
+        emit(self.out, &self.open_line)?;
+        self.open_line.clear();
+        self.open_bytes = 0;
+        if self.large.is_some() {
+            self.free_line();
+        }
+        Ok(())
+    }
+
+    fn free_line(&mut self) {
+        self.open_line = Vec::new();
+        self.large = None;
+    }
+
+    fn refuse(&self, qualifier: &str) -> Result<()> {
+        bail!(
+            "a line of {qualifier}{} bytes is too large: the limit is {} bytes, a quarter of a \
+             node's memory; it needs {qualifier}--memory {}MiB",
+            self.open_bytes,
+            self.cx.max_pair_bytes(),
+            (self.open_bytes * 4).div_ceil(1 << 20),
+        )
+    }
+}
+
+fn emit(out: &mut dyn Emit, line: &[u8]) -> Result<()> {
+    let (key, value) = line.split_at(memchr(b'\t', line).unwrap_or(line.len()));
+    out.emit(key, value)
+}

@@ -1,0 +1,216 @@
+//! Runs a user's command as a filter.
+//!
+//! One thread polls all three of its pipes, so neither side can wait for the other for ever, and a
+//! cancellation is seen even while the command is silent.
+
+use std::{
+    io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
+    process::{Child, Command, ExitStatus},
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_engine::{
+    job::{Context, TaskId},
+    process::kill_tree,
+};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::{Errno, ioctl_fionbio},
+    pipe::fcntl_setpipe_size,
+};
+
+use crate::{Sink, buffer_bytes};
+
+/// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
+const PIPE_BYTES: usize = 256 << 10;
+const STDERR_KEPT_BYTES: usize = 2 << 10;
+/// How late a cancellation or an exit may be noticed.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
+
+/// A command that is yet to start.
+pub struct Shell<'a> {
+    option: &'static str,
+    script: &'a str,
+    task: Option<TaskId>,
+    cx: &'a Context,
+}
+
+impl<'a> Shell<'a> {
+    /// The script that was given to `option`.
+    pub fn new(option: &'static str, script: &'a str, cx: &'a Context) -> Self {
+        Self { option, script, task: None, cx }
+    }
+
+    pub fn task(self, task: TaskId) -> Self {
+        Self { task: Some(task), ..self }
+    }
+
+    /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
+    /// has exited with 0 and its output has ended, whether or not it has read its input.
+    pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
+        let option = self.option;
+        let mut running =
+            self.spawn(sink).with_context(|| format!("cannot start `sh` for {option}"))?;
+        source(&mut |bytes| running.feed(bytes))?;
+        running.finish()
+    }
+
+    fn spawn(self, sink: Sink<'a>) -> io::Result<Running<'a>> {
+        let (their_stdin, stdin) = io::pipe()?;
+        let (stdout, their_stdout) = io::pipe()?;
+        let (stderr, their_stderr) = io::pipe()?;
+        ioctl_fionbio(&stdin, true)?;
+        ioctl_fionbio(&stdout, true)?;
+        ioctl_fionbio(&stderr, true)?;
+        // A refusal only costs speed.
+        let _ = fcntl_setpipe_size(&stdin, PIPE_BYTES);
+        let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
+
+        let mut command = Command::new("sh");
+        command.arg("-c").arg(self.script).env("LOGSTEP_SHARED", self.cx.shared_dir());
+        match self.task {
+            Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
+            None => command.env_remove("LOGSTEP_TASK"),
+        };
+        Ok(Running {
+            child: command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?,
+            exited: false,
+            stdin: Some(stdin),
+            stdout: Some(stdout),
+            stderr: Some(stderr),
+            stderr_end: Vec::new(),
+            buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
+            exit_wait: Duration::from_micros(50),
+            shell: self,
+            sink,
+        })
+    }
+}
+
+/// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command.
+struct Running<'a> {
+    shell: Shell<'a>,
+    sink: Sink<'a>,
+    child: Child,
+    exited: bool,
+    stdin: Option<PipeWriter>,
+    stdout: Option<PipeReader>,
+    stderr: Option<PipeReader>,
+    stderr_end: Vec<u8>,
+    buffer: Vec<u8>,
+    /// How long to wait next for an exit that should follow the end of the output.
+    exit_wait: Duration,
+}
+
+impl Running<'_> {
+    fn feed(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while let Some(stdin) = &mut self.stdin
+            && !bytes.is_empty()
+        {
+            match stdin.write(bytes) {
+                Ok(written) => bytes = &bytes[written..],
+                Err(error) if try_again(&error) && !self.is_done() => self.turn()?,
+                // It wants no more. Learn now, not after the rest of the input, whether it failed.
+                Err(error) if try_again(&error) || error.kind() == ErrorKind::BrokenPipe => {
+                    self.finish()?;
+                }
+                Err(error) => return Err(error).context("cannot write to a command"),
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.stdin = None;
+        while !self.is_done() {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    fn is_done(&self) -> bool {
+        self.exited && self.stdout.is_none()
+    }
+
+    /// Waits a short while for something to happen, and deals with it.
+    fn turn(&mut self) -> Result<()> {
+        self.wait().context("cannot wait for a command")?;
+        ensure!(!self.shell.cx.is_cancelled(), "cancelled");
+        (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
+        self.read_stderr()?;
+        if !self.exited
+            && let Some(status) = self.child.try_wait()?
+        {
+            self.exited = true;
+            if !status.success() {
+                // Don't wait for the pipes to end: a child of the command may hold them open.
+                return self.fail(status);
+            }
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self) -> io::Result<()> {
+        let mut limit = LONGEST_WAIT;
+        if self.stdout.is_none() {
+            limit = self.exit_wait;
+            self.exit_wait = LONGEST_WAIT.min(limit * 2);
+        }
+        let outputs = [&self.stdout, &self.stderr].into_iter().flatten();
+        let mut pipes: Vec<_> = outputs.map(|pipe| PollFd::new(pipe, PollFlags::IN)).collect();
+        pipes.extend(self.stdin.iter().map(|pipe| PollFd::new(pipe, PollFlags::OUT)));
+        match poll(&mut pipes, Some(&Timespec::try_from(limit).map_err(io::Error::other)?)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns how many bytes came.
+    fn read_stderr(&mut self) -> Result<usize> {
+        let bytes = read(&mut self.stderr, &mut self.buffer)?;
+        self.stderr_end.extend_from_slice(&bytes[bytes.len().saturating_sub(STDERR_KEPT_BYTES)..]);
+        self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
+        Ok(bytes.len())
+    }
+
+    fn fail(&mut self, status: ExitStatus) -> Result<()> {
+        // All that the command wrote is in the pipe by now, but a child of its may never stop.
+        let mut left = PIPE_BYTES;
+        while let bytes @ 1.. = self.read_stderr()?
+            && bytes < left
+        {
+            left -= bytes;
+        }
+        let Shell { option, script, .. } = self.shell;
+        let failed = format!("the {option} command `{script}` failed ({status})");
+        match String::from_utf8_lossy(&self.stderr_end).trim_end() {
+            "" => bail!("{failed}, with nothing on its stderr"),
+            stderr => bail!("{failed}. The end of its stderr:\n{stderr}"),
+        }
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        if !self.exited {
+            kill_tree(self.child.id());
+            let _ = self.child.wait();
+        }
+    }
+}
+
+/// What has come through a pipe, which is dropped at its end.
+fn read<'b>(pipe: &mut Option<PipeReader>, buffer: &'b mut [u8]) -> Result<&'b [u8]> {
+    match pipe.as_mut().map(|pipe| pipe.read(buffer)) {
+        None | Some(Ok(0)) => *pipe = None,
+        Some(Ok(bytes)) => return Ok(&buffer[..bytes]),
+        Some(Err(error)) if try_again(&error) => {}
+        Some(Err(error)) => return Err(error).context("cannot read from a command"),
+    }
+    Ok(&[])
+}
+
+fn try_again(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}

@@ -1,0 +1,40 @@
+//! The `logstep` command. Each subcommand is one file in `command/`: its `Args`, and their `run`.
+
+mod command {
+    pub mod completions;
+}
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// MapReduce for clusters without local disks.
+///
+/// Run the same command on every host, or under srun or mpirun. Run it again to resume.
+#[derive(Parser)]
+#[command(name = "logstep", version, max_term_width = 100, after_help = EXIT_STATUS)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Completions(command::completions::Args),
+}
+
+const EXIT_STATUS: &str = "\
+Exit status:
+  0      the output is committed
+  75     stopped on request, with the work saved
+  other  the cause is on stderr";
+
+fn main() -> ExitCode {
+    let outcome = match Cli::parse().command {
+        Command::Completions(args) => args.run(),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("logstep: {error:#}");
+        ExitCode::FAILURE
+    })
+}

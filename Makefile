@@ -1,0 +1,28 @@
+# Each target first installs the Debian packages that it lacks.
+
+BUILD_PACKAGES := build-essential libclang-dev zlib1g-dev
+DEMO_PACKAGES := bcftools
+# Other people's genomics tools check our answers. The rest makes up rig/.
+TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix \
+	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
+	munge openmpi-bin slurm-wlm util-linux
+
+.PHONY: build demo test lint
+
+build:
+	@scripts/need-packages.sh $(BUILD_PACKAGES)
+	cargo build --release --locked
+
+demo:
+	@scripts/need-packages.sh $(BUILD_PACKAGES) $(DEMO_PACKAGES)
+	cargo run --release --locked --bin logstep -- demo
+
+test:
+	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
+	$(MAKE) --no-print-directory lint
+	cargo test --workspace --locked --no-fail-fast
+
+lint:
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked

@@ -2,6 +2,8 @@
 
 mod command {
     pub mod completions;
+    pub mod score;
+    pub mod simulate;
 }
 
 use std::process::ExitCode;
@@ -20,6 +22,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Simulate(command::simulate::Args),
+    Score(command::score::Args),
     Completions(command::completions::Args),
 }
 
@@ -31,6 +35,8 @@ Exit status:
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Simulate(args) => args.run(),
+        Command::Score(args) => args.run(),
         Command::Completions(args) => args.run(),
     };
     outcome.unwrap_or_else(|error| {

@@ -10,6 +10,12 @@ use libdeflater::{CompressionLvl, Compressor};
 /// The sheet's name within an output folder.
 pub const SHEET: &str = "samples.csv";
 
+/// The quickest level that compresses at all.
+const LEVEL: CompressionLvl = match CompressionLvl::new(1) {
+    Ok(level) => level,
+    Err(_) => panic!("libdeflate has a level 1"),
+};
+
 /// One task's files, which is one row of the sheet.
 #[derive(Clone, Debug)]
 pub struct Chunk {
@@ -25,7 +31,7 @@ impl Chunk {
     pub fn write(&self, folder: &Path, mates: &[Vec<u8>]) -> Result<()> {
         let parent = folder.join(self.directory());
         fs::create_dir_all(&parent).with_context(|| format!("creating {}", parent.display()))?;
-        let mut compressor = Compressor::new(CompressionLvl::fastest());
+        let mut compressor = Compressor::new(LEVEL);
         for (mate, text) in (1..).zip(mates) {
             let mut gzip = vec![0; compressor.gzip_compress_bound(text.len())];
             let length = compressor.gzip_compress(text, &mut gzip)?;

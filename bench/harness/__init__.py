@@ -1,0 +1,1 @@
+"""What the benchmarks share: tools, timed runs, results and plots."""

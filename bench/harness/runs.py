@@ -1,0 +1,91 @@
+"""Alternating runs, and ratios that never hide the worst of them."""
+
+import json
+import os
+import platform
+import resource
+import statistics
+import time
+from dataclasses import asdict, dataclass
+
+from . import tools
+
+
+def timed(action, *arguments):
+    """Calls `action`. Returns the wall time, and the CPU time of the processes that it ran."""
+    os.sync()  # An earlier run's writes must not be flushed on this one's time.
+    cpu, start = _children_cpu(), time.monotonic()
+    action(*arguments)
+    return {"seconds": time.monotonic() - start, "cpu_seconds": _children_cpu() - cpu}
+
+
+def job(command, folder, run=tools.run):
+    """Times one logstep job from scratch, with its output in `folder`/out. Adds its report."""
+    tools.fresh(folder)
+    result = timed(run, *command, "--output", folder / "out", "--quiet")
+    return result | {"report": json.loads((folder / "out.state" / "report.json").read_text())}
+
+
+def alternate(contenders, repeats):
+    """Runs each contender in turn, `repeats` times over. Returns each one's list of results."""
+    results = {name: [] for name in contenders}
+    for repeat in range(1, repeats + 1):
+        for name, contender in contenders.items():
+            results[name].append(contender())
+            tools.say(
+                f"run {repeat} of {repeats}: {name} took {results[name][-1]['seconds']:.2f} s"
+            )
+    return results
+
+
+def column(results, key="seconds"):
+    return [result[key] for result in results]
+
+
+@dataclass
+class Ratio:
+    """One ratio for each round of alternating runs, held against a goal."""
+
+    what: str
+    values: list
+    at_most: float | None = None
+    at_least: float | None = None
+
+    @classmethod
+    def of(cls, what, numerators, denominators, **goal):
+        return cls(what, [a / b for a, b in zip(numerators, denominators, strict=True)], **goal)
+
+    def __str__(self):
+        median = f"{self.what}: {statistics.median(self.values):.2f}x"
+        least, most = min(self.values), max(self.values)
+        if self.at_most:
+            verdict = "met" if most <= self.at_most else "MISSED"
+            return f"{median}, worst {most:.2f}x (at most {self.at_most}x: {verdict})"
+        if self.at_least:
+            verdict = "met" if least >= self.at_least else "MISSED"
+            return f"{median}, worst {least:.2f}x (at least {self.at_least}x: {verdict})"
+        return f"{median}, from {least:.2f}x to {most:.2f}x"
+
+
+def publish(options, results, plot, headlines):
+    """Saves the results and the plot, then prints the headlines, last of all."""
+    folder = options.work if options.small else tools.ROOT / "bench" / "results"
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / f"{options.name}.json"
+    settings = {k: v for k, v in vars(options).items() if isinstance(v, (int, float, str))}
+    record = {
+        "headlines": list(map(str, headlines)),
+        "commit": tools.run("git", "describe", "--always", "--dirty", cwd=tools.ROOT).strip(),
+        "machine": {"cores": tools.CORES, "architecture": platform.machine()},
+        "settings": settings,
+        "results": results,
+    }
+    path.write_text(json.dumps(record, indent=1, default=asdict) + "\n")
+    path.with_suffix(".svg").write_text(plot)
+    tools.say(f"\nThe results are in {path}, and the plot is beside them.")
+    tools.say("\n".join(record["headlines"]))
+
+
+def _children_cpu():
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime

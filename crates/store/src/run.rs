@@ -1,0 +1,109 @@
+//! Sorted runs: the one form that pairs take in memory, in a spill and in a checkpoint.
+//!
+//! A run is immutable, and names keys, never ranks, so any number of nodes can read it. Each of its
+//! records says which *unit* of work made it, and a [`Piece`] is a run together with the units that
+//! count. That is how the output of a failed, duplicate or outdated attempt is left out without
+//! rewriting anything.
+
+mod builder;
+mod cursor;
+mod folder;
+mod keys;
+mod large;
+mod merge;
+mod pool;
+mod record;
+mod sketch;
+mod sorter;
+mod stored;
+#[cfg(test)]
+mod tests;
+mod varint;
+
+use std::sync::Arc;
+
+pub use builder::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
+use bytes::Bytes;
+pub use folder::{Appender, Error, Extent, Folder, OwnedFile, Reader, Space, Traffic};
+pub use keys::{KeyList, KeyRange, KeyReader};
+pub use large::{LargeWriter, Resolved};
+pub use merge::{Encoded, Merge, MergeLimits};
+pub use pool::{Lease, Pool};
+pub use record::Record;
+pub use sketch::{Resolution, Sketch};
+pub use sorter::Sorter;
+pub use stored::{Index, StoredRun};
+
+use crate::ranges::RangeSet;
+
+/// The records of a run that count.
+#[derive(Clone)]
+pub struct Piece {
+    /// The run.
+    pub run: Run,
+    /// Records of any other unit are skipped.
+    pub units: RangeSet,
+}
+
+/// A handle on a sorted run, cheap to clone.
+#[derive(Clone)]
+pub enum Run {
+    /// In this process.
+    Memory(Arc<MemoryRun>),
+    /// On shared storage.
+    Stored {
+        /// Where it lies.
+        run: StoredRun,
+        /// Its index, if that was worth keeping in memory.
+        index: Option<Arc<Index>>,
+        /// Keeps a spill's file from being deleted.
+        owner: Option<Arc<OwnedFile>>,
+    },
+}
+
+/// A run in memory, which is charged to a pool until its last reader lets go.
+pub struct MemoryRun {
+    blocks: Vec<Bytes>,
+    sketch: Sketch,
+    _lease: Lease,
+}
+
+impl Piece {
+    /// A run whose records all count.
+    pub fn whole(run: Run) -> Self {
+        Self { run, units: RangeSet::from(0..u64::MAX) }
+    }
+}
+
+impl Run {
+    /// Blocks that a [`BlockPacker`] made, here or on another node. They have no sketch.
+    pub fn from_blocks(blocks: Vec<Bytes>, lease: Lease) -> Self {
+        Self::Memory(Arc::new(MemoryRun { blocks, sketch: Sketch::default(), _lease: lease }))
+    }
+
+    /// A run that a commit record names.
+    pub fn saved(run: StoredRun) -> Self {
+        Self::Stored { run, index: None, owner: None }
+    }
+
+    /// The size of its records.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Memory(run) => run.blocks.iter().map(|block| block.len() as u64).sum(),
+            Self::Stored { run, .. } => run.bytes,
+        }
+    }
+
+    /// Whether it takes memory that a spill would free.
+    pub fn in_memory(&self) -> bool {
+        matches!(self, Self::Memory(_))
+    }
+
+    /// A sample of its keys, by weight.
+    pub fn sketch(&self, folder: &Folder) -> Result<Sketch, Error> {
+        match self {
+            Self::Memory(run) => Ok(run.sketch.clone()),
+            Self::Stored { run, index, .. } => Ok(run.index(index, folder)?.sketch.clone()),
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The files that runs lie in: written once, in checksummed extents.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Why a run could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file system refused. What was saved before is intact.
+    #[error("cannot {action} {}: {cause}", path.display())]
+    Io {
+        /// What was tried.
+        action: &'static str,
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The file is missing, or not what was written. Its content must be computed again.
+    #[error("{} is damaged: {problem}", path.display())]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: &'static str,
+    },
+    /// A block in memory is not a row of records.
+    #[error("a block of pairs is malformed")]
+    Malformed,
+}
+
+/// A folder on shared storage, with a count of the bytes that pass. Clones share the count.
+#[derive(Clone)]
+pub struct Folder {
+    path: Arc<Path>,
+    traffic: Arc<Traffic>,
+}
+
+/// Bytes to and from storage.
+#[derive(Default)]
+pub struct Traffic {
+    /// Bytes read.
+    pub read: AtomicU64,
+    /// Bytes written.
+    pub written: AtomicU64,
+}
+
+/// Bytes in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Where they start.
+    pub offset: u64,
+    /// How many there are.
+    pub bytes: u64,
+    /// Their XXH3.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
+
+/// Hands out the offsets of a file that several processes of one host write: given a size, where
+/// that many bytes may go.
+pub type Space = Arc<dyn Fn(u64) -> io::Result<u64> + Send + Sync>;
+
+/// A file being written.
+pub struct Appender {
+    folder: Folder,
+    name: String,
+    file: File,
+    space: Space,
+}
+
+/// A file being read.
+pub struct Reader {
+    folder: Folder,
+    name: String,
+    file: File,
+}
+
+/// A file that is deleted with its last handle, unless it has been made durable for a commit.
+pub struct OwnedFile {
+    folder: Folder,
+    name: String,
+    kept: AtomicBool,
+}
+
+impl Folder {
+    /// A folder that exists already.
+    pub fn new(path: &Path, traffic: Arc<Traffic>) -> Self {
+        Self { path: path.into(), traffic }
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Starts a file of this process's own.
+    pub fn create(&self, name: String) -> Result<(Appender, Arc<OwnedFile>), Error> {
+        let end = AtomicU64::new(0);
+        let file =
+            self.join(name.clone(), Arc::new(move |bytes| Ok(end.fetch_add(bytes, Relaxed))))?;
+        Ok((file, Arc::new(OwnedFile { folder: self.clone(), name, kept: AtomicBool::new(false) })))
+    }
+
+    /// Starts or joins a file that the nodes of one host write together. They share a page cache,
+    /// so this is sound even where two hosts could not do the same.
+    pub fn join(&self, name: String, space: Space) -> Result<Appender, Error> {
+        let opened =
+            OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(&name));
+        let file = opened.map_err(self.failed("create", &name))?;
+        Ok(Appender { folder: self.clone(), name, file, space })
+    }
+
+    /// Opens a file that should be there.
+    pub fn open(&self, name: &str) -> Result<Reader, Error> {
+        let file = File::open(self.path.join(name)).map_err(self.unreadable(name))?;
+        Ok(Reader { folder: self.clone(), name: name.to_owned(), file })
+    }
+
+    /// The error for a file that is not what was written.
+    pub fn damaged(&self, name: &str, problem: &'static str) -> Error {
+        Error::Damaged { path: self.path.join(name), problem }
+    }
+
+    fn failed<'a>(
+        &'a self,
+        action: &'static str,
+        name: &'a str,
+    ) -> impl Fn(io::Error) -> Error + 'a {
+        move |cause| Error::Io { action, path: self.path.join(name), cause }
+    }
+
+    fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
+        move |cause| match cause.kind() {
+            io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
+            io::ErrorKind::UnexpectedEof => self.damaged(name, "it is cut short"),
+            _ => self.failed("read", name)(cause),
+        }
+    }
+}
+
+impl Extent {
+    /// Describes `bytes`, which lie at `offset`.
+    pub fn of(bytes: &[u8], offset: u64) -> Self {
+        Self { offset, bytes: bytes.len() as u64, checksum: xxh3_64(bytes) }
+    }
+
+    /// Where the next byte would lie.
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.bytes)
+    }
+}
+
+impl Appender {
+    /// The file's name in its folder.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Writes `bytes` in one piece, and says where.
+    pub fn append(&self, bytes: &[u8]) -> Result<u64, Error> {
+        let failed = self.folder.failed("write", &self.name);
+        let offset = (self.space)(bytes.len() as u64).map_err(&failed)?;
+        self.file.write_all_at(bytes, offset).map_err(&failed)?;
+        self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(offset)
+    }
+
+    /// Makes what was written durable. After a failure the file must not be used, since the kernel
+    /// may have dropped the pages and a second call would succeed.
+    pub fn sync(&self) -> Result<(), Error> {
+        self.file.sync_all().map_err(self.folder.failed("sync", &self.name))
+    }
+}
+
+impl Reader {
+    /// The file's name in its folder.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The file's size.
+    pub fn size(&self) -> Result<u64, Error> {
+        Ok(self.file.metadata().map_err(self.folder.unreadable(&self.name))?.len())
+    }
+
+    /// Reads an extent, and checks it.
+    pub fn read(&self, extent: Extent) -> Result<Vec<u8>, Error> {
+        // A damaged length must not be believed as far as allocating it.
+        if extent.bytes > 1 << 24 && extent.end() > self.size()? {
+            return Err(self.folder.damaged(&self.name, "it is cut short"));
+        }
+        let mut bytes = vec![0; extent.bytes as usize];
+        self.fill(&mut bytes, extent.offset)?;
+        self.check(xxh3_64(&bytes), extent)?;
+        Ok(bytes)
+    }
+
+    /// Reads bytes that the caller will check.
+    pub fn fill(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
+        self.file.read_exact_at(bytes, offset).map_err(self.folder.unreadable(&self.name))
+    }
+
+    /// Fails unless `checksum` is the extent's.
+    pub fn check(&self, checksum: u64, extent: Extent) -> Result<(), Error> {
+        if checksum == extent.checksum {
+            return Ok(());
+        }
+        Err(self.folder.damaged(&self.name, "its checksum is wrong"))
+    }
+}
+
+impl OwnedFile {
+    /// The file's name in its folder.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Leaves the file to the commit log, which may be about to name it. Its writer has synced it.
+    pub fn keep(&self) {
+        self.kept.store(true, Relaxed);
+    }
+}
+
+impl Drop for OwnedFile {
+    fn drop(&mut self) {
+        if !*self.kept.get_mut() {
+            // What is left behind is swept up by a later epoch.
+            let _ = fs::remove_file(self.folder.path.join(&self.name));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Ranges and lists of keys.
+
+use serde::{Deserialize, Serialize};
+
+use super::varint;
+
+/// The keys from `from` up to, but without, `to`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    /// The empty key is the first of all.
+    pub from: Vec<u8>,
+    /// Nothing means no end.
+    pub to: Option<Vec<u8>>,
+}
+
+/// Ascending keys, each with a number. What a key shares with the one before is not repeated, so
+/// a long common prefix costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyList {
+    bytes: bytes::Bytes,
+}
+
+/// Walks a [`KeyList`]. A malformed list just ends early.
+pub struct KeyReader<'a> {
+    rest: &'a [u8],
+    key: Vec<u8>,
+}
+
+/// Builds a [`KeyList`].
+#[derive(Default)]
+pub(super) struct KeyWriter {
+    bytes: Vec<u8>,
+    last: Vec<u8>,
+}
+
+impl KeyRange {
+    /// Every key.
+    pub const ALL: Self = Self { from: Vec::new(), to: None };
+
+    /// Whether the range holds `key`.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.from <= *key && !self.ends_by(key)
+    }
+
+    /// Whether `key` and all after it are beyond the range.
+    #[inline]
+    pub fn ends_by(&self, key: &[u8]) -> bool {
+        self.to.as_deref().is_some_and(|to| to <= key)
+    }
+}
+
+impl KeyList {
+    /// Starts before the first key.
+    pub fn reader(&self) -> KeyReader<'_> {
+        KeyReader { rest: &self.bytes, key: Vec::new() }
+    }
+
+    /// Its size in memory.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+impl<K: AsRef<[u8]>> FromIterator<(K, u64)> for KeyList {
+    fn from_iter<I: IntoIterator<Item = (K, u64)>>(entries: I) -> Self {
+        let mut writer = KeyWriter::default();
+        entries.into_iter().for_each(|(key, number)| writer.push(key.as_ref(), number));
+        writer.finish()
+    }
+}
+
+impl KeyReader<'_> {
+    /// Moves to the next key, and gives its number.
+    pub fn advance(&mut self) -> Option<u64> {
+        let shared = usize::try_from(varint::get(&mut self.rest)?).ok()?;
+        let fresh = usize::try_from(varint::get(&mut self.rest)?).ok()?;
+        self.key.truncate(shared);
+        self.key.extend_from_slice(self.rest.split_off(..fresh)?);
+        varint::get(&mut self.rest)
+    }
+
+    /// The key moved to.
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+}
+
+impl KeyWriter {
+    pub fn push(&mut self, key: &[u8], number: u64) {
+        let shared = shared_len(&self.last, key);
+        varint::put(&mut self.bytes, shared as u64);
+        varint::put(&mut self.bytes, (key.len() - shared) as u64);
+        self.bytes.extend_from_slice(&key[shared..]);
+        varint::put(&mut self.bytes, number);
+        key.clone_into(&mut self.last);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn finish(self) -> KeyList {
+        KeyList { bytes: self.bytes.into_boxed_slice().into() }
+    }
+}
+
+/// The shortest start of `key` that still comes after `before`; all of it if they are equal.
+pub(super) fn separator<'a>(before: &[u8], key: &'a [u8]) -> &'a [u8] {
+    &key[..key.len().min(shared_len(before, key) + 1)]
+}
+
+fn shared_len(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}

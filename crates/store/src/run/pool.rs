@@ -1,0 +1,50 @@
+//! Accounting for memory.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+/// A share of a node's budget. It never waits: whoever is refused must spill.
+#[derive(Clone)]
+pub struct Pool {
+    limit: usize,
+    used: Arc<AtomicUsize>,
+}
+
+/// Bytes charged to a pool until this is dropped.
+pub struct Lease {
+    pool: Pool,
+    bytes: usize,
+}
+
+impl Pool {
+    /// An empty pool of `limit` bytes.
+    pub fn new(limit: usize) -> Self {
+        Self { limit, used: Arc::default() }
+    }
+
+    /// Charges `bytes`, if there is room.
+    pub fn lease(&self, bytes: usize) -> Option<Lease> {
+        let grown = |used: usize| Some(used + bytes).filter(|&used| used <= self.limit);
+        self.used.fetch_update(Relaxed, Relaxed, grown).ok()?;
+        Some(Lease { pool: self.clone(), bytes })
+    }
+
+    /// Charges memory that is in use already, room or not.
+    pub fn charge(&self, bytes: usize) -> Lease {
+        self.used.fetch_add(bytes, Relaxed);
+        Lease { pool: self.clone(), bytes }
+    }
+
+    /// Its size.
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.pool.used.fetch_sub(self.bytes, Relaxed);
+    }
+}

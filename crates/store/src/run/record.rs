@@ -1,0 +1,84 @@
+//! One pair in a run, and the order of all pairs.
+
+use super::varint;
+
+/// A pair, with what decides its place among its key's values.
+///
+/// The derived order is the order of every run. It is total, and nothing in it depends on where or
+/// when a record was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Record<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// The place that the job asked for.
+    pub order: u64,
+    /// The task or group that made it.
+    pub unit: u64,
+    /// Its place within that unit.
+    pub sequence: u64,
+    /// Whether the pair lies in a file of its own, and the value only says where.
+    pub large: bool,
+    /// The value.
+    pub value: &'a [u8],
+}
+
+/// The first 15 bytes of a key and its length up to 16, which settle most comparisons without a
+/// look at the key itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Prefix(u128);
+
+impl<'a> Record<'a> {
+    /// Appends its bytes.
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        varint::put(out, (self.key.len() as u64) << 1 | u64::from(self.large));
+        varint::put(out, self.value.len() as u64);
+        varint::put(out, self.order);
+        varint::put(out, self.unit);
+        varint::put(out, self.sequence);
+        out.extend_from_slice(self.key);
+        out.extend_from_slice(self.value);
+    }
+
+    /// Reads the record that `bytes` start with, and moves past it. Gives nothing if it is cut short.
+    #[inline]
+    pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
+        let tagged = varint::get(bytes)?;
+        let value_len = usize::try_from(varint::get(bytes)?).ok()?;
+        let (order, unit, sequence) =
+            (varint::get(bytes)?, varint::get(bytes)?, varint::get(bytes)?);
+        let key = bytes.split_off(..usize::try_from(tagged >> 1).ok()?)?;
+        let value = bytes.split_off(..value_len)?;
+        Some(Self { key, order, unit, sequence, large: tagged & 1 == 1, value })
+    }
+}
+
+impl Prefix {
+    /// After every key's.
+    pub const END: Self = Self(u128::MAX);
+
+    #[inline]
+    pub fn of(key: &[u8]) -> Self {
+        if let Some(first) = key.first_chunk::<16>() {
+            return Self(u128::from_be_bytes(*first) & !0xff | 16);
+        }
+        // Two overlapping loads are quicker than a copy of unknown length.
+        let bytes = match (key.first_chunk::<8>(), key.last_chunk::<8>()) {
+            (Some(first), Some(last)) => {
+                let last = u128::from(u64::from_be_bytes(*last)) << (8 * (16 - key.len()));
+                u128::from(u64::from_be_bytes(*first)) << 64 | last
+            }
+            _ => key
+                .iter()
+                .zip(0..)
+                .fold(0, |all, (&byte, at)| all | u128::from(byte) << (120 - 8 * at)),
+        };
+        Self(bytes | key.len() as u128)
+    }
+
+    /// Whether another key with this prefix must be the same key.
+    #[inline]
+    pub fn is_whole_key(self) -> bool {
+        (self.0 as u8) < 16
+    }
+}

@@ -1,0 +1,156 @@
+//! Weighted samples of keys, from which key ranges are cut before a byte moves.
+
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::keys::{KeyList, KeyReader, KeyWriter};
+
+/// Distinct, ascending keys, each standing for a number of bytes.
+///
+/// One key is drawn from every stride of bytes, from a random start. So the weight of any range of
+/// keys is right on average, errors cancel when many sketches are added up, and a key heavier than
+/// a stride is never missed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch(KeyList);
+
+/// How fine a sketch is to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// The bytes that one sample stands for.
+    pub stride: u64,
+    /// The stride is doubled for as long as the sketch is larger than this.
+    pub max_bytes: u32,
+}
+
+/// Draws a sketch from ascending keys.
+pub(super) struct Sampler {
+    resolution: Resolution,
+    seed: u64,
+    /// Bytes to pass before the next sample.
+    until_next: u64,
+    /// The latest sample, which may still gain weight.
+    open: Option<(Vec<u8>, u64)>,
+    closed: KeyWriter,
+}
+
+impl Sketch {
+    /// Starts before the first sample, whose number is its weight.
+    pub fn reader(&self) -> KeyReader<'_> {
+        self.0.reader()
+    }
+
+    /// The bytes that it stands for.
+    pub fn weight(&self) -> u64 {
+        let mut samples = self.reader();
+        std::iter::from_fn(|| samples.advance()).fold(0, u64::saturating_add)
+    }
+
+    /// Its size in memory.
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    /// The samples whose keys are wanted.
+    #[must_use]
+    pub fn filter(&self, wanted: impl Fn(&[u8]) -> bool) -> Self {
+        let (mut samples, mut kept) = (self.reader(), KeyWriter::default());
+        while let Some(weight) = samples.advance() {
+            if wanted(samples.key()) {
+                kept.push(samples.key(), weight);
+            }
+        }
+        Self(kept.finish())
+    }
+
+    /// The sum of two sketches, drawn again at `resolution` if either is finer. Sketches that are
+    /// drawn apart and added later should have different seeds.
+    #[must_use]
+    pub fn plus(&self, other: &Self, resolution: Resolution, seed: u64) -> Self {
+        let mut sum = Sampler::new(resolution, seed ^ (self.bytes() + other.bytes()) as u64);
+        let (mut ours, mut theirs) = (self.reader(), other.reader());
+        let (mut our_weight, mut their_weight) = (ours.advance(), theirs.advance());
+        loop {
+            let ours_first = their_weight.is_none() || ours.key() <= theirs.key();
+            match (our_weight, their_weight) {
+                (Some(weight), _) if ours_first => {
+                    sum.add(ours.key(), weight);
+                    our_weight = ours.advance();
+                }
+                (_, Some(weight)) => {
+                    sum.add(theirs.key(), weight);
+                    their_weight = theirs.advance();
+                }
+                _ => return sum.finish(),
+            }
+        }
+    }
+}
+
+impl<K: AsRef<[u8]>> FromIterator<(K, u64)> for Sketch {
+    fn from_iter<I: IntoIterator<Item = (K, u64)>>(samples: I) -> Self {
+        Self(samples.into_iter().collect())
+    }
+}
+
+impl Resolution {
+    /// For one run: enough samples that a few runs can be cut for many reducers, at about a
+    /// thousandth of a large run's size.
+    pub(super) fn for_run(bytes: u64) -> Self {
+        let max_bytes = (bytes / 64).clamp(1 << 12, 1 << 20) as u32;
+        Self { stride: (bytes / 256).clamp(256, 16 << 10).min(bytes / 16), max_bytes }
+    }
+}
+
+impl Sampler {
+    pub fn new(mut resolution: Resolution, seed: u64) -> Self {
+        resolution.stride = resolution.stride.max(1);
+        let until_next = xxh3_64_with_seed(&[], seed) % resolution.stride;
+        Self { resolution, seed, until_next, open: None, closed: KeyWriter::default() }
+    }
+
+    #[inline]
+    pub fn add(&mut self, key: &[u8], weight: u64) {
+        match weight.checked_sub(self.until_next) {
+            Some(beyond @ 1..) => self.draw(key, beyond),
+            _ => self.until_next -= weight,
+        }
+    }
+
+    pub fn finish(mut self) -> Sketch {
+        if let Some((key, weight)) = self.open {
+            self.closed.push(&key, weight);
+        }
+        Sketch(self.closed.finish())
+    }
+
+    fn draw(&mut self, key: &[u8], beyond: u64) {
+        let stride = self.resolution.stride;
+        let weight = beyond.div_ceil(stride).saturating_mul(stride);
+        self.until_next = weight - beyond;
+        match &mut self.open {
+            Some((open, total)) if open == key => *total = total.saturating_add(weight),
+            open => {
+                if let Some((key, weight)) = open.replace((key.to_vec(), weight)) {
+                    self.closed.push(&key, weight);
+                }
+                // A few long keys must always fit, or halving would leave nothing.
+                if self.closed.bytes() > self.resolution.max_bytes as usize + 4 * key.len() {
+                    self.halve();
+                }
+            }
+        }
+    }
+
+    fn halve(&mut self) {
+        let Some(stride) = self.resolution.stride.checked_mul(2) else { return };
+        let coarser =
+            Self::new(Resolution { stride, ..self.resolution }, self.seed.wrapping_add(1));
+        let drawn = mem::replace(self, coarser).finish();
+        let mut samples = drawn.reader();
+        while let Some(weight) = samples.advance() {
+            self.add(samples.key(), weight);
+        }
+    }
+}

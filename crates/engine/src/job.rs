@@ -13,8 +13,9 @@ mod pairs;
 mod plan;
 
 pub use anyhow::{Error, Result};
-pub use context::{Context, LargePair, Node};
+pub use context::{Context, Counters, LargePair, Node};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
+pub(crate) use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
 pub use plan::{FileStamp, Input, Plan, Setting};
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,11 @@ impl Stage {
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+
+    /// The stage that feeds this one, unless map tasks do.
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
     }
 }
 

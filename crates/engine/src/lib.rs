@@ -2,11 +2,19 @@
 //!
 //! Implement [`Job`], and hand it to `run` with the user's cluster options.
 
+mod assignment;
+mod attempt;
 pub mod job;
+pub mod launch;
 pub mod launcher;
 pub mod options;
 pub mod process;
 pub mod protocol;
+mod run;
+pub mod serial;
+pub mod shape;
 
+pub use assignment::Assignment;
 pub use job::Job;
 pub use options::ClusterOptions;
+pub use run::run;

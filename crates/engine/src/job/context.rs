@@ -1,6 +1,7 @@
 //! What a call into a job may know about where it runs.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
         Arc, Condvar, Mutex, PoisonError,
@@ -13,8 +14,11 @@ use std::{
 #[derive(Clone)]
 pub struct Context {
     node: Arc<Node>,
-    cancelled: Arc<AtomicBool>,
+    call: Arc<Call>,
 }
+
+/// Sums that a job keeps, by name.
+pub type Counters = BTreeMap<String, u64>;
 
 /// What all calls on one node have in common. Jobs need this only for their own tests.
 pub struct Node {
@@ -23,17 +27,30 @@ pub struct Node {
     threads: usize,
     memory_bytes: u64,
     read_bytes: AtomicU64,
-    large_pair_held: Mutex<bool>,
-    large_pair_freed: Condvar,
+    building: Arc<Gate>,
+    loading: Arc<Gate>,
 }
 
 /// The right to hold a pair larger than [`Context::scratch_bytes`], until dropped.
-pub struct LargePair(Arc<Node>);
+pub struct LargePair(Arc<Gate>);
+
+#[derive(Default)]
+struct Call {
+    cancelled: AtomicBool,
+    counters: Mutex<Counters>,
+}
+
+/// A lock whose guard may pass from thread to thread.
+#[derive(Default)]
+struct Gate {
+    held: Mutex<bool>,
+    freed: Condvar,
+}
 
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, cancelled: Arc::default() }
+        Self { node, call: Arc::default() }
     }
 
     /// [`Plan::data`](super::Plan::data).
@@ -65,10 +82,16 @@ impl Context {
 
     /// Waits until no other map call on this node is building a pair larger than its scratch space.
     pub fn hold_large_pair(&self) -> LargePair {
-        let held = self.node.large_pair_held.lock().unwrap_or_else(PoisonError::into_inner);
-        let freed = self.node.large_pair_freed.wait_while(held, |held| *held);
-        *freed.unwrap_or_else(PoisonError::into_inner) = true;
-        LargePair(self.node.clone())
+        self.node.building.enter()
+    }
+
+    /// Adds to a sum that the report shows under `counters`. Only attempts that count are added.
+    pub fn count(&self, name: &str, amount: u64) {
+        let mut counters = self.call.counters.lock().unwrap_or_else(PoisonError::into_inner);
+        match counters.get_mut(name) {
+            Some(sum) => *sum = sum.saturating_add(amount),
+            None => drop(counters.insert(name.to_owned(), amount)),
+        }
     }
 
     /// Adds to the report's count of bytes read from shared storage.
@@ -79,12 +102,29 @@ impl Context {
     /// Whether the call's result is no longer wanted. Emitting and reading pairs then fail, so only
     /// a call that can go long without either needs to ask.
     pub fn is_cancelled(&self) -> bool {
-        self.cancelled.load(Ordering::Relaxed)
+        self.call.cancelled.load(Ordering::Relaxed)
     }
 
     /// Tells the call that its result is no longer wanted.
     pub fn cancel(&self) {
-        self.cancelled.store(true, Ordering::Relaxed);
+        self.call.cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// What has been counted since this was last asked.
+    pub fn take_counters(&self) -> Counters {
+        std::mem::take(&mut self.call.counters.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Waits until no other reducer on this node has a large pair before it.
+    pub(crate) fn load_large_pair(&self) -> LargePair {
+        self.node.loading.enter()
+    }
+
+    /// Fails if the call has been cancelled.
+    #[inline]
+    pub(crate) fn check_wanted(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_cancelled(), "the call was cancelled");
+        Ok(())
     }
 }
 
@@ -102,8 +142,8 @@ impl Node {
             threads: threads.max(1),
             memory_bytes,
             read_bytes: AtomicU64::new(0),
-            large_pair_held: Mutex::new(false),
-            large_pair_freed: Condvar::new(),
+            building: Arc::default(),
+            loading: Arc::default(),
         })
     }
 
@@ -113,9 +153,17 @@ impl Node {
     }
 }
 
+impl Gate {
+    fn enter(self: &Arc<Self>) -> LargePair {
+        let held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        *self.freed.wait_while(held, |held| *held).unwrap_or_else(PoisonError::into_inner) = true;
+        LargePair(self.clone())
+    }
+}
+
 impl Drop for LargePair {
     fn drop(&mut self) {
-        *self.0.large_pair_held.lock().unwrap_or_else(PoisonError::into_inner) = false;
-        self.0.large_pair_freed.notify_one();
+        *self.0.held.lock().unwrap_or_else(PoisonError::into_inner) = false;
+        self.0.freed.notify_one();
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 ///
 /// A key's values reach its reducer by ascending `order`. Equal ones come in the order of their
 /// tasks, then as emitted; after [`Job::chain`](super::Job::chain), in the order of their groups,
-/// then of their bytes.
+/// then in a fixed order, which for pairs under 16 KiB is that of their bytes.
 ///
 /// Pairs of up to 64 KiB travel in memory. Larger ones, up to [`Context::max_pair_bytes`], go by
 /// way of shared storage.
@@ -117,4 +117,10 @@ impl Values<'_, '_> {
     pub fn next_value(&mut self) -> Result<Option<&[u8]>> {
         Ok(self.next_pair()?.map(|pair| pair.value))
     }
+}
+
+/// Orders chained values that tie on key, order and group. When they were emitted depends on where
+/// ranges were cut, so only their content can decide. Small ones are left to be compared in place.
+pub(crate) fn chained_sequence(key: &[u8], value: &[u8]) -> u64 {
+    if key.len() + value.len() < 16 << 10 { 0 } else { xxhash_rust::xxh3::xxh3_64(value) | 1 }
 }

@@ -1,0 +1,37 @@
+//! Giving a job's call a few chances.
+
+use std::{thread, time::Duration};
+
+use anyhow::Result;
+
+use crate::job::{Context, Job, TaskId};
+
+/// The pause before each further attempt.
+const PAUSES: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(200), Duration::from_secs(1)];
+
+/// Makes attempts until one succeeds, the call is cancelled, or there have been enough.
+pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut pauses = PAUSES.into_iter();
+    loop {
+        let error = match attempt() {
+            Ok(done) => return Ok(done),
+            Err(error) => error,
+        };
+        cx.take_counters();
+        // Damaged data stays damaged: it is for the leader to have it made again.
+        let damage =
+            matches!(error.downcast_ref(), Some(logstep_store::run::Error::Damaged { .. }));
+        match pauses.next() {
+            _ if damage || cx.is_cancelled() => return Err(error),
+            Some(pause) => thread::sleep(pause),
+            None => return Err(error.context(format!("tried {} times", PAUSES.len() + 1))),
+        }
+    }
+}
+
+/// Names a task that failed, with its input.
+pub fn task_failed(job: &dyn Job, task: TaskId, cx: &Context) -> String {
+    let input = job.describe(task, cx).map(|input| format!(" ({input})")).unwrap_or_default();
+    format!("task {task}{input} failed")
+}

@@ -1,0 +1,211 @@
+//! The reference run: the job's answer by the plainest means.
+//!
+//! One process keeps pairs in a vector and sorts it. It shares no code with the shuffle, the runs
+//! or the commit log, so that agreeing with it means something. It has no memory budget: it holds
+//! the pairs of a few groups at a time, and all pairs of the last stage.
+
+mod heap;
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Seek, Write},
+    ops::Range,
+    os::unix::fs::symlink,
+    path::{self, Path},
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+};
+
+use anyhow::{Context as _, Result, bail};
+use heap::Heap;
+use logstep_store::storage::sync_dir;
+
+use crate::{
+    Assignment, ClusterOptions, Job, attempt,
+    job::{Context, FileStamp, Layout, Node, Pairs, Part, Plan, Stage, TaskId, WrittenPart},
+    launch,
+    shape::Shape,
+};
+
+/// Runs a job in this process, and commits its output.
+pub fn run(assignment: &Assignment) -> Result<()> {
+    let Assignment { job, output, options, .. } = assignment;
+    launch::check_output_is_free(output)?;
+    let plan = job.plan()?;
+    let mut name = std::ffi::OsString::from(".");
+    name.extend([output.file_name().unwrap_or_default(), ".serial-".as_ref()]);
+    name.push(std::process::id().to_string());
+    let scratch = output.with_file_name(name);
+
+    let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
+        let staging = scratch.join("output");
+        serial.write(&staging)?;
+        launch::check_output_is_free(output)?;
+        let commit = || {
+            sync_dir(&staging)?;
+            fs::rename(&staging, output)?;
+            output.parent().map_or(Ok(()), sync_dir)
+        };
+        commit().with_context(|| format!("cannot create {}", output.display()))
+    });
+    let _ = fs::remove_dir_all(&scratch);
+    done
+}
+
+struct Serial<'a> {
+    job: &'a dyn Job,
+    plan: Plan,
+    shape: Shape,
+    node: Arc<Node>,
+    threads: usize,
+}
+
+impl<'a> Serial<'a> {
+    fn new(
+        job: &'a dyn Job,
+        mut plan: Plan,
+        scratch: &Path,
+        options: &ClusterOptions,
+    ) -> Result<Self> {
+        let shared = scratch.join("shared");
+        fs::create_dir_all(&shared)
+            .with_context(|| format!("cannot create {}", shared.display()))?;
+        for (name, file) in launch::name_shared_files(&plan)? {
+            FileStamp::of(file)?;
+            symlink(path::absolute(file)?, shared.join(name)).with_context(|| {
+                format!("cannot link {} into {}", file.display(), shared.display())
+            })?;
+        }
+        let cores = || thread::available_parallelism().map_or(1, usize::from);
+        let threads = options.threads.map_or_else(cores, usize::from);
+        let data = std::mem::take(&mut plan.data);
+        let node = Node::new(data, shared, threads, options.memory.unwrap_or(16 << 30));
+        Ok(Self { job, shape: Shape::of(&plan)?, plan, node, threads })
+    }
+
+    fn write(&self, staging: &Path) -> Result<()> {
+        let pairs = self.last_stage()?;
+        let cx = Context::new(self.node.clone());
+        let (name, header) = match &self.plan.layout {
+            Layout::Parts => ("part-00000", Vec::new()),
+            Layout::Joined(name) => (name.as_str(), self.job.header(&cx)?),
+        };
+        let unwritable = || format!("cannot write in {}", staging.display());
+        fs::create_dir(staging).with_context(unwritable)?;
+        let (mut file, note) = attempt::retry(&cx, || {
+            let mut file =
+                BufWriter::new(File::create(staging.join(name)).with_context(unwritable)?);
+            file.write_all(&header).with_context(unwritable)?;
+            let mut part = Part::new(&mut file);
+            self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)?;
+            let note = part.note;
+            Ok((file, note))
+        })
+        .context("the reducer failed")?;
+
+        let offset = header.len() as u64;
+        let bytes = file.stream_position().with_context(unwritable)? - offset;
+        let finish = self.job.finish(&[WrittenPart { offset, bytes, note }], &cx)?;
+        let mut complete = || {
+            file.write_all(&finish.trailer)?;
+            file.flush()?;
+            file.get_ref().sync_all()?;
+            finish.files.iter().try_for_each(|(name, bytes)| {
+                let mut file = File::create(staging.join(name))?;
+                file.write_all(bytes)?;
+                file.sync_all()
+            })
+        };
+        complete().with_context(unwritable)
+    }
+
+    /// All pairs of the last stage, sorted.
+    fn last_stage(&self) -> Result<Heap> {
+        if self.shape.is_last(Stage::FIRST) {
+            return Ok(Heap::sorted(self.each(0..self.plan.tasks, |task| self.map(task))?));
+        }
+        let groups = self.shape.groups(Stage::FIRST).len();
+        // Threads take whole groups if there are enough, and otherwise the tasks of one.
+        let chained = if groups >= self.threads as u64 {
+            self.each(0..groups, |group| {
+                let mapped = self.shape.tasks_of(group..group + 1).map(|task| self.map(task));
+                self.chain(Stage::FIRST, group, &Heap::sorted(mapped.collect::<Result<_>>()?))
+            })?
+        } else {
+            let chain = |group| {
+                let mapped =
+                    self.each(self.shape.tasks_of(group..group + 1), |task| self.map(task))?;
+                self.chain(Stage::FIRST, group, &Heap::sorted(mapped))
+            };
+            (0..groups).map(chain).collect::<Result<_>>()?
+        };
+        let mut middle = self.shape.stages().skip(1).filter(|&stage| !self.shape.is_last(stage));
+        middle.try_fold(Heap::sorted(chained), |pairs, stage| {
+            Ok(Heap::sorted(vec![self.chain(stage, 0, &pairs)?]))
+        })
+    }
+
+    fn map(&self, task: u64) -> Result<Heap> {
+        let cx = Context::new(self.node.clone());
+        let attempt = || {
+            let mut mapped = Heap::for_task(task);
+            self.job.map(TaskId(task), &mut mapped, &cx)?;
+            if !self.plan.combine || mapped.is_empty() {
+                return Ok(mapped);
+            }
+            let (mapped, mut combined) = (Heap::sorted(vec![mapped]), Heap::for_task(task));
+            self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, &cx)?;
+            Ok(combined)
+        };
+        attempt::retry(&cx, attempt)
+            .with_context(|| attempt::task_failed(self.job, TaskId(task), &cx))
+    }
+
+    fn chain(&self, stage: Stage, group: u64, pairs: &Heap) -> Result<Heap> {
+        let cx = Context::new(self.node.clone());
+        attempt::retry(&cx, || {
+            let mut chained = Heap::for_group(group);
+            if !pairs.is_empty() {
+                self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)?;
+            }
+            Ok(chained)
+        })
+        .with_context(|| format!("the reducer of group {group} failed"))
+    }
+
+    /// Does `work` for each number, on all threads, until one fails.
+    fn each(
+        &self,
+        numbers: Range<u64>,
+        work: impl Fn(u64) -> Result<Heap> + Sync,
+    ) -> Result<Vec<Heap>> {
+        let (next, failure) = (AtomicU64::new(numbers.start), Mutex::new(None));
+        let worker = || {
+            let mut all = Heap::default();
+            while let number = next.fetch_add(1, Ordering::Relaxed)
+                && number < numbers.end
+            {
+                match work(number) {
+                    Ok(pairs) => all.append(pairs),
+                    Err(error) => {
+                        next.store(numbers.end, Ordering::Relaxed);
+                        failure.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(error);
+                    }
+                }
+            }
+            all
+        };
+        let heaps: Result<_, _> = thread::scope(|scope| {
+            let workers: Vec<_> = (0..self.threads).map(|_| scope.spawn(worker)).collect();
+            workers.into_iter().map(|worker| worker.join()).collect()
+        });
+        match (failure.into_inner().unwrap_or_else(PoisonError::into_inner), heaps) {
+            (Some(error), _) => Err(error),
+            (None, Err(_)) => bail!("the job panicked"),
+            (None, Ok(heaps)) => Ok(heaps),
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 mod command {
     pub mod completions;
+    pub mod index;
     pub mod score;
     pub mod simulate;
 }
@@ -23,6 +24,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Simulate(command::simulate::Args),
+    Index(command::index::Args),
     Score(command::score::Args),
     Completions(command::completions::Args),
 }
@@ -36,6 +38,7 @@ Exit status:
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Simulate(args) => args.run(),
+        Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Completions(args) => args.run(),
     };

@@ -88,9 +88,9 @@ impl<'a> Aligner<'a> {
     }
 
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
-    pub fn align<'q>(
+    pub fn align(
         &mut self,
-        reads: impl Iterator<Item = Query<'q>>,
+        reads: &[Query],
         pairs: Option<InsertSize>,
         out: &mut Alignments,
     ) {

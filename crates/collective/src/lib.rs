@@ -3,5 +3,6 @@
 //! Nothing here opens a socket, reads a clock or knows what a key is. Inputs are `handle_*`,
 //! outputs are `poll_*`, and the simulator runs the very code that a cluster does.
 
+pub mod membership;
 pub mod topology;
 pub mod view;

@@ -1,0 +1,391 @@
+//! Which hosts take part: failure detection, joining, and the choice of the next view.
+//!
+//! Every host runs one [`Membership`]. None is a master, and each talks to O(log H) others.
+//!
+//! - Members exchange heartbeats with their two neighbours in the view, and with nobody else.
+//! - Whoever has a reason for a change posts a notice and starts a roll call. Both spread by
+//!   gossip, the answers as one bit a host.
+//! - From the answers, the most senior host that will stay works out the next view, and appends
+//!   it to the commit log. Storage alone decides: all that happens here is about speed, and a
+//!   wrong suspicion can cost time but never safety.
+//!
+//! Call `handle_*` with the time, then [`Membership::poll_action`] until it is empty, and
+//! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the record that opens an
+//! epoch, and `E` says how a launch ended. Both are only passed along.
+
+mod bits;
+mod config;
+mod interface;
+mod links;
+mod member;
+mod message;
+mod outsider;
+mod probe;
+mod roll;
+mod verdict;
+
+use std::{collections::VecDeque, time::Duration};
+
+pub use config::{Config, Roster, Seat};
+pub use interface::{Action, LinkEvent, Local, Reply, Sighting, Waiting};
+pub use message::Message;
+
+use self::{
+    config::Timing,
+    links::Links,
+    member::Member,
+    message::{Body, Header},
+    outsider::Outsider,
+    probe::Probe,
+    roll::Roll,
+};
+use crate::view::{Epoch, Host, View};
+
+/// One host's part in deciding who takes part.
+#[derive(Debug)]
+pub struct Membership<O, E> {
+    site: Site,
+    role: Role,
+    opening: Option<O>,
+    /// The epoch that had already ended when this host started. That ending is not ours.
+    bygone: Option<Epoch>,
+    errands: Errands,
+    stopping: bool,
+    ended: bool,
+    actions: VecDeque<Action<O, E>>,
+    /// By the caller's clock.
+    last_input: Duration,
+    last_step: Duration,
+    next_beat: Duration,
+    /// Whether an input awaits the next step.
+    stirred: bool,
+}
+
+/// What a host knows, whether it is a member or not.
+#[derive(Debug)]
+struct Site {
+    config: Config,
+    timing: Timing,
+    /// Time spent awake. It all but stands still while this host is paused or starved, so that
+    /// the host does not blame others for its own absence.
+    now: Duration,
+    /// This host's entry, as it would stand in the next view.
+    entry: Host,
+    /// Whether nodes are being started that are worth a short wait.
+    settling: bool,
+    links: Links,
+    roll: Roll,
+    probe: Probe,
+}
+
+#[derive(Debug)]
+enum Role {
+    Member(Member),
+    Outsider(Outsider),
+}
+
+/// What a role wants from the world after a step.
+#[derive(Debug)]
+enum Wish {
+    Propose(View),
+    Knock(Vec<Host>),
+    Approach,
+}
+
+/// Visits to the commit log, one at a time.
+#[derive(Debug, Default)]
+struct Errands {
+    under_way: bool,
+    last_return: Duration,
+    look_now: bool,
+    /// A proposal that came to nothing is not repeated at once.
+    no_proposal_before: Duration,
+}
+
+impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
+    /// Starts as an outsider, given a first look at the commit log.
+    pub fn new(config: Config, now: Duration, first: Sighting<O, E>) -> Self {
+        let timing = Timing::new(&config);
+        let view = first.opening.as_ref().map(AsRef::as_ref);
+        let site = Site {
+            timing,
+            now: Duration::ZERO,
+            entry: config.host.clone(),
+            settling: true,
+            links: Links::new(config.roster.overlay(config.seat)),
+            roll: Roll::new(view, &config.roster, Duration::ZERO),
+            probe: Probe::default(),
+            config,
+        };
+        Self {
+            site,
+            role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.pulse)),
+            bygone: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
+            opening: first.opening,
+            errands: Errands::default(),
+            stopping: false,
+            ended: false,
+            actions: VecDeque::new(),
+            last_input: now,
+            last_step: now,
+            next_beat: now,
+            stirred: true,
+        }
+    }
+
+    /// A message from another host.
+    pub fn handle_message(&mut self, now: Duration, message: Message<O, E>) {
+        self.advance(now);
+        let Message { header, body } = message;
+        let Site { config, links, timing, now, .. } = &mut self.site;
+        if !config.is_peer(&header) {
+            return;
+        }
+        let news = links.handle_header(&header, *now);
+        self.stirred |= news || !matches!(body, Body::Beat);
+        match body {
+            Body::Beat => {}
+            Body::Ping => links.handle_ping(header.seat, *now + timing.suspect_after),
+            Body::Opened(opening) => self.adopt(opening),
+            Body::Gossip(gossip) if header.epoch == self.epoch() => {
+                self.site.roll.merge(&gossip, self.site.now);
+            }
+            Body::Gossip(_) => {}
+            Body::Ended { epoch, ending } => self.end_epoch(epoch, ending),
+            Body::Refused(ending) if header.epoch == self.epoch() => self.refuse(ending),
+            Body::Refused(_) => {}
+        }
+    }
+
+    /// News of the link that [`Action::Dial`] asked for.
+    pub fn handle_link(&mut self, now: Duration, seat: Seat, event: LinkEvent) {
+        self.advance(now);
+        self.stirred = true;
+        self.site.links.handle_event(seat, event, self.site.now);
+    }
+
+    /// News from this host's own nodes, or from its user.
+    pub fn handle_local(&mut self, now: Duration, local: Local<E>) {
+        self.advance(now);
+        self.stirred = true;
+        let view = self.opening.as_ref().map(AsRef::as_ref);
+        match (local, &mut self.role) {
+            (Local::Nodes { nodes, settling }, _) => {
+                self.site.entry.nodes = nodes;
+                self.site.settling = settling;
+            }
+            (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
+            (Local::Busy(busy), Role::Member(member)) => member.busy = busy,
+            (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
+                if let Some(view) = view.filter(|view| view.epoch == epoch) {
+                    member.handle_broken_link(&self.site, view, peer.host, timed_out);
+                }
+            }
+            (Local::Fenced, _) => self.errands.look_now = true,
+            (Local::Stop, Role::Member(_)) => self.site.roll.raise_stop(),
+            (Local::Ended(ending), Role::Member(_)) => self.end_epoch(self.epoch(), ending),
+            _ => {}
+        }
+    }
+
+    /// The outcome of a request to storage, or of a knock.
+    pub fn handle_reply(&mut self, now: Duration, reply: Reply<O, E>) {
+        self.advance(now);
+        self.stirred = true;
+        match reply {
+            Reply::Probed { answered } => self.site.probe.handle_reply(answered, self.site.now),
+            Reply::Knocked { all_gone } => {
+                if let Role::Outsider(outsider) = &mut self.role {
+                    outsider.handle_knock(all_gone, self.site.now);
+                }
+            }
+            Reply::Refused(ending) => {
+                self.errands.under_way = false;
+                self.refuse(ending);
+            }
+            Reply::Looked(sighting) => {
+                self.errands.under_way = false;
+                self.errands.last_return = self.site.now;
+                if let Some(sighting) = sighting {
+                    self.handle_sighting(sighting);
+                }
+            }
+        }
+    }
+
+    /// Acts on all inputs since the last call. Taking them in batches keeps gossip cheap.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        self.advance(now);
+        if self.ended {
+            return;
+        }
+        self.last_step = now;
+        self.stirred = false;
+        let beat = now >= self.next_beat;
+        if beat {
+            self.next_beat = now + self.site.timing.beat;
+        }
+        self.play_role(beat);
+        self.talk();
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Duration {
+        let timing = &self.site.timing;
+        self.last_step + if self.stirred && !self.ended { timing.batch } else { timing.idle }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action<O, E>> {
+        self.actions.pop_front()
+    }
+
+    /// Whether this host is in the latest view that it knows.
+    pub fn is_member(&self) -> bool {
+        matches!(self.role, Role::Member(_))
+    }
+
+    /// What holds this host up, for people.
+    pub fn waiting_for(&self) -> Option<Waiting> {
+        if self.site.is_stalled() {
+            return Some(Waiting::Storage);
+        }
+        match &self.role {
+            Role::Member(_) => self.site.roll.awaited_members(self.site.now, &self.site.timing),
+            Role::Outsider(outsider) => outsider.waiting_for(&self.site),
+        }
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.opening.as_ref().map_or(Epoch(0), |opening| opening.as_ref().epoch)
+    }
+
+    fn advance(&mut self, now: Duration) {
+        self.site.now += now.saturating_sub(self.last_input).min(2 * self.site.timing.idle);
+        self.last_input = self.last_input.max(now);
+    }
+
+    fn play_role(&mut self, beat: bool) {
+        let (site, errands) = (&mut self.site, &mut self.errands);
+        let view = self.opening.as_ref().map(AsRef::as_ref);
+        let may_propose = !errands.under_way && site.now >= errands.no_proposal_before;
+        let (wish, look_every, probe_every) = match (&mut self.role, view) {
+            (Role::Member(member), Some(view)) => {
+                if site.roll.stop() && !std::mem::replace(&mut self.stopping, true) {
+                    self.actions.push_back(Action::Stop);
+                }
+                let wish = member.step(site, view, beat, may_propose);
+                (wish, member.look_every(), member.probe_every(site))
+            }
+            (Role::Outsider(outsider), view) => {
+                let wish = outsider.step(site, view, beat, may_propose);
+                (wish, Some(outsider.look_every(site)), site.timing.probe_rarely)
+            }
+            (Role::Member(_), None) => unreachable!("a member has a view"),
+        };
+        match wish {
+            Some(Wish::Propose(view)) => {
+                errands.under_way = true;
+                errands.no_proposal_before = site.now + site.timing.quiet;
+                self.actions.push_back(Action::Propose(view));
+            }
+            Some(Wish::Knock(hosts)) => self.actions.push_back(Action::Knock(hosts)),
+            Some(Wish::Approach) => self.actions.extend(self.opening.clone().map(Action::Approach)),
+            None => {}
+        }
+        let look_due = look_every.is_some_and(|period| site.now >= errands.last_return + period);
+        if !errands.under_way && (look_due || errands.look_now) {
+            (errands.under_way, errands.look_now) = (true, false);
+            self.actions.push_back(Action::Look);
+        }
+        if site.probe.start_if_due(site.now, probe_every) {
+            self.actions.push_back(Action::Probe);
+        }
+    }
+
+    fn talk(&mut self) {
+        let header = self.site.config.header(self.epoch());
+        let Site { links, roll, now, .. } = &mut self.site;
+        links.maintain(*now, &mut self.actions);
+        links.flush(header, self.opening.as_ref(), roll, &mut self.actions);
+    }
+
+    fn handle_sighting(&mut self, Sighting { opening, ending, pulse }: Sighting<O, E>) {
+        let epoch = opening.as_ref().map(|opening| opening.as_ref().epoch);
+        if let Some(opening) = opening {
+            self.adopt(opening);
+        }
+        if let Role::Outsider(outsider) = &mut self.role {
+            outsider.handle_pulse(pulse, self.site.now);
+        }
+        if let Some((epoch, ending)) = epoch.zip(ending) {
+            self.end_epoch(epoch, ending);
+        }
+    }
+
+    fn adopt(&mut self, opening: O) {
+        let view = opening.as_ref();
+        if view.epoch <= self.epoch() || self.ended {
+            return;
+        }
+        let site = &mut self.site;
+        let before = self.opening.as_ref().map(AsRef::as_ref);
+        let index = view.hosts.iter().position(|host| host.id == site.entry.id);
+        self.role = match (&mut self.role, before, index) {
+            (Role::Member(member), Some(before), Some(index)) => {
+                Role::Member(member.carry_on(site, before, view, index))
+            }
+            (Role::Member(member), Some(before), None) => {
+                self.actions.push_back(Action::Leave);
+                Role::Outsider(Outsider::again(member.evict(site, before), site.now))
+            }
+            (Role::Outsider(outsider), _, Some(index)) => {
+                Role::Member(Member::new(site, view, index, outsider.take_past()))
+            }
+            (Role::Outsider(outsider), _, None) => {
+                Role::Outsider(Outsider::again(outsider.take_past(), site.now))
+            }
+            (Role::Member(_), None, _) => unreachable!("a member has a view"),
+        };
+        site.roll = Roll::new(Some(view), &site.config.roster, site.now);
+        site.links.handle_new_epoch();
+        self.errands.no_proposal_before = Duration::ZERO;
+        if index.is_some() {
+            self.actions.push_back(Action::Enter(opening.clone()));
+            if self.stopping {
+                site.roll.raise_stop();
+            }
+        }
+        self.opening = Some(opening);
+    }
+
+    fn end_epoch(&mut self, epoch: Epoch, ending: E) {
+        if epoch >= self.epoch() && Some(epoch) > self.bygone {
+            self.end(Body::Ended { epoch, ending: ending.clone() }, ending);
+        }
+    }
+
+    fn refuse(&mut self, ending: E) {
+        if !self.is_member() {
+            self.end(Body::Refused(ending.clone()), ending);
+        }
+    }
+
+    fn end(&mut self, farewell: Body<O, E>, ending: E) {
+        if self.ended {
+            return;
+        }
+        self.ended = true;
+        let header: Header = self.site.config.header(self.epoch());
+        for seat in self.site.links.open() {
+            self.actions.push_back(Action::Send(seat, Message { header, body: farewell.clone() }));
+        }
+        self.actions.push_back(Action::End(ending));
+    }
+}
+
+impl Site {
+    fn is_stalled(&self) -> bool {
+        self.probe.is_stalled(self.now, self.timing.suspect_after)
+    }
+}

@@ -1,0 +1,149 @@
+//! What a host is told when it starts, and the waits that follow from it.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    iter::successors,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::message::Header;
+use crate::view::{Epoch, Host};
+
+/// One host's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Every host that the user named.
+    pub roster: Arc<Roster>,
+    /// This host's place among them.
+    pub seat: Seat,
+    /// This host, so far without nodes.
+    pub host: Host,
+    /// The silence after which the others go on without a host.
+    pub suspect_after: Duration,
+    /// How long after the last arrival a launch starts without the missing hosts. `None` waits
+    /// for all.
+    pub start_wait: Option<Duration>,
+}
+
+/// The hosts that the user named, in order. Only hosts with the same roster work together.
+#[derive(Debug)]
+pub struct Roster {
+    addresses: Vec<SocketAddr>,
+    seats: HashMap<SocketAddr, Seat>,
+    fingerprint: u64,
+}
+
+/// A place in the roster. A restarted host has a new name, but the same seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u32);
+
+/// Every wait, in one place.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Timing {
+    pub suspect_after: Duration,
+    /// Between heartbeats.
+    pub beat: Duration,
+    /// Between steps while inputs arrive, and so the delay of gossip at each hop.
+    pub batch: Duration,
+    /// Between steps otherwise.
+    pub idle: Duration,
+    /// Once a roll call has brought no news for this long, every host within reach has answered.
+    pub quiet: Duration,
+    /// Once it has brought none for this long, even a minority has had its turn.
+    pub stale: Duration,
+    /// How long the pulse must stand still before outsiders take over. It outlasts the
+    /// replacement of a silent leader.
+    pub lease: Duration,
+    /// A stay or an epoch shorter than this suggests a fault that has not gone away.
+    pub brief: Duration,
+    /// Between the storage probes of the few hosts that may have to judge others.
+    pub probe_often: Duration,
+    /// Between those of the rest: about a hundred a second over the whole cluster.
+    pub probe_rarely: Duration,
+}
+
+impl Config {
+    pub(super) fn header(&self, epoch: Epoch) -> Header {
+        Header { fingerprint: self.roster.fingerprint, seat: self.seat, id: self.host.id, epoch }
+    }
+
+    pub(super) fn is_peer(&self, header: &Header) -> bool {
+        header.fingerprint == self.roster.fingerprint
+            && header.seat != self.seat
+            && header.seat.index() < self.roster.size()
+    }
+}
+
+impl Roster {
+    /// `fingerprint` is a hash of the addresses and of all else that hosts must agree on.
+    pub fn new(addresses: Vec<SocketAddr>, fingerprint: u64) -> Self {
+        let seats = addresses.iter().copied().zip((0..).map(Seat)).collect();
+        Self { addresses, seats, fingerprint }
+    }
+
+    /// The number of seats.
+    pub fn size(&self) -> usize {
+        self.addresses.len()
+    }
+
+    /// Where the host in a seat listens.
+    pub fn address(&self, seat: Seat) -> SocketAddr {
+        self.addresses[seat.index()]
+    }
+
+    /// The seat of a host, unless it was started with another roster.
+    pub fn seat_of(&self, host: &Host) -> Option<Seat> {
+        self.seats.get(&host.address).copied()
+    }
+
+    /// The seats that gossip with this one: those at a power of four's distance, either way round.
+    /// A small cluster may well lose half its hosts, so there the nearest seats are added.
+    pub(super) fn overlay(&self, seat: Seat) -> BTreeSet<Seat> {
+        let size = self.size();
+        let near = if size <= 64 { 1..4 } else { 1..2 };
+        near.chain(successors(Some(4), |offset| Some(offset * 4)))
+            .take_while(|&offset| offset < size)
+            .flat_map(|offset| [offset, size - offset])
+            .map(|offset| Seat(((seat.index() + offset) % size) as u32))
+            .collect()
+    }
+}
+
+impl Seat {
+    /// For indexing a table with an entry for each seat.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Timing {
+    pub fn new(config: &Config) -> Self {
+        let ms = Duration::from_millis;
+        let hosts = config.roster.size() as u64;
+        let suspect_after = config.suspect_after;
+        let beat = (suspect_after / 8).clamp(ms(20), ms(500));
+        let idle = beat.min(ms(200));
+        let quiet = ms(600 + 3 * hosts.min(1000));
+        Self {
+            suspect_after,
+            beat,
+            batch: ms(5 + hosts.min(1000) / 16).min(idle),
+            idle,
+            quiet,
+            stale: 3 * quiet + ms(1000),
+            lease: 2 * suspect_after + 5 * quiet,
+            brief: 3 * suspect_after + 10 * quiet,
+            probe_often: ms(500),
+            probe_rarely: ms(500.max(10 * hosts)),
+        }
+    }
+
+    /// How long a side waits so that a larger one can go first: the smaller, the longer.
+    pub fn handicap(&self, side: usize, whole: usize) -> Duration {
+        2 * self.quiet + Duration::from_secs(1).mul_f64(1.0 - side as f64 / whole as f64)
+    }
+}

@@ -1,0 +1,135 @@
+//! What goes into the state machine, and what comes out.
+
+use super::{Message, Seat};
+use crate::view::{Epoch, Host, Node, NodeId, View};
+
+/// Something for the caller to do.
+#[derive(Clone, Debug)]
+pub enum Action<O, E> {
+    /// Open a link for sending, and report on it with [`LinkEvent`]s. Each direction has its own.
+    Dial(Seat),
+    /// Close that link, and report nothing more of it.
+    HangUp(Seat),
+    /// Send on that link, in order.
+    Send(Seat, Message<O, E>),
+    /// Make the cheapest request that reaches the file server. Answer with [`Reply::Probed`].
+    Probe,
+    /// Read the pulse and the end of the log. Answer with [`Reply::Looked`].
+    Look,
+    /// Append the record that opens this view, unless the log has moved on to that epoch or has
+    /// ended. Answer with [`Reply::Looked`], whoever won, or with [`Reply::Refused`].
+    Propose(View),
+    /// Find out whether these hosts are provably dead. Answer with [`Reply::Knocked`].
+    Knock(Vec<Host>),
+    /// This host is a member of a new epoch. Tell the nodes.
+    Enter(O),
+    /// This host was left out. Replace the nodes that had entered an epoch.
+    Leave,
+    /// This epoch is under way without us. Load what joining it takes, then say [`Local::Loaded`].
+    Approach(O),
+    /// A member's user wants the job to save and stop. Tell the nodes, now and in every epoch.
+    Stop,
+    /// The launch is over. Finish sending, and exit.
+    End(E),
+}
+
+/// What became of a link for sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// It is open.
+    Up,
+    /// It broke, or could not be opened.
+    Down,
+    /// The machine is there, and says that nothing listens.
+    Refused,
+}
+
+/// News from this host.
+#[derive(Clone, Debug)]
+pub enum Local<E> {
+    /// Its nodes have changed.
+    Nodes {
+        /// Those that listen.
+        nodes: Vec<Node>,
+        /// Whether more are about to. This holds up the whole job, so the caller must bound it.
+        settling: bool,
+    },
+    /// Answers the latest [`Action::Approach`].
+    Loaded,
+    /// The leader says whether a new epoch would throw work away.
+    Busy(bool),
+    /// A node's link failed, so its epoch cannot go on.
+    LinkBroken {
+        /// The epoch.
+        epoch: Epoch,
+        /// The node at the other end.
+        peer: NodeId,
+        /// Whether the link fell silent rather than closed.
+        timed_out: bool,
+    },
+    /// The leader found a record in the log that it did not write.
+    Fenced,
+    /// The user wants the job to save and stop.
+    Stop,
+    /// A node says that the launch is over.
+    Ended(E),
+}
+
+/// The outcome of a request.
+#[derive(Clone, Debug)]
+pub enum Reply<O, E> {
+    /// Answers [`Action::Probe`].
+    Probed {
+        /// Whether the file server did.
+        answered: bool,
+    },
+    /// What the log holds, or `None` if storage failed.
+    Looked(Option<Sighting<O, E>>),
+    /// The proposed view would start a launch, and the job refuses to be launched.
+    Refused(E),
+    /// Answers [`Action::Knock`].
+    Knocked {
+        /// Whether at each address nothing listens, or someone else does.
+        all_gone: bool,
+    },
+}
+
+/// One look at shared storage. It may be stale.
+#[derive(Clone, Debug)]
+pub struct Sighting<O, E> {
+    /// The record of the latest epoch.
+    pub opening: Option<O>,
+    /// How that epoch ended, if it has.
+    pub ending: Option<E>,
+    /// A number that keeps changing while the epoch's leader lives.
+    pub pulse: u64,
+}
+
+/// What holds a host up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// The file system does not answer.
+    Storage,
+    /// So many members have not answered a roll call.
+    Members(usize),
+    /// So many hosts of the roster have not started.
+    Arrivals(usize),
+    /// The job is running, and this host has yet to be let in.
+    Admission,
+    /// The job may be running on hosts that are out of reach.
+    OtherSide,
+}
+
+impl std::fmt::Display for Waiting {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Storage => write!(f, "the file system to answer"),
+            Self::Members(1) => write!(f, "a silent host"),
+            Self::Members(count) => write!(f, "{count} silent hosts"),
+            Self::Arrivals(1) => write!(f, "one more host to start"),
+            Self::Arrivals(count) => write!(f, "{count} more hosts to start"),
+            Self::Admission => write!(f, "a chance to join the running job"),
+            Self::OtherSide => write!(f, "other hosts, which hold this job, to finish or die"),
+        }
+    }
+}

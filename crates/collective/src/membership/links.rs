@@ -1,0 +1,190 @@
+//! The few hosts that this one talks to, and what each has been told.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{
+    Action, LinkEvent, Message, Seat,
+    message::{Body, Header},
+    roll::Roll,
+};
+use crate::view::{Epoch, HostId};
+
+/// The pauses before dialling again double from the first to the last. A host that comes back
+/// dials us, so the last one hardly matters.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LAST_PAUSE: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct Links {
+    peers: BTreeMap<Seat, Peer>,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    link: Link,
+    wanted_until: Duration,
+    pause: Duration,
+    /// Who last spoke from this seat, and when.
+    heard: Option<(HostId, Duration)>,
+    /// The epoch that it is known to have reached.
+    epoch: Option<Epoch>,
+    /// Whether a dial was refused in this epoch, with no sign of life since.
+    refused: bool,
+    /// Whether the link has carried every notice but the fresh ones.
+    up_to_date: bool,
+    owed_beat: bool,
+    owed_ping: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Link {
+    #[default]
+    Due,
+    Resting {
+        until: Duration,
+    },
+    Dialling,
+    Up,
+    /// Open, but to a host that has been replaced.
+    Outdated,
+}
+
+impl Links {
+    pub fn new(overlay: BTreeSet<Seat>) -> Self {
+        let lasting = |seat| (seat, Peer { wanted_until: Duration::MAX, ..Peer::default() });
+        Self { peers: overlay.into_iter().map(lasting).collect() }
+    }
+
+    /// Returns whether there is more to it than a sign of life.
+    pub fn handle_header(&mut self, header: &Header, now: Duration) -> bool {
+        let peer = self.peers.entry(header.seat).or_default();
+        let before = (peer.link, peer.epoch, peer.refused);
+        if peer.heard.is_some_and(|(id, _)| id != header.id) {
+            peer.epoch = None;
+            if peer.link == Link::Up {
+                peer.link = Link::Outdated;
+            }
+        }
+        if let Link::Resting { .. } = peer.link {
+            peer.link = Link::Due;
+        }
+        peer.heard = Some((header.id, now));
+        peer.epoch = peer.epoch.max(Some(header.epoch));
+        peer.refused = false;
+        before != (peer.link, peer.epoch, peer.refused)
+    }
+
+    pub fn handle_ping(&mut self, seat: Seat, until: Duration) {
+        self.beat(seat, until);
+    }
+
+    pub fn handle_event(&mut self, seat: Seat, event: LinkEvent, now: Duration) {
+        let Some(peer) = self.peers.get_mut(&seat) else { return };
+        peer.refused = event == LinkEvent::Refused;
+        peer.up_to_date = false;
+        if event == LinkEvent::Up {
+            // If it has just lost its own link to us, this tells it to dial again.
+            (peer.link, peer.owed_beat, peer.pause) = (Link::Up, true, Duration::ZERO);
+        } else {
+            peer.link = Link::Resting { until: now + peer.pause };
+            peer.pause = (2 * peer.pause).clamp(FIRST_PAUSE, LAST_PAUSE);
+        }
+    }
+
+    pub fn handle_new_epoch(&mut self) {
+        for peer in self.peers.values_mut() {
+            // A seat that was empty may have been taken since.
+            (peer.refused, peer.up_to_date, peer.pause) = (false, false, Duration::ZERO);
+            if let Link::Resting { .. } = peer.link {
+                peer.link = Link::Due;
+            }
+        }
+    }
+
+    /// Sends a heartbeat, and keeps the link for a while.
+    pub fn beat(&mut self, seat: Seat, until: Duration) {
+        self.want(seat, until).owed_beat = true;
+    }
+
+    /// Asks for a heartbeat, and keeps the link for a while.
+    pub fn ping(&mut self, seat: Seat, until: Duration) {
+        self.want(seat, until).owed_ping = true;
+    }
+
+    /// Who last spoke from a seat, and when.
+    pub fn heard(&self, seat: Seat) -> Option<(HostId, Duration)> {
+        self.peers.get(&seat)?.heard
+    }
+
+    pub fn refused(&self) -> impl Iterator<Item = Seat> {
+        self.peers.iter().filter(|(_, peer)| peer.refused).map(|(&seat, _)| seat)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = Seat> {
+        self.peers.iter().filter(|(_, peer)| peer.link == Link::Up).map(|(&seat, _)| seat)
+    }
+
+    /// Opens the links that are wanted, and closes the rest.
+    pub fn maintain<O, E>(&mut self, now: Duration, out: &mut VecDeque<Action<O, E>>) {
+        self.peers.retain(|&seat, peer| {
+            let wanted = now < peer.wanted_until;
+            let (hang_up, dial) = match peer.link {
+                Link::Due => (false, wanted),
+                Link::Resting { until } => (false, wanted && now >= until),
+                Link::Dialling | Link::Up => (!wanted, false),
+                Link::Outdated => (true, wanted),
+            };
+            if hang_up {
+                out.push_back(Action::HangUp(seat));
+            }
+            if dial {
+                peer.link = Link::Dialling;
+                out.push_back(Action::Dial(seat));
+            }
+            wanted
+        });
+    }
+
+    /// Tells each peer what it lacks.
+    pub fn flush<O: Clone, E>(
+        &mut self,
+        header: Header,
+        opening: Option<&O>,
+        roll: &mut Roll,
+        out: &mut VecDeque<Action<O, E>>,
+    ) {
+        let news = roll.take_news().map(Arc::new);
+        let mut everything = None;
+        for (&seat, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.link == Link::Up) {
+            let mut send = |body| out.push_back(Action::Send(seat, Message { header, body }));
+            if !peer.up_to_date && peer.epoch.is_some() {
+                peer.up_to_date = true;
+                match opening.filter(|_| peer.epoch < Some(header.epoch)) {
+                    Some(opening) => send(Body::Opened(opening.clone())),
+                    None => peer.owed_beat = true,
+                }
+                if let Some(all) = everything.get_or_insert_with(|| roll.all().map(Arc::new)) {
+                    send(Body::Gossip(Arc::clone(all)));
+                }
+            } else if let Some(news) = news.as_ref().filter(|_| peer.up_to_date) {
+                send(Body::Gossip(Arc::clone(news)));
+            }
+            if std::mem::take(&mut peer.owed_beat) {
+                send(Body::Beat);
+            }
+            if std::mem::take(&mut peer.owed_ping) {
+                send(Body::Ping);
+            }
+        }
+    }
+
+    fn want(&mut self, seat: Seat, until: Duration) -> &mut Peer {
+        let peer = self.peers.entry(seat).or_default();
+        peer.wanted_until = peer.wanted_until.max(until);
+        peer
+    }
+}

@@ -1,0 +1,91 @@
+//! What hosts tell each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Seat, bits::Bits};
+use crate::view::{Epoch, Host, HostId};
+
+/// From one host to another. It names its sender, so the receiver keeps no state for a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message<O, E> {
+    pub(super) header: Header,
+    pub(super) body: Body<O, E>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub fingerprint: u64,
+    pub seat: Seat,
+    pub id: HostId,
+    /// The latest that the sender knows.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body<O, E> {
+    /// A sign of life.
+    Beat,
+    /// Asks for a beat, and for gossip in the near future.
+    Ping,
+    /// A durable record that the receiver seems to lack.
+    Opened(O),
+    Gossip(Arc<Gossip>),
+    Ended {
+        epoch: Epoch,
+        ending: E,
+    },
+    /// The launch that was to follow the sender's epoch will not start.
+    Refused(E),
+}
+
+/// The state of a roll call, with the notices that this link has not carried yet. So whoever
+/// learns that a host has answered also has what that host had to say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Gossip {
+    pub call: u32,
+    pub members: Bits,
+    pub applicants: Bits,
+    pub renew: bool,
+    pub stop: bool,
+    pub notices: Vec<Arc<Notice>>,
+}
+
+/// What one host has to say. It stands until it is replaced, or the epoch ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Notice {
+    pub author: Author,
+    pub version: u32,
+    pub says: Statement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Author {
+    /// By its place in the view.
+    Member(usize),
+    Applicant(Seat),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Statement {
+    /// Its entry for the next view.
+    pub host: Host,
+    /// Whether a member's entry is final, or an applicant is fit to join a running job.
+    pub ready: bool,
+    /// Whether storage has stopped answering it.
+    pub stalled: bool,
+    /// Members that it cannot work with, by their places in the view.
+    pub accused: Vec<(usize, Charge)>,
+}
+
+/// From the weakest evidence to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Charge {
+    /// Links between our nodes break epoch after epoch, though no node is lost.
+    Flaky,
+    /// It does not answer.
+    Silent,
+    /// Nothing listens at its address, or someone else does.
+    Gone,
+}

@@ -1,0 +1,52 @@
+//! Whether storage answers this host.
+
+use std::time::Duration;
+
+/// A probe that takes longer shows a file system in trouble.
+const SLOW: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Probe {
+    under_way: bool,
+    last_start: Duration,
+    /// The start of the first probe since the last that was answered.
+    unanswered_since: Option<Duration>,
+    /// The start of the last probe that was answered.
+    last_answered: Duration,
+    /// The end of the last probe that failed or was slow.
+    last_trouble: Option<Duration>,
+}
+
+impl Probe {
+    pub fn start_if_due(&mut self, now: Duration, period: Duration) -> bool {
+        let period = if self.unanswered_since.is_some() { period.min(SLOW) } else { period };
+        let due = !self.under_way && now >= self.last_start + period;
+        if due {
+            (self.under_way, self.last_start) = (true, now);
+            self.unanswered_since.get_or_insert(now);
+        }
+        due
+    }
+
+    pub fn handle_reply(&mut self, answered: bool, now: Duration) {
+        self.under_way = false;
+        if answered {
+            (self.unanswered_since, self.last_answered) = (None, self.last_start);
+        }
+        if !answered || now > self.last_start + SLOW {
+            self.last_trouble = Some(now);
+        }
+    }
+
+    pub fn is_stalled(&self, now: Duration, limit: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now > since + limit)
+    }
+
+    /// Whether storage has answered since `complaint`, and has been well for so long that the
+    /// complainer cannot merely be the last to recover from a stall of the whole file system.
+    pub fn refutes(&self, complaint: Duration, now: Duration, recovery: Duration) -> bool {
+        self.last_answered > complaint
+            && !self.is_stalled(now, SLOW)
+            && self.last_trouble.is_none_or(|trouble| now > trouble + recovery)
+    }
+}

@@ -1,0 +1,234 @@
+//! One epoch's notices and its latest roll call. Copies merge in any order to the same result.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::{
+    Roster, Seat, Waiting,
+    bits::Bits,
+    config::Timing,
+    message::{Author, Gossip, Notice, Statement},
+};
+use crate::view::View;
+
+#[derive(Debug)]
+pub(super) struct Roll {
+    view_size: usize,
+    roster_size: usize,
+    /// 0 until the epoch's first call.
+    call: u32,
+    /// Who has answered this call: members by their places in the view, applicants by seat.
+    members: Bits,
+    applicants: Bits,
+    /// Whether the nodes need a new epoch, even one with the same members.
+    renew: bool,
+    stop: bool,
+    member_notices: BTreeMap<usize, Arc<Notice>>,
+    /// Dense, since at start-up every seat has one. Empty until the first.
+    applications: Vec<Option<Arc<Notice>>>,
+    /// What the links have yet to carry.
+    fresh: Vec<Arc<Notice>>,
+    changed: bool,
+    pub last: LastNews,
+}
+
+/// When each kind of news last came.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LastNews {
+    /// A call, or a member's answer or notice.
+    pub of_members: Duration,
+    /// A call, or an applicant's answer.
+    pub of_applicants: Duration,
+    pub application: Duration,
+    /// A member's notice that storage has stopped answering it.
+    pub stall: Duration,
+}
+
+impl Roll {
+    pub fn new(view: Option<&View>, roster: &Roster, now: Duration) -> Self {
+        let view_size = view.map_or(0, |view| view.hosts.len());
+        Self {
+            view_size,
+            roster_size: roster.size(),
+            call: 0,
+            members: Bits::new(view_size),
+            applicants: Bits::new(roster.size()),
+            renew: false,
+            stop: false,
+            member_notices: BTreeMap::new(),
+            applications: Vec::new(),
+            fresh: Vec::new(),
+            changed: false,
+            last: LastNews { of_members: now, of_applicants: now, application: now, stall: now },
+        }
+    }
+
+    pub fn merge(&mut self, gossip: &Gossip, now: Duration) {
+        for notice in &gossip.notices {
+            if self.notice(notice.author).is_none_or(|ours| ours.order() < notice.order()) {
+                self.file(Arc::clone(notice), now);
+            }
+        }
+        if gossip.call > self.call {
+            self.begin(gossip.call, now);
+        }
+        if gossip.call == self.call {
+            if self.members.insert_all(&gossip.members) {
+                (self.last.of_members, self.changed) = (now, true);
+            }
+            if self.applicants.insert_all(&gossip.applicants) {
+                (self.last.of_applicants, self.changed) = (now, true);
+            }
+        }
+        if gossip.renew {
+            self.raise_renew();
+        }
+        if gossip.stop {
+            self.raise_stop();
+        }
+    }
+
+    /// Starts the next call. Hosts that do so at once start the same one.
+    pub fn call_again(&mut self, now: Duration) {
+        self.begin(self.call.saturating_add(1), now);
+    }
+
+    /// Posts this host's notice, unless it already stands.
+    pub fn post(&mut self, author: Author, says: Statement, now: Duration) {
+        let standing = self.notice(author);
+        if standing.is_none_or(|notice| notice.says != says) {
+            // The standing notice may be that of an earlier host in this seat.
+            let version = standing.map_or(0, |notice| notice.version.saturating_add(1));
+            self.file(Arc::new(Notice { author, version, says }), now);
+        }
+    }
+
+    /// Answers the call, if there is one.
+    pub fn answer(&mut self, author: Author, now: Duration) {
+        let (bits, index, last) = match author {
+            Author::Member(index) => (&mut self.members, index, &mut self.last.of_members),
+            Author::Applicant(seat) => {
+                (&mut self.applicants, seat.index(), &mut self.last.of_applicants)
+            }
+        };
+        if self.call > 0 && bits.insert(index) {
+            (*last, self.changed) = (now, true);
+        }
+    }
+
+    pub fn raise_renew(&mut self) {
+        self.changed |= !std::mem::replace(&mut self.renew, true);
+    }
+
+    pub fn raise_stop(&mut self) {
+        self.changed |= !std::mem::replace(&mut self.stop, true);
+    }
+
+    pub fn renew(&self) -> bool {
+        self.renew
+    }
+
+    pub fn stop(&self) -> bool {
+        self.stop
+    }
+
+    pub fn call(&self) -> u32 {
+        self.call
+    }
+
+    /// Whether there is a call recent enough to act on.
+    pub fn is_open(&self, now: Duration, timing: &Timing) -> bool {
+        self.call > 0 && now < self.last.of_members.max(self.last.of_applicants) + timing.stale
+    }
+
+    pub fn members(&self) -> &Bits {
+        &self.members
+    }
+
+    pub fn applicants(&self) -> &Bits {
+        &self.applicants
+    }
+
+    pub fn statement(&self, author: Author) -> Option<&Statement> {
+        self.notice(author).map(|notice| &notice.says)
+    }
+
+    /// What members have said, whether they have answered this call or not.
+    pub fn member_statements(&self) -> impl Iterator<Item = (usize, &Statement)> {
+        self.member_notices.iter().map(|(&index, notice)| (index, &notice.says))
+    }
+
+    /// The applicants that have answered this call and could do work, in the roster's order.
+    pub fn able_applicants(&self) -> impl Iterator<Item = (Seat, &Statement)> {
+        let first = self.applicants.first().unwrap_or(self.roster_size);
+        (first..self.applications.len())
+            .filter(|&seat| self.applicants.contains(seat))
+            .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
+            .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty())
+    }
+
+    pub fn awaited_members(&self, now: Duration, timing: &Timing) -> Option<Waiting> {
+        let missing = self.view_size.saturating_sub(self.members.count());
+        (missing > 0 && self.is_open(now, timing)).then_some(Waiting::Members(missing))
+    }
+
+    /// What has changed since this was last called.
+    pub fn take_news(&mut self) -> Option<Gossip> {
+        let notices = std::mem::take(&mut self.fresh);
+        std::mem::take(&mut self.changed).then(|| self.gossip(notices))
+    }
+
+    /// All there is to know, if anything.
+    pub fn all(&self) -> Option<Gossip> {
+        let notices = self.member_notices.values().chain(self.applications.iter().flatten());
+        (self.call > 0 || self.stop).then(|| self.gossip(notices.cloned().collect()))
+    }
+
+    fn gossip(&self, notices: Vec<Arc<Notice>>) -> Gossip {
+        let (members, applicants) = (self.members.clone(), self.applicants.clone());
+        Gossip { call: self.call, members, applicants, renew: self.renew, stop: self.stop, notices }
+    }
+
+    fn begin(&mut self, call: u32, now: Duration) {
+        self.call = call;
+        self.members.clear();
+        self.applicants.clear();
+        (self.last.of_members, self.last.of_applicants, self.changed) = (now, now, true);
+    }
+
+    fn notice(&self, author: Author) -> Option<&Arc<Notice>> {
+        match author {
+            Author::Member(index) => self.member_notices.get(&index),
+            Author::Applicant(seat) => self.applications.get(seat.index())?.as_ref(),
+        }
+    }
+
+    fn file(&mut self, notice: Arc<Notice>, now: Duration) {
+        if notice.says.accused.iter().any(|&(index, _)| index >= self.view_size) {
+            return;
+        }
+        match notice.author {
+            Author::Member(index) if index < self.view_size => {
+                let before = self.member_notices.insert(index, Arc::clone(&notice));
+                if notice.says.stalled && before.is_none_or(|before| !before.says.stalled) {
+                    self.last.stall = now;
+                }
+                self.last.of_members = now;
+            }
+            Author::Applicant(seat) if seat.index() < self.roster_size => {
+                self.applications.resize(self.roster_size, None);
+                self.applications[seat.index()] = Some(Arc::clone(&notice));
+                self.last.application = now;
+            }
+            _ => return,
+        }
+        self.fresh.push(notice);
+        self.changed = true;
+    }
+}
+
+impl Notice {
+    /// Two hosts that followed each other in one seat may have used the same version.
+    fn order(&self) -> impl Ord + use<> {
+        (self.version, self.says.host.id)
+    }
+}

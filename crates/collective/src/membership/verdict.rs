@@ -1,0 +1,173 @@
+//! From the answers to a roll call to the next view.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    Site,
+    message::{Author, Charge, Statement},
+};
+use crate::view::{Host, View};
+
+/// A member's reading of the roll.
+pub(super) struct Tally<'a> {
+    site: &'a Site,
+    view: &'a View,
+}
+
+/// The two members that watch the one at `index`, and that it watches.
+pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
+    let (next, previous) = ((index + 1) % size, (index + size - 1) % size);
+    [next, previous].into_iter().take(size - 1)
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(site: &'a Site, view: &'a View) -> Self {
+        Self { site, view }
+    }
+
+    /// The next view, if it is time for one and the member at `me` is the one to propose it.
+    pub fn verdict(&self, me: usize, busy: bool) -> Option<View> {
+        let Site { roll, timing, now, probe, .. } = self.site;
+        if !roll.is_open(*now, timing) || (0..me).any(|senior| self.is_sure_to_stay(senior)) {
+            return None;
+        }
+        let size = self.view.hosts.len();
+        let mut stay: BTreeSet<usize> = (0..size).filter(|&index| self.is_here(index)).collect();
+        let mut wait = self.wait_for_absent(&stay)?;
+
+        for (index, says) in roll.member_statements().filter(|&(index, _)| self.is_here(index)) {
+            let alone_in_stall = || probe.refutes(roll.last.stall, *now, timing.suspect_after);
+            if !says.ready || (says.stalled && !alone_in_stall()) {
+                return None;
+            }
+            if says.stalled || says.host.nodes.is_empty() {
+                stay.remove(&index);
+            }
+        }
+        let lost_nodes = stay.iter().any(|&index| self.has_lost_nodes(index));
+        let before = stay.len();
+        while self.evict_worst(&mut stay, |charge| charge != Charge::Flaky) {}
+        // One broken link breaks others, so this evidence is used last, and sparingly.
+        if stay.len() == size && !lost_nodes {
+            self.evict_worst(&mut stay, |charge| charge == Charge::Flaky);
+        }
+        if stay.len() < before {
+            // A host that has just woken is accused until its neighbours hear from it.
+            wait = wait.max(timing.quiet);
+        }
+        if stay.first() != Some(&me) || *now < roll.last.of_members + wait {
+            return None;
+        }
+
+        let joiners = roll.able_applicants().filter(|(_, says)| says.ready);
+        let hosts = stay.iter().map(|&index| self.entry(index));
+        let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
+        let urgent = stay.len() < size || lost_nodes || roll.renew();
+        let grows = || !hosts.iter().copied().eq(&self.view.hosts);
+        // Hosts tend to come back together, and one epoch can take them all.
+        let gathered = hosts.len() == self.site.config.roster.size()
+            || *now >= roll.last.application + timing.quiet;
+        (urgent || (!busy && gathered && grows())).then(|| View {
+            epoch: self.view.epoch.next(),
+            hosts: hosts.into_iter().cloned().collect(),
+        })
+    }
+
+    /// How long the roll must be quiet before going on without the absent. `None` while a
+    /// neighbour vouches for one of them: a host that is merely busy has its whole time to answer.
+    fn wait_for_absent(&self, here: &BTreeSet<usize>) -> Option<Duration> {
+        let (size, timing) = (self.view.hosts.len(), &self.site.timing);
+        let mut charges = BTreeMap::new();
+        for (_, accused, charge) in self.accusations().filter(|(by, ..)| here.contains(by)) {
+            let strongest = charges.entry(accused).or_insert(charge);
+            *strongest = charge.max(*strongest);
+        }
+        let (mut wait, mut gone) = (Duration::ZERO, 0);
+        for absent in (0..size).filter(|index| !here.contains(index)) {
+            if self.is_replaced(absent) {
+                gone += 1;
+                continue;
+            }
+            let vouches = |by| !self.accuses(by, absent) && !self.accuses(absent, by);
+            if ring(absent, size).any(|by| here.contains(&by) && vouches(by)) {
+                return None;
+            }
+            match charges.get(&absent) {
+                Some(Charge::Gone) => gone += 1,
+                Some(Charge::Silent) => {}
+                Some(Charge::Flaky) | None => wait = timing.quiet,
+            }
+        }
+        let outnumbers = |whole| 2 * here.len() + usize::from(here.contains(&0)) > whole;
+        Some(if outnumbers(size) {
+            wait
+        } else if here.len() > size - gone - here.len() {
+            // A firewall that rejects makes each side look dead to the other.
+            timing.quiet * 3 / 2
+        } else {
+            timing.handicap(here.len(), size)
+        })
+    }
+
+    /// Evicts the member that is in the most conflicts, and the junior among equals.
+    fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Charge) -> bool) -> bool {
+        let conflicts: BTreeSet<_> = self
+            .accusations()
+            .filter(|(a, b, charge)| counts(*charge) && stay.contains(a) && stay.contains(b))
+            .map(|(a, b, _)| (a.min(b), a.max(b)))
+            .collect();
+        let mut degrees = BTreeMap::<usize, usize>::new();
+        for index in conflicts.into_iter().flat_map(<[usize; 2]>::from) {
+            *degrees.entry(index).or_default() += 1;
+        }
+        let worst = degrees.into_iter().min_by_key(|&(index, degree)| Reverse((degree, index)));
+        worst.is_some_and(|(index, _)| stay.remove(&index))
+    }
+
+    /// Spares all but the most senior members the work of a full tally.
+    fn is_sure_to_stay(&self, index: usize) -> bool {
+        self.is_here(index)
+            && self.statement(index).is_none()
+            && self.accusations().all(|(_, accused, _)| accused != index)
+    }
+
+    fn is_here(&self, index: usize) -> bool {
+        self.site.roll.members().contains(index) && !self.is_replaced(index)
+    }
+
+    /// Whether another host listens at its address, which proves it dead.
+    fn is_replaced(&self, index: usize) -> bool {
+        let seat = self.site.config.roster.seat_of(&self.view.hosts[index]);
+        seat.is_some_and(|seat| self.site.roll.statement(Author::Applicant(seat)).is_some())
+    }
+
+    fn has_lost_nodes(&self, index: usize) -> bool {
+        let had = &self.view.hosts[index].nodes;
+        self.statement(index).is_some_and(|says| had.iter().any(|n| !says.host.nodes.contains(n)))
+    }
+
+    fn accuses(&self, by: usize, whom: usize) -> bool {
+        let names =
+            |&(accused, charge): &(usize, Charge)| accused == whom && charge != Charge::Flaky;
+        self.statement(by).is_some_and(|says| says.accused.iter().any(names))
+    }
+
+    /// Who accuses whom of what.
+    fn accusations(&self) -> impl Iterator<Item = (usize, usize, Charge)> {
+        self.site.roll.member_statements().flat_map(|(by, says)| {
+            says.accused.iter().map(move |&(accused, charge)| (by, accused, charge))
+        })
+    }
+
+    fn entry(&self, index: usize) -> &'a Host {
+        self.statement(index).map_or(&self.view.hosts[index], |says| &says.host)
+    }
+
+    fn statement(&self, index: usize) -> Option<&'a Statement> {
+        self.site.roll.statement(Author::Member(index))
+    }
+}

@@ -4,5 +4,6 @@
 //! outputs are `poll_*`, and the simulator runs the very code that a cluster does.
 
 pub mod membership;
+pub mod router;
 pub mod topology;
 pub mod view;

@@ -1,34 +1,40 @@
-//! The user's choice of rounds.
+//! The `--radix` option.
 
 use std::{fmt, str::FromStr};
 
+use serde::{Deserialize, Serialize};
+
 /// How many peers a node has in each round of a shuffle.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Radix {
-    /// Chosen from the number of nodes and hosts.
+    /// Whatever is quickest for each exchange, within the limits on peers and memory.
     #[default]
     Auto,
-    /// The same radix in every round.
-    Uniform(u32),
-    /// A radix for each round.
-    List(Vec<u32>),
-    /// One round, from every node to every other.
+    /// One round, and a link between every two nodes.
     Direct,
+    /// A radix for each round, the last repeated as often as needed. If the first of several is
+    /// the number of nodes on most hosts, its round stays inside the host.
+    Digits(Vec<u32>),
 }
 
-impl FromStr for Radix {
-    type Err = String;
+/// Text that names no radix.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` is no radix: give auto, direct, a number from 2 up, or a list such as 8x32x32")]
+pub struct BadRadix(String);
 
-    fn from_str(text: &str) -> Result<Self, String> {
-        let radices = text.split('x').map(|radix| radix.parse().ok().filter(|&radix| radix >= 2));
-        match (text, radices.collect::<Option<Vec<u32>>>()) {
-            ("auto", _) => Ok(Self::Auto),
-            ("direct", _) => Ok(Self::Direct),
-            (_, Some(radices)) if radices.len() == 1 => Ok(Self::Uniform(radices[0])),
-            (_, Some(radices)) => Ok(Self::List(radices)),
-            (_, None) => {
-                Err("expected auto, direct, a number from 2 up, or a list such as 8x32x32".into())
-            }
+impl FromStr for Radix {
+    type Err = BadRadix;
+
+    fn from_str(text: &str) -> Result<Self, BadRadix> {
+        match text {
+            "auto" => Ok(Self::Auto),
+            "direct" => Ok(Self::Direct),
+            _ => text
+                .split('x')
+                .map(|digit| digit.parse().ok().filter(|&radix| radix >= 2))
+                .collect::<Option<_>>()
+                .map(Self::Digits)
+                .ok_or_else(|| BadRadix(text.to_owned())),
         }
     }
 }
@@ -37,11 +43,10 @@ impl fmt::Display for Radix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Auto => f.write_str("auto"),
-            Self::Uniform(radix) => radix.fmt(f),
-            Self::List(radices) => {
-                f.write_str(&radices.iter().map(u32::to_string).collect::<Vec<_>>().join("x"))
-            }
             Self::Direct => f.write_str("direct"),
+            Self::Digits(digits) => {
+                f.write_str(&digits.iter().map(u32::to_string).collect::<Vec<_>>().join("x"))
+            }
         }
     }
 }

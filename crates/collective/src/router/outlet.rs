@@ -1,0 +1,141 @@
+//! The sending end of one link, in one stage.
+
+use std::{collections::VecDeque, mem};
+
+use super::{
+    Fault,
+    switch::{Feeder, Transit},
+    wire::{BlockHead, FrameHead},
+};
+use crate::{topology::Stage, view::Rank};
+
+/// Packs blocks into frames. It takes only bytes that it has credit for, so a frame can always be
+/// sent as soon as it is sealed.
+#[derive(Debug)]
+pub(super) struct Outlet {
+    pub link: (Rank, Stage),
+    /// Those who were refused, and must try again when credit comes or the holder lets go.
+    pub waiting: Vec<Feeder>,
+    pub ended: bool,
+    window: usize,
+    credit: usize,
+    /// How much room to make for the first frame, which in a small exchange is the only one.
+    expected_bytes: usize,
+    /// Empty, or room for a head and then data.
+    frame: Vec<u8>,
+    /// Whose block is partly sent.
+    holder: Option<Feeder>,
+}
+
+/// A frame that lacks only its head.
+#[derive(Debug)]
+pub(super) struct Sealed {
+    pub link: (Rank, Stage),
+    pub frame: Vec<u8>,
+    pub last: bool,
+}
+
+impl Outlet {
+    pub fn new(link: (Rank, Stage), window: usize, expected_bytes: usize) -> Self {
+        let (waiting, frame) = (Vec::new(), Vec::new());
+        Self {
+            link,
+            waiting,
+            ended: false,
+            window,
+            credit: window,
+            expected_bytes,
+            frame,
+            holder: None,
+        }
+    }
+
+    /// Takes what it can of the next `bytes` of a block, and says how much that was.
+    pub fn offer(&mut self, block: &Transit, bytes: &[u8], out: &mut VecDeque<Sealed>) -> usize {
+        if self.holder.is_some_and(|holder| holder != block.feeder) {
+            return 0;
+        }
+        let size = BlockHead::BYTES + block.head.bytes;
+        if bytes.len() == block.head.bytes && size <= self.frame_bytes() {
+            if size > self.room() {
+                self.seal(out);
+            }
+            if size > self.credit {
+                return 0;
+            }
+            self.push(&block.head.encode(), bytes);
+            // The next block is probably like this one. Why wait for it to prove too large?
+            if size > self.room() {
+                self.seal(out);
+            }
+            return bytes.len();
+        }
+
+        let head = if block.moved == 0 { &block.head.encode()[..] } else { &[] };
+        if head.len() >= self.room() {
+            self.seal(out);
+        }
+        let taken = bytes.len().min(self.room().saturating_sub(head.len()));
+        if taken > 0 {
+            self.push(head, &bytes[..taken]);
+            self.holder = (block.moved + taken < block.head.bytes).then_some(block.feeder);
+            // Links further on are held for this block, so no piece of it may linger here.
+            self.seal(out);
+        }
+        taken
+    }
+
+    pub fn handle_credit(&mut self, bytes: usize) -> Result<(), Fault> {
+        if bytes > self.window - self.credit - self.queued_bytes() {
+            return Err("credit for bytes that it never got");
+        }
+        self.credit += bytes;
+        Ok(())
+    }
+
+    /// Sends the last frame, even if it is empty.
+    pub fn end(&mut self, out: &mut VecDeque<Sealed>) {
+        let mut frame = mem::take(&mut self.frame);
+        frame.resize(frame.len().max(FrameHead::BYTES), 0);
+        out.push_back(Sealed { link: self.link, frame, last: true });
+        self.ended = true;
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.frame.len().saturating_sub(FrameHead::BYTES)
+    }
+
+    /// Half a window, so that one frame can be filled while another travels.
+    fn frame_bytes(&self) -> usize {
+        self.window / 2
+    }
+
+    fn room(&self) -> usize {
+        self.credit.min(self.frame_bytes() - self.queued_bytes())
+    }
+
+    fn push(&mut self, head: &[u8], bytes: &[u8]) {
+        let added = head.len() + bytes.len();
+        let needed = self.queued_bytes() + added;
+        if FrameHead::BYTES + needed > self.frame.capacity() {
+            let most = self.frame_bytes();
+            let size =
+                if needed <= self.expected_bytes { self.expected_bytes.min(most) } else { most };
+            self.frame.reserve_exact(FrameHead::BYTES + size - self.frame.len());
+            self.frame.resize(self.frame.len().max(FrameHead::BYTES), 0);
+        }
+        self.frame.extend_from_slice(head);
+        self.frame.extend_from_slice(bytes);
+        self.credit -= added;
+    }
+
+    fn seal(&mut self, out: &mut VecDeque<Sealed>) {
+        if !self.frame.is_empty() {
+            out.push_back(Sealed {
+                link: self.link,
+                frame: mem::take(&mut self.frame),
+                last: false,
+            });
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Leads each block to its outlet or the sink, and remembers who is waiting for which.
+
+use std::collections::VecDeque;
+
+use super::{
+    Block, Fault,
+    outlet::{Outlet, Sealed},
+    sink::Sink,
+    wire::BlockHead,
+};
+use crate::{
+    topology::{Plan, Stage},
+    view::Rank,
+};
+
+#[derive(Debug)]
+pub(super) struct Switch {
+    /// In the order of their links.
+    pub outlets: Vec<Outlet>,
+    pub sink: Sink,
+    /// Frames that are ready to go.
+    pub sealed: VecDeque<Sealed>,
+    /// Feeders that were refused, and may now have better luck.
+    pub woken: VecDeque<Feeder>,
+    plan: Plan,
+    me: Rank,
+}
+
+/// Where blocks come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Feeder {
+    Source,
+    Inlet(u32),
+}
+
+/// A block on its way through this node.
+#[derive(Debug)]
+pub(super) struct Transit {
+    pub head: BlockHead,
+    pub feeder: Feeder,
+    /// The bytes that have been passed on.
+    pub moved: usize,
+    exit: Exit,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Exit {
+    Outlet(usize),
+    Sink,
+}
+
+impl Switch {
+    pub fn new(plan: Plan, me: Rank, outlets: Vec<Outlet>) -> Self {
+        let sink = Sink::new(plan.sink_bytes());
+        Self { outlets, sink, sealed: VecDeque::new(), woken: VecDeque::new(), plan, me }
+    }
+
+    pub fn me(&self) -> Rank {
+        self.me
+    }
+
+    pub fn can_route(&self, head: BlockHead, after: Stage) -> bool {
+        self.exit(head, Some(after)).is_some()
+    }
+
+    /// Panics unless the block is our own and valid, or has passed [`Self::can_route`].
+    pub fn route(&self, head: BlockHead, feeder: Feeder, after: Option<Stage>) -> Transit {
+        let exit = self.exit(head, after).unwrap_or_else(|| panic!("no route for {head:?}"));
+        Transit { head, feeder, moved: 0, exit }
+    }
+
+    /// Passes on some of the next `bytes` of a block. If none, its feeder will be woken later.
+    pub fn offer(&mut self, block: &mut Transit, bytes: &[u8]) -> usize {
+        let (taken, waiting) = match block.exit {
+            Exit::Sink => (self.sink.offer(block, bytes), &mut self.sink.waiting),
+            Exit::Outlet(at) => {
+                let outlet = &mut self.outlets[at];
+                let taken = outlet.offer(block, bytes, &mut self.sealed);
+                let lets_go = block.moved > 0 && taken == block.left();
+                if lets_go {
+                    wake(&mut outlet.waiting, &mut self.woken);
+                }
+                (taken, &mut outlet.waiting)
+            }
+        };
+        if taken == 0 {
+            waiting.push(block.feeder);
+        }
+        block.moved += taken;
+        taken
+    }
+
+    pub fn handle_credit(&mut self, link: (Rank, Stage), bytes: usize) -> Result<(), Fault> {
+        let at = self.outlet_of(link).ok_or("credit for a link that does not exist")?;
+        self.outlets[at].handle_credit(bytes)?;
+        wake(&mut self.outlets[at].waiting, &mut self.woken);
+        Ok(())
+    }
+
+    pub fn take_blocks(&mut self) -> Vec<Block> {
+        wake(&mut self.sink.waiting, &mut self.woken);
+        self.sink.take_blocks()
+    }
+
+    pub fn end_stage(&mut self, stage: usize) {
+        // Starting after ourselves, so that not every node serves rank 0 first.
+        let above = self.outlets.partition_point(|outlet| outlet.link.0 < self.me);
+        let (lower, higher) = self.outlets.split_at_mut(above);
+        for outlet in higher.iter_mut().chain(lower).filter(|it| it.link.1.index() == stage) {
+            outlet.end(&mut self.sealed);
+        }
+    }
+
+    fn exit(&self, head: BlockHead, after: Option<Stage>) -> Option<Exit> {
+        if !head.is_valid(self.plan.node_count()) {
+            return None;
+        }
+        if head.destination == self.me {
+            return Some(Exit::Sink);
+        }
+        self.outlet_of(self.plan.next_hop(self.me, after, head.destination)?).map(Exit::Outlet)
+    }
+
+    fn outlet_of(&self, link: (Rank, Stage)) -> Option<usize> {
+        self.outlets.binary_search_by_key(&link, |outlet| outlet.link).ok()
+    }
+}
+
+impl Transit {
+    pub fn left(&self) -> usize {
+        self.head.bytes - self.moved
+    }
+}
+
+/// Whoever was served first last time is at the front again, and now goes last.
+fn wake(waiting: &mut Vec<Feeder>, woken: &mut VecDeque<Feeder>) {
+    if !waiting.is_empty() {
+        waiting.rotate_left(1);
+        woken.extend(waiting.drain(..));
+    }
+}

@@ -6,8 +6,10 @@
 pub mod frame;
 mod label;
 mod link;
+mod mesh;
 mod switchboard;
 
 pub use label::{Channel, Label, identity};
 pub use link::{Link, LinkError, Receiver, Sender};
+pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, MeshError, Tally};
 pub use switchboard::{Secret, Switchboard};

@@ -1,0 +1,129 @@
+//! The shuffle over TCP: one epoch's links, and the loop that joins them to a router.
+
+mod dialer;
+mod sockets;
+#[cfg(test)]
+mod tests;
+
+use std::{future::poll_fn, sync::Arc, time::Duration};
+
+pub use logstep_collective::router::{Audit, Block, MAX_BLOCK_BYTES, Tally};
+use logstep_collective::{
+    router::{Router, Violation},
+    topology::{Radix, TooSmall, Topology},
+    view::{Rank, View},
+};
+use tokio::sync::mpsc;
+
+use self::{dialer::Dialer, sockets::Sockets};
+use crate::{LinkError, Switchboard, frame::HEADER_BYTES};
+
+/// One node's links for the shuffles of one epoch.
+///
+/// Dropping it resets them, and whatever is still on its way is lost. So keep it until every node
+/// is known to have finished the last exchange, as the sum of the audits shows.
+#[derive(Debug)]
+pub struct Mesh {
+    topology: Arc<Topology>,
+    router: Router,
+    dialer: Dialer,
+    sockets: Sockets,
+}
+
+/// A link failed. The mesh is of no more use.
+#[derive(Debug, thiserror::Error)]
+#[error("the shuffle's link to node {peer} failed: {error}")]
+pub struct MeshError {
+    /// Who was at the other end.
+    pub peer: Rank,
+    /// What happened.
+    pub error: LinkError,
+}
+
+impl Mesh {
+    /// Works out the routes, and opens nothing yet. Every node must give the same `view`, `radix`
+    /// and `buffer_bytes`. For `patience`, see [`Switchboard::dial`].
+    pub fn new(
+        switchboard: Switchboard,
+        view: Arc<View>,
+        me: Rank,
+        radix: Radix,
+        buffer_bytes: usize,
+        patience: Duration,
+    ) -> Result<Self, TooSmall> {
+        let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
+        let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
+        Ok(Self {
+            router: Router::new(Arc::clone(&topology), me),
+            dialer: Dialer::new(switchboard, view, me, &topology.neighbours(me), patience),
+            sockets: Sockets::default(),
+            topology,
+        })
+    }
+
+    /// The routes.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Opens the links that the first exchange would otherwise wait for. It returns once all
+    /// neighbours have called it too. Cancelling loses nothing.
+    pub async fn connect(&mut self) -> Result<(), MeshError> {
+        while let Some((peer, link)) = self.dialer.next().await? {
+            self.sockets.insert(peer, link);
+        }
+        Ok(())
+    }
+
+    /// Sends the blocks from `source` until it closes, and puts those for this node into `sink`,
+    /// or drops them if that has closed.
+    ///
+    /// Every node must call this equally often, and with the same hint, which picks the routes.
+    /// It goes best if each sends to `me + 1` first, then `me + 2`, and so on, in blocks of up to
+    /// about 64 KiB. If it is cancelled, the mesh is of no more use.
+    pub async fn exchange(
+        &mut self,
+        bytes_per_pair_hint: u64,
+        mut source: mpsc::Receiver<Vec<Block>>,
+        sink: mpsc::Sender<Vec<Block>>,
+    ) -> Result<Tally, MeshError> {
+        self.connect().await?;
+        let Self { router, sockets, .. } = self;
+        router.begin(bytes_per_pair_hint)?;
+        sockets.look_again();
+        let tally = loop {
+            while let Some(transmit) = router.poll_transmit() {
+                sockets.send(&transmit)?;
+            }
+            if let Some(tally) = router.poll_finished() {
+                break tally;
+            }
+            // Blocks that are nearest their end go first, so that buffers stay empty.
+            let (has_blocks, wants_blocks) = (router.has_blocks(), router.wants_blocks());
+            tokio::select! {
+                biased;
+                room = sink.reserve(), if has_blocks => {
+                    let blocks = router.poll_blocks();
+                    if let Ok(room) = room {
+                        room.send(blocks);
+                    }
+                }
+                served = poll_fn(|cx| sockets.poll_serve(cx, router)) => served?,
+                blocks = source.recv(), if wants_blocks => match blocks {
+                    Some(blocks) => router.handle_blocks(blocks),
+                    None => router.handle_source_end(),
+                },
+            }
+        };
+        while sockets.has_unsent() {
+            poll_fn(|cx| sockets.poll_serve(cx, router)).await?;
+        }
+        Ok(Tally { wire_bytes: tally.wire_bytes + tally.messages * HEADER_BYTES as u64, ..tally })
+    }
+}
+
+impl From<Violation> for MeshError {
+    fn from(Violation { peer, what }: Violation) -> Self {
+        Self { peer, error: LinkError::Protocol(what) }
+    }
+}

@@ -1,0 +1,74 @@
+//! Opens one link to each neighbour, of which we dial half and answer the rest.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use logstep_collective::view::{Rank, View};
+use tokio::task::JoinSet;
+
+use super::MeshError;
+use crate::{Channel, Label, Link, Switchboard, identity};
+
+/// More at once would only lengthen the queues of switches and listeners.
+const CONCURRENT_DIALS: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct Dialer {
+    switchboard: Switchboard,
+    view: Arc<View>,
+    me: Rank,
+    patience: Duration,
+    /// The next is last.
+    to_dial: Vec<Rank>,
+    dialling: JoinSet<Result<(Rank, Link), MeshError>>,
+    to_answer: BTreeSet<u64>,
+}
+
+impl Dialer {
+    pub fn new(
+        switchboard: Switchboard,
+        view: Arc<View>,
+        me: Rank,
+        neighbours: &[Rank],
+        patience: Duration,
+    ) -> Self {
+        let we_dial = |peer: &Rank| (me < *peer) == (me.0 + peer.0).is_multiple_of(2);
+        let (mut to_dial, to_answer): (Vec<_>, Vec<_>) =
+            neighbours.iter().copied().partition(we_dial);
+        // Each node starts just after itself, so that no listener is everybody's first.
+        to_dial.sort_unstable_by_key(|peer| me.0.wrapping_sub(peer.0));
+        let to_answer = to_answer.into_iter().map(|peer| peer.0.into()).collect();
+        Self { switchboard, view, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
+    }
+
+    /// The next link to open, until all are. Cancelling loses nothing.
+    pub async fn next(&mut self) -> Result<Option<(Rank, Link)>, MeshError> {
+        while self.dialling.len() < CONCURRENT_DIALS
+            && let Some(peer) = self.to_dial.pop()
+        {
+            self.dial(peer);
+        }
+        let awaited = |label: &Label| {
+            (label.epoch, label.channel) == (self.view.epoch, Channel::Shuffle)
+                && self.to_answer.contains(&label.from)
+        };
+        tokio::select! {
+            Some(Ok(dialled)) = self.dialling.join_next() => dialled.map(Some),
+            (label, link) = self.switchboard.accept_if(awaited), if !self.to_answer.is_empty() => {
+                self.to_answer.remove(&label.from);
+                Ok(Some((Rank(label.from as u32), link)))
+            }
+            else => Ok(None),
+        }
+    }
+
+    fn dial(&mut self, peer: Rank) {
+        let (id, address) = self.view.node_at(peer).expect("the topology was made from the view");
+        let from = self.me.0.into();
+        let label = Label { epoch: self.view.epoch, channel: Channel::Shuffle, from };
+        let (switchboard, patience) = (self.switchboard.clone(), self.patience);
+        self.dialling.spawn(async move {
+            let dialled = switchboard.dial(address, Some(identity(id)), label, patience).await;
+            dialled.map(|link| (peer, link)).map_err(|error| MeshError { peer, error })
+        });
+    }
+}

@@ -1,0 +1,211 @@
+//! All of a mesh's sockets, served by one task that looks only at those that are ready.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io::{ErrorKind, IoSlice},
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    task::{Context, Poll, Wake, Waker},
+};
+
+use logstep_collective::{
+    router::{MAX_FRAME_BYTES, Router, Transmit},
+    view::Rank,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+use super::MeshError;
+use crate::{
+    Link, LinkError,
+    frame::{self, Decoded, HEADER_BYTES},
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Sockets {
+    sockets: BTreeMap<Rank, Socket>,
+    /// Those with bytes that the kernel had no room for.
+    backed_up: BTreeSet<Rank>,
+    ready: Arc<Ready>,
+    /// Every read lands here, so it stays in the cache, and an idle link holds no memory.
+    scratch: Vec<u8>,
+}
+
+impl Sockets {
+    pub fn insert(&mut self, peer: Rank, link: Link) {
+        let waker = Arc::new(Bell { peer, ready: Arc::clone(&self.ready) }).into();
+        let socket = Socket { stream: link.stream, waker, unsent: Vec::new(), torn: Vec::new() };
+        self.sockets.insert(peer, socket);
+        self.scratch.resize(HEADER_BYTES + MAX_FRAME_BYTES, 0);
+    }
+
+    /// Has every socket served once more, since a new exchange needs some that were left unread.
+    pub fn look_again(&mut self) {
+        self.ready.lock().peers = self.sockets.keys().copied().collect();
+    }
+
+    /// Never waits. The router's credit bounds what can pile up.
+    pub fn send(&mut self, Transmit { peer, frame }: &Transmit) -> Result<(), MeshError> {
+        let socket = self.sockets.get_mut(peer).expect("routes lead only to neighbours");
+        socket.send(frame).map_err(|error| MeshError { peer: *peer, error })?;
+        if !socket.unsent.is_empty() && self.backed_up.insert(*peer) {
+            socket.waker.wake_by_ref();
+        }
+        Ok(())
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.backed_up.is_empty()
+    }
+
+    /// Ready once it has read from one socket, or cleared one that was backed up.
+    pub fn poll_serve(
+        &mut self,
+        cx: &mut Context<'_>,
+        router: &mut Router,
+    ) -> Poll<Result<(), MeshError>> {
+        while let Some(peer) = self.ready.pop_or_wait(cx) {
+            let Some(socket) = self.sockets.get_mut(&peer) else { continue };
+            let blame = |error| MeshError { peer, error };
+            let cleared = socket.flush().map_err(blame)? && self.backed_up.remove(&peer);
+            let read = router.expects(peer)
+                && socket.receive(&mut self.scratch, peer, router).map_err(blame)?;
+            if read {
+                // There may be more, but the others have their turn first.
+                self.ready.lock().peers.push_back(peer);
+            }
+            if read || cleared {
+                return Poll::Ready(Ok(()));
+            }
+        }
+        Poll::Pending
+    }
+}
+
+#[derive(Debug)]
+struct Socket {
+    stream: TcpStream,
+    waker: Waker,
+    unsent: Vec<u8>,
+    /// The start of a frame whose end has not been read.
+    torn: Vec<u8>,
+}
+
+impl Socket {
+    fn send(&mut self, payload: &[u8]) -> Result<(), LinkError> {
+        let parts = [&frame::header(payload)[..], payload];
+        let mut written = 0;
+        if self.unsent.is_empty() {
+            match self.stream.try_write_vectored(&parts.map(IoSlice::new)) {
+                Ok(bytes) => written = bytes,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        for part in parts {
+            self.unsent.extend_from_slice(&part[written.min(part.len())..]);
+            written = written.saturating_sub(part.len());
+        }
+        Ok(())
+    }
+
+    /// Whether everything has been written.
+    fn flush(&mut self) -> Result<bool, LinkError> {
+        let mut cx = Context::from_waker(&self.waker);
+        while !self.unsent.is_empty() {
+            match Pin::new(&mut self.stream).poll_write(&mut cx, &self.unsent)? {
+                Poll::Ready(written) => self.unsent = self.unsent.split_off(written),
+                Poll::Pending => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reads once, gives the router the frames that this completes, and says whether anything came.
+    fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        peer: Rank,
+        to: &mut Router,
+    ) -> Result<bool, LinkError> {
+        let (mut cx, mut read) = (Context::from_waker(&self.waker), ReadBuf::new(scratch));
+        if Pin::new(&mut self.stream).poll_read(&mut cx, &mut read)?.is_pending() {
+            return Ok(false);
+        }
+        let mut fresh = read.filled();
+        if fresh.is_empty() {
+            return Err(LinkError::Closed);
+        }
+        let mut deliver =
+            |frame| to.handle_frame(peer, frame).map_err(|fault| LinkError::Protocol(fault.what));
+
+        let mut mended = std::mem::take(&mut self.torn);
+        while !mended.is_empty() {
+            match frame::decode(&mended, MAX_FRAME_BYTES)? {
+                Decoded::Frame(_) => break,
+                Decoded::Needs(_) if fresh.is_empty() => {
+                    self.torn = mended;
+                    return Ok(true);
+                }
+                Decoded::Needs(bytes) => {
+                    let (more, rest) = fresh.split_at(fresh.len().min(bytes - mended.len()));
+                    mended.reserve_exact(bytes - mended.len());
+                    mended.extend_from_slice(more);
+                    fresh = rest;
+                }
+            }
+        }
+        if let Some(payload) = mended.get(HEADER_BYTES..) {
+            deliver(payload)?;
+        }
+        while let Decoded::Frame(payload) = frame::decode(fresh, MAX_FRAME_BYTES)? {
+            deliver(payload)?;
+            fresh = &fresh[HEADER_BYTES + payload.len()..];
+        }
+        self.torn = fresh.to_vec();
+        Ok(true)
+    }
+}
+
+/// The sockets that have something to do, and the task to tell.
+#[derive(Debug, Default)]
+struct Ready(Mutex<ReadyList>);
+
+#[derive(Debug, Default)]
+struct ReadyList {
+    peers: VecDeque<Rank>,
+    task: Option<Waker>,
+}
+
+impl Ready {
+    fn pop_or_wait(&self, cx: &Context<'_>) -> Option<Rank> {
+        let mut ready = self.lock();
+        let next = ready.peers.pop_front();
+        if next.is_none() {
+            ready.task = Some(cx.waker().clone());
+        }
+        next
+    }
+
+    fn lock(&self) -> MutexGuard<'_, ReadyList> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// One socket's waker.
+struct Bell {
+    peer: Rank,
+    ready: Arc<Ready>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        let mut ready = self.ready.lock();
+        ready.peers.push_back(self.peer);
+        if let Some(task) = ready.task.take() {
+            task.wake();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+use logstep_collective::view::{Epoch, Host, HostId, Node, NodeId};
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::{Secret, identity};
+
+fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -> Vec<Mesh> {
+    let mut switchboards = Vec::new();
+    let hosts = (1..).zip(hosts).map(|(number, &nodes)| {
+        let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 0).into());
+        let nodes = (0..nodes).map(|serial| {
+            let me = identity(NodeId { host: id, serial });
+            switchboards.push(Switchboard::bind(address, me, Secret([1; 32])).unwrap());
+            Node { serial, port: switchboards.last().unwrap().port() }
+        });
+        Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }
+    });
+    let view = Arc::new(View { epoch: Epoch(1), hosts: hosts.collect() });
+    let mesh = |(me, switchboard)| {
+        let (view, radix) = (Arc::clone(&view), radix.parse().unwrap());
+        Mesh::new(switchboard, view, Rank(me), radix, buffer_bytes, patience).unwrap()
+    };
+    (0..).zip(switchboards).map(mesh).collect()
+}
+
+fn block(origin: u32, destination: u32, number: usize, bytes: usize) -> Vec<u8> {
+    vec![(origin * 31 + destination * 7) as u8 ^ number as u8; bytes]
+}
+
+/// Sends each node a block of each size, and checks what comes, starting after `delay`.
+async fn trade(mesh: &mut Mesh, me: u32, sizes: &[usize], delay: Duration) -> Tally {
+    let nodes = mesh.topology().node_count() as u32;
+    let ((feed, source), (sink, mut arrivals)) = (mpsc::channel(1), mpsc::channel::<Vec<Block>>(1));
+    let send = async move {
+        for (number, &size) in sizes.iter().enumerate() {
+            for peer in (1..=nodes).map(|step| (me + step) % nodes) {
+                let bytes = block(me, peer, number, size);
+                feed.send(vec![Block { peer: Rank(peer), bytes }]).await.unwrap();
+            }
+        }
+    };
+    let check = async {
+        tokio::time::sleep(delay).await;
+        let mut counts = vec![0; nodes as usize];
+        while let Some(blocks) = arrivals.recv().await {
+            for Block { peer, bytes } in blocks {
+                let number = counts[peer.index()];
+                assert!(bytes == block(peer.0, me, number, sizes[number]));
+                counts[peer.index()] += 1;
+            }
+        }
+        assert!(counts.iter().all(|&count| count == sizes.len()));
+    };
+    let hint = sizes.iter().sum::<usize>() as u64;
+    tokio::join!(mesh.exchange(hint, source, sink), send, check).0.unwrap()
+}
+
+#[tokio::test]
+async fn exchanges_in_a_row_deliver_every_block() {
+    for (hosts, radix, buffer_bytes) in [
+        (&[1][..], "auto", 4 << 20),
+        (&[2], "auto", 4 << 20),
+        (&[3, 4, 1, 3, 3], "3x2", 40 << 10),
+        (&[7], "2", 4 << 20),
+        (&[2, 3], "direct", 4 << 20),
+        (&[19], "auto", 64 << 20),
+    ] {
+        let mut nodes = JoinSet::new();
+        for (me, mut mesh) in (0..).zip(meshes(hosts, radix, buffer_bytes, Duration::MAX)) {
+            nodes.spawn(async move {
+                let mut tallies = Vec::new();
+                for sizes in [&[16][..], &[], &[MAX_BLOCK_BYTES, 1, 65_536], &[1000]] {
+                    tallies.push(trade(&mut mesh, me, sizes, Duration::ZERO).await);
+                }
+                (mesh, tallies)
+            });
+        }
+        let nodes = nodes.join_all().await;
+        let tallies = || nodes.iter().flat_map(|(_, tallies)| tallies);
+        let sent: Audit = tallies().map(|tally| tally.sent).sum();
+        assert_eq!(sent, tallies().map(|tally| tally.received).sum());
+    }
+}
+
+#[tokio::test]
+async fn a_late_node_and_a_slow_sink_outlast_the_patience() {
+    const PATIENCE: Duration = Duration::from_millis(700);
+    let mut nodes = JoinSet::new();
+    for (me, mut mesh) in (0..).zip(meshes(&[3], "direct", 64 << 20, PATIENCE)) {
+        nodes.spawn(async move {
+            mesh.connect().await.unwrap();
+            tokio::time::sleep(if me == 0 { 2 * PATIENCE } else { Duration::ZERO }).await;
+            let delay = if me == 1 { 2 * PATIENCE } else { Duration::ZERO };
+            trade(&mut mesh, me, &[65_536; 64], delay).await;
+            mesh
+        });
+    }
+    nodes.join_all().await;
+}
+
+#[tokio::test]
+async fn a_lost_neighbour_is_named() {
+    let [mut survivor, mut lost] = meshes(&[2], "auto", 4 << 20, Duration::MAX).try_into().unwrap();
+    tokio::try_join!(survivor.connect(), lost.connect()).unwrap();
+    drop(lost);
+    let ((_feed, source), (sink, _arrivals)) = (mpsc::channel(1), mpsc::channel(1));
+    let failure = survivor.exchange(0, source, sink).await.unwrap_err();
+    assert_eq!((failure.peer, failure.error.timed_out()), (Rank(1), false));
+}

@@ -5,6 +5,7 @@ mod command {
     pub mod index;
     pub mod score;
     pub mod simulate;
+    pub mod stream;
 }
 
 use std::process::ExitCode;
@@ -23,6 +24,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Stream(command::stream::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
     Score(command::score::Args),
@@ -37,6 +39,7 @@ Exit status:
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Stream(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),

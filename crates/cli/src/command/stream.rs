@@ -1,0 +1,79 @@
+//! `logstep stream`
+
+use std::{num::NonZeroU64, path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result};
+use logstep_engine::options::{ClusterOptions, parse_size};
+use logstep_stream::{Stream, TaskSize};
+
+/// Run shell commands as mapper, combiner and reducer
+///
+/// The mapper writes key<TAB>value lines; with no tab, the line is the key. The reducer gets them
+/// with the keys in byte order and, if there is no combiner, each key's values in input order.
+/// A command that is left out is the identity. One that exits with anything but 0 has failed, and
+/// only then is its stderr shown.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    /// The files to read, as one stream, the way cat joins them
+    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    input: Vec<PathBuf>,
+
+    /// The folder for the result. It appears all at once, complete
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+
+    /// Turns a task's lines into key<TAB>value lines. $LOGSTEP_TASK is the task's number
+    #[arg(long, value_name = "CMD")]
+    map: Option<String>,
+
+    /// Shrinks each task's sorted lines before they travel
+    #[arg(long, value_name = "CMD")]
+    combine: Option<String>,
+
+    /// Turns the sorted lines of a range of keys into one OUT/part-* file
+    #[arg(long, value_name = "CMD")]
+    reduce: Option<String>,
+
+    /// A file to load once on each host. Commands find it in the folder $LOGSTEP_SHARED
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    share: Vec<PathBuf>,
+
+    /// Input for each task, cut at line ends [default: 256KiB to 8MiB, by the input's size]
+    #[arg(long, value_name = "SIZE", value_parser = task_bytes)]
+    task_size: Option<NonZeroU64>,
+
+    /// Lines for each task, counted from the start of each file. Keeps records such as FASTQ's whole
+    #[arg(long, value_name = "N", conflicts_with = "task_size")]
+    task_lines: Option<NonZeroU64>,
+
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+const EXAMPLE: &str = r#"Example, a word count:
+  logstep stream --input books/*.txt --output counts --nodes 4 \
+      --map "tr -cs A-Za-z '\n'" --reduce "uniq -c"
+
+counts/part-*, joined in name order, then equal
+  cat books/*.txt | MAP | LC_ALL=C sort -s -t "$(printf '\t')" -k1,1 | REDUCE"#;
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let task_size = self.task_size.map(TaskSize::Bytes);
+        let job = Stream {
+            inputs: self.input,
+            task_size: task_size.or(self.task_lines.map(TaskSize::Lines)).unwrap_or_default(),
+            map: self.map,
+            combine: self.combine,
+            reduce: self.reduce,
+            shared: self.share,
+        };
+        Ok(logstep_engine::run(job, &self.output, &self.cluster))
+    }
+}
+
+fn task_bytes(text: &str) -> Result<NonZeroU64> {
+    NonZeroU64::new(parse_size(text).map_err(anyhow::Error::msg)?)
+        .context("a task needs some input")
+}

@@ -5,5 +5,6 @@
 
 pub mod membership;
 pub mod router;
+pub mod swarm;
 pub mod topology;
 pub mod view;

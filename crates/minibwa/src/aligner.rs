@@ -88,12 +88,7 @@ impl<'a> Aligner<'a> {
     }
 
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
-    pub fn align(
-        &mut self,
-        reads: &[Query],
-        pairs: Option<InsertSize>,
-        out: &mut Alignments,
-    ) {
+    pub fn align(&mut self, reads: &[Query], pairs: Option<InsertSize>, out: &mut Alignments) {
         self.expect(pairs);
         let (mut names, mut bases, mut lengths) = (Vec::new(), Vec::new(), Vec::new());
         for read in reads {

@@ -1,0 +1,254 @@
+//! The allgather of shared files: a few hosts read them from storage, and all pull them from each
+//! other by chunk.
+//!
+//! A host *subscribes* to about log H *suppliers*. They tell it what they have, and it asks each
+//! for as much as that one has lately delivered, rarest chunks first. So there is no schedule for a
+//! slow host to hold up, and one that comes late needs nothing but a view.
+//!
+//! The view's first host is the *dealer*. It leases runs of chunks to itself and to its subscribers,
+//! which read them from storage. It deals a chunk twice only if the swarm has come to rest without
+//! it.
+//!
+//! After any `handle_*`, and at [`Swarm::poll_timeout`], call [`Swarm::poll_action`] until it
+//! returns nothing. Times count from any fixed moment.
+
+mod chunks;
+mod dealer;
+mod pace;
+mod reader;
+#[cfg(test)]
+mod simulation;
+mod subscribers;
+mod suppliers;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::chunks::Chunk;
+use self::{
+    chunks::Holdings, dealer::Dealer, reader::Reader, subscribers::Subscribers,
+    suppliers::Suppliers,
+};
+use crate::view::HostId;
+
+/// How often an unfinished host looks for overdue requests and lost leases.
+const TICK: Duration = Duration::from_millis(50);
+
+/// One host's part in an allgather.
+#[derive(Debug)]
+pub struct Swarm {
+    me: HostId,
+    members: Vec<HostId>,
+    is_member: bool,
+    patience: Duration,
+    holdings: Holdings,
+    suppliers: Suppliers,
+    subscribers: Subscribers,
+    reader: Reader,
+    dealer: Option<Dealer>,
+    actions: VecDeque<Action>,
+}
+
+/// From a subscriber to its supplier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Send these chunks.
+    Chunks(Vec<Chunk>),
+    /// To the dealer: this host could read so many chunks from storage.
+    Lease(u32),
+}
+
+/// From a supplier to its subscriber, apart from the chunks themselves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The supplier has these chunks now.
+    Have(Vec<Chunk>),
+    /// From the dealer: read these chunks from storage.
+    Lease(Vec<Chunk>),
+}
+
+/// What the driver is to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a link to this supplier, and open it again whenever it fails.
+    Subscribe(HostId),
+    /// Close that link.
+    Unsubscribe(HostId),
+    /// Send this to a supplier.
+    Request(HostId, Request),
+    /// Send this to a subscriber, ahead of any chunks that wait.
+    Notify(HostId, Notice),
+    /// Send a chunk to a subscriber.
+    Send(HostId, Chunk),
+    /// Read these chunks, which ascend, from storage.
+    Read {
+        /// The chunks.
+        chunks: Vec<Chunk>,
+        /// Whether the chunks after them will be this host's too, so that read-ahead is no waste.
+        sequential: bool,
+    },
+}
+
+impl Swarm {
+    /// Starts with none of `chunks`. The `members` are a view's hosts, and need not include `me`.
+    /// `patience` is how long a silent member takes to be dropped from the view.
+    pub fn new(
+        me: HostId,
+        members: Vec<HostId>,
+        chunks: u32,
+        patience: Duration,
+        now: Duration,
+    ) -> Self {
+        // Hosts are listed by seniority, so one that starts out first has had no predecessor.
+        let dealer = (members.first() == Some(&me)).then(|| Dealer::first(chunks, members.len()));
+        let mut swarm = Self {
+            me,
+            members: Vec::new(),
+            is_member: false,
+            patience,
+            holdings: Holdings::new(chunks, now),
+            suppliers: Suppliers::new(me, chunks, now),
+            subscribers: Subscribers::default(),
+            reader: Reader::default(),
+            dealer,
+            actions: VecDeque::new(),
+        };
+        swarm.handle_view(members, now);
+        swarm
+    }
+
+    /// Whether this host has every chunk. It goes on supplying others.
+    pub fn is_complete(&self) -> bool {
+        self.holdings.is_complete()
+    }
+
+    /// A new view has these hosts.
+    pub fn handle_view(&mut self, members: Vec<HostId>, now: Duration) {
+        if members.first() == Some(&self.me) {
+            let successor = || Dealer::successor(self.holdings.total(), now);
+            self.dealer.get_or_insert_with(successor).handle_view(&members, now);
+        } else {
+            self.dealer = None;
+        }
+        self.is_member = members.contains(&self.me);
+        self.members = members;
+        if !self.is_complete() {
+            self.suppliers.choose(&self.members, &mut self.actions);
+        }
+    }
+
+    /// The link to a supplier has opened or failed. Either way, all that was said on it is void.
+    pub fn handle_supplier(&mut self, supplier: HostId, open: bool) {
+        self.suppliers.reset(supplier, open);
+        self.reader.forget_request(supplier);
+    }
+
+    /// A subscriber's link has opened or closed.
+    pub fn handle_subscriber(&mut self, subscriber: HostId, open: bool) {
+        self.subscribers.reset(subscriber, open);
+    }
+
+    /// A supplier has said something.
+    pub fn handle_notice(&mut self, supplier: HostId, notice: Notice, now: Duration) {
+        match notice {
+            Notice::Have(chunks) => {
+                for chunk in chunks {
+                    if self.suppliers.note(supplier, chunk) {
+                        self.holdings.hear_of(chunk, now);
+                    }
+                }
+            }
+            Notice::Lease(chunks) => {
+                self.reader.forget_request(supplier);
+                self.read(chunks);
+            }
+        }
+    }
+
+    /// A subscriber has asked for something.
+    pub fn handle_request(&mut self, subscriber: HostId, request: Request, now: Duration) {
+        match request {
+            Request::Chunks(chunks) => {
+                for chunk in chunks.into_iter().filter(|&chunk| self.holdings.has(chunk)) {
+                    self.reader.pass_on(chunk, now);
+                    self.actions.push_back(Action::Send(subscriber, chunk));
+                }
+            }
+            Request::Lease(chunks) => self.subscribers.want_lease(subscriber, chunks),
+        }
+    }
+
+    /// A chunk has come from a supplier, and is checked and stored.
+    pub fn handle_chunk(&mut self, supplier: HostId, chunk: Chunk, now: Duration) {
+        self.suppliers.deliver(supplier, chunk, now);
+        self.gain(chunk, now);
+    }
+
+    /// A chunk has been read from storage, and is stored.
+    pub fn handle_read(&mut self, chunk: Chunk, now: Duration) {
+        self.reader.finish(chunk, now);
+        // Of two hosts, a reader that waited for its one subscriber would go at that one's pace.
+        if self.members.len() <= 2 {
+            self.reader.pass_on(chunk, now);
+        }
+        self.gain(chunk, now);
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            if !self.is_complete() {
+                self.suppliers.pull(&self.members, &self.holdings, now, &mut self.actions);
+                self.lease(now);
+            }
+            self.subscribers.notify(&self.holdings, now, &mut self.actions);
+        }
+        self.actions.pop_front()
+    }
+
+    /// When to poll again if nothing happens.
+    pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
+        let tick = (!self.is_complete()).then_some(now + TICK);
+        self.subscribers.next_notice(&self.holdings).into_iter().chain(tick).min()
+    }
+
+    fn gain(&mut self, chunk: Chunk, now: Duration) {
+        if self.holdings.gain(chunk, now) && self.is_complete() {
+            self.suppliers.choose(&[], &mut self.actions);
+        }
+    }
+
+    fn read(&mut self, mut chunks: Vec<Chunk>) {
+        chunks.retain(|&chunk| self.holdings.lacks(chunk));
+        if self.is_member && !chunks.is_empty() {
+            self.reader.start(&chunks);
+            self.actions.push_back(Action::Read { chunks, sequential: self.members.len() == 1 });
+        }
+    }
+
+    /// Asks the dealer for something to read or, as the dealer, answers.
+    fn lease(&mut self, now: Duration) {
+        let appetite = self.reader.appetite(now, self.patience);
+        let Some(dealer) = &mut self.dealer else {
+            if let (Some(chunks), Some(&dealer)) = (appetite, self.members.first())
+                && self.is_member
+                && self.suppliers.is_open(dealer)
+                && self.reader.request_from(dealer)
+            {
+                self.actions.push_back(Action::Request(dealer, Request::Lease(chunks)));
+            }
+            return;
+        };
+        let on_offer = |chunk| self.suppliers.offer(chunk);
+        dealer.recall(&self.holdings, on_offer, now, self.patience);
+        let mine = appetite.and_then(|chunks| dealer.deal(self.me, chunks, now));
+        self.subscribers.grant_leases(&mut self.actions, |subscriber, chunks| {
+            let may = dealer.has_unread() && self.members.contains(&subscriber);
+            may.then(|| dealer.deal(subscriber, chunks, now)).flatten()
+        });
+        self.read(mine.unwrap_or_default());
+    }
+}

@@ -1,0 +1,19 @@
+//! How fast something has lately gone.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// The times of the last `N` events.
+#[derive(Debug, Default)]
+pub(super) struct Pace<const N: usize>(VecDeque<Duration>);
+
+impl<const N: usize> Pace<N> {
+    pub fn record(&mut self, now: Duration) {
+        self.0.push_front(now);
+        self.0.truncate(N);
+    }
+
+    /// How many events the last `span` has seen, up to `N`.
+    pub fn within(&self, span: Duration, now: Duration) -> usize {
+        self.0.partition_point(|&time| time + span >= now)
+    }
+}

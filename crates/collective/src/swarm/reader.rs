@@ -1,0 +1,60 @@
+//! How much a host should read from storage.
+//!
+//! Everyone waits for what only a reader has. So it takes on no more than it can both read and
+//! pass on in a moment, whichever of its links is slow.
+
+use std::time::Duration;
+
+use super::{Chunk, pace::Pace};
+use crate::view::HostId;
+
+/// A lease is what the reader got through in this long, within the bounds below.
+const LEASE_TIME: Duration = Duration::from_millis(200);
+const LEAST_LEASE: usize = 2;
+/// A longer sequential read would wake a file system's own read-ahead.
+pub(super) const MOST_LEASE: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Reader {
+    unread: usize,
+    /// Chunks that have been read, and when, but that nobody has asked for.
+    fresh: Vec<(Chunk, Duration)>,
+    passed_on: Pace<MOST_LEASE>,
+    /// The dealer that has yet to answer.
+    asked: Option<HostId>,
+}
+
+impl Reader {
+    /// The size of its next lease, if it is time for one.
+    pub fn appetite(&mut self, now: Duration, patience: Duration) -> Option<u32> {
+        // A chunk that was read twice may never be asked for.
+        self.fresh.retain(|&(_, read)| now < read + patience);
+        let lease = self.passed_on.within(LEASE_TIME, now).max(LEAST_LEASE);
+        (self.unread + self.fresh.len() <= lease).then_some(lease as u32)
+    }
+
+    /// Returns whether this dealer has not been asked already.
+    pub fn request_from(&mut self, dealer: HostId) -> bool {
+        self.asked.replace(dealer) != Some(dealer)
+    }
+
+    pub fn forget_request(&mut self, dealer: HostId) {
+        self.asked.take_if(|asked| *asked == dealer);
+    }
+
+    pub fn start(&mut self, chunks: &[Chunk]) {
+        self.unread += chunks.len();
+    }
+
+    pub fn finish(&mut self, chunk: Chunk, now: Duration) {
+        self.unread = self.unread.saturating_sub(1);
+        self.fresh.push((chunk, now));
+    }
+
+    pub fn pass_on(&mut self, chunk: Chunk, now: Duration) {
+        if let Some(at) = self.fresh.iter().position(|&(fresh, _)| fresh == chunk) {
+            self.fresh.swap_remove(at);
+            self.passed_on.record(now);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The hosts that pull from this one, and what they have been told.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use super::{Action, Chunk, Notice, chunks::Holdings};
+use crate::view::HostId;
+
+/// The least time between two notices on a link. A notice for each chunk would make most packets
+/// notices.
+const NOTICE_GAP: Duration = Duration::from_millis(20);
+
+/// Bounds a frame, however much a late subscriber has to be told.
+const MOST_IN_A_NOTICE: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(super) struct Subscribers(BTreeMap<HostId, Subscriber>);
+
+#[derive(Debug, Default)]
+struct Subscriber {
+    /// How many of our arrivals it knows of.
+    told: usize,
+    next_notice: Duration,
+    /// Kept by any host, since a subscriber may know before we do that we are the dealer.
+    wanted_lease: Option<u32>,
+}
+
+impl Subscribers {
+    pub fn reset(&mut self, host: HostId, open: bool) {
+        match open {
+            true => self.0.insert(host, Subscriber::default()),
+            false => self.0.remove(&host),
+        };
+    }
+
+    pub fn want_lease(&mut self, host: HostId, chunks: u32) {
+        if let Some(subscriber) = self.0.get_mut(&host) {
+            subscriber.wanted_lease = Some(chunks);
+        }
+    }
+
+    pub fn grant_leases(
+        &mut self,
+        actions: &mut VecDeque<Action>,
+        mut deal: impl FnMut(HostId, u32) -> Option<Vec<Chunk>>,
+    ) {
+        for (&host, subscriber) in &mut self.0 {
+            if let Some(lease) = subscriber.wanted_lease.and_then(|chunks| deal(host, chunks)) {
+                subscriber.wanted_lease = None;
+                actions.push_back(Action::Notify(host, Notice::Lease(lease)));
+            }
+        }
+    }
+
+    pub fn notify(&mut self, holdings: &Holdings, now: Duration, actions: &mut VecDeque<Action>) {
+        for (&host, subscriber) in &mut self.0 {
+            let news = &holdings.arrivals()[subscriber.told..];
+            if !news.is_empty() && (now >= subscriber.next_notice || holdings.is_complete()) {
+                let notices = news.chunks(MOST_IN_A_NOTICE).map(|news| Notice::Have(news.to_vec()));
+                actions.extend(notices.map(|notice| Action::Notify(host, notice)));
+                subscriber.told += news.len();
+                subscriber.next_notice = now + NOTICE_GAP;
+            }
+        }
+    }
+
+    pub fn next_notice(&self, holdings: &Holdings) -> Option<Duration> {
+        let behind =
+            self.0.values().filter(|subscriber| subscriber.told < holdings.arrivals().len());
+        behind.map(|subscriber| subscriber.next_notice).min()
+    }
+}

@@ -3,6 +3,7 @@
 //! Each process has one [`Switchboard`], which dials and answers. A [`Link`] exists only once both
 //! ends have proved that they know the job's [`Secret`]. Links are not encrypted.
 
+pub mod allgather;
 pub mod frame;
 mod label;
 mod link;

@@ -1,0 +1,79 @@
+//! One host's copy of the shared files, cut into chunks.
+
+use std::{fs::File, io, os::unix::fs::FileExt, sync::OnceLock};
+
+use logstep_collective::swarm::Chunk;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The size of every chunk but a file's last.
+pub const CHUNK_BYTES: usize = 512 << 10;
+
+/// Files that fill up in any order. Chunks are numbered through the files, one after another.
+#[derive(Debug)]
+pub struct Replica {
+    files: Vec<File>,
+    places: Vec<Place>,
+    /// Set once the chunk is stored.
+    checksums: Vec<OnceLock<u64>>,
+}
+
+/// Where a chunk lies.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    pub file: usize,
+    pub offset: u64,
+    pub bytes: usize,
+}
+
+impl Replica {
+    /// Takes files that have their final sizes, but not yet their content.
+    pub fn new(files: Vec<File>) -> io::Result<Self> {
+        let mut places = Vec::new();
+        for (file, handle) in files.iter().enumerate() {
+            let size = handle.metadata()?.len();
+            places.extend((0..size).step_by(CHUNK_BYTES).map(|offset| Place {
+                file,
+                offset,
+                bytes: (size - offset).min(CHUNK_BYTES as u64) as usize,
+            }));
+        }
+        Ok(Self { files, checksums: vec![OnceLock::new(); places.len()], places })
+    }
+
+    /// The files, in the order that they were given.
+    pub fn files(&self) -> &[File] {
+        &self.files
+    }
+
+    pub(super) fn chunks(&self) -> u32 {
+        self.places.len() as u32
+    }
+
+    pub(super) fn place(&self, chunk: Chunk) -> Option<Place> {
+        self.places.get(chunk.index()).copied()
+    }
+
+    /// Where a stored chunk lies, and its checksum.
+    pub(super) fn find(&self, chunk: Chunk) -> Option<(Place, u64)> {
+        Some((self.place(chunk)?, *self.checksums[chunk.index()].get()?))
+    }
+
+    /// Stores a chunk that has a place, unless it is stored already.
+    ///
+    /// A write costs less than a mapping would: the pages are neither zeroed nor faulted in.
+    pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u64) -> io::Result<()> {
+        let (place, stored) = (self.places[chunk.index()], &self.checksums[chunk.index()]);
+        if stored.get().is_none() {
+            self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
+                io::Error::other(format!("cannot hold the shared files in memory: {error}"))
+            })?;
+            _ = stored.set(checksum);
+        }
+        Ok(())
+    }
+}
+
+/// Covers a chunk's number too, so that sound bytes in the wrong place do not pass.
+pub(super) fn checksum(chunk: Chunk, bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, chunk.0.into())
+}

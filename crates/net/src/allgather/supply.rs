@@ -1,0 +1,115 @@
+//! The link from one subscriber: requests come in, notices and chunks go out.
+
+use std::io;
+
+use logstep_collective::{
+    swarm::{Chunk, Notice},
+    view::HostId,
+};
+use rustix::net::SendFlags;
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::TcpStream,
+    sync::mpsc,
+    task::JoinSet,
+};
+
+use super::{
+    CHUNK_BYTES, Context, Event, Replica,
+    wire::{Inlet, Supplied, encode},
+};
+use crate::{Link, LinkError};
+
+/// Serves until the link fails or this is dropped.
+pub(super) struct Supply {
+    notices: mpsc::UnboundedSender<Notice>,
+    chunks: mpsc::UnboundedSender<Chunk>,
+    _task: JoinSet<()>,
+}
+
+impl Supply {
+    pub fn start(link: Link, context: Context) -> Self {
+        let (notices, notice_queue) = mpsc::unbounded_channel();
+        let (chunks, chunk_queue) = mpsc::unbounded_channel();
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            let host = HostId(link.peer());
+            // A subscriber that still wants something dials again.
+            _ = serve(link, notice_queue, chunk_queue, &context).await;
+            context.tell(Event::SubscriberGone(host));
+        });
+        Self { notices, chunks, _task: task }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.notices.is_closed()
+    }
+
+    pub fn notify(&self, notice: Notice) {
+        _ = self.notices.send(notice);
+    }
+
+    pub fn send(&self, chunk: Chunk) {
+        _ = self.chunks.send(chunk);
+    }
+}
+
+async fn serve(
+    link: Link,
+    mut notices: mpsc::UnboundedReceiver<Notice>,
+    mut chunks: mpsc::UnboundedReceiver<Chunk>,
+    context: &Context,
+) -> Result<(), LinkError> {
+    let host = HostId(link.peer());
+    // Moves the socket to this runtime, so that the switchboard's is not woken for every packet.
+    let mut stream = TcpStream::from_std(link.stream.into_std()?)?;
+    // Chunks wait here rather than in the kernel, where a notice could not pass them.
+    SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK_BYTES as u32)?;
+    let (inlet, mut outlet) = stream.split();
+    let mut inlet = Inlet::new(inlet, 4 * context.patience);
+    let hearing = async {
+        loop {
+            context.tell(Event::Request(host, inlet.message().await?));
+        }
+    };
+    let sending = async {
+        loop {
+            tokio::select! {
+                biased;
+                Some(notice) = notices.recv() => {
+                    outlet.write_all(&encode(&Supplied::Notice(notice))).await?;
+                }
+                Some(chunk) = chunks.recv() => {
+                    send_chunk(outlet.as_ref(), &context.replica, chunk).await?;
+                }
+                else => return Ok(()),
+            }
+        }
+    };
+    tokio::select! {
+        ended = hearing => ended,
+        ended = sending => ended,
+    }
+}
+
+async fn send_chunk(stream: &TcpStream, replica: &Replica, chunk: Chunk) -> io::Result<()> {
+    let (place, checksum) = replica.find(chunk).expect("the swarm sends only what it has");
+    let message = encode(&Supplied::Chunk { chunk, checksum });
+    let mut unsent = &message[..];
+    while !unsent.is_empty() {
+        // `MORE` lets the message share a packet with the bytes that follow.
+        let send = || Ok(rustix::net::send(stream, unsent, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        unsent = &unsent[stream.async_io(Interest::WRITABLE, send).await?..];
+    }
+    let (file, mut at) = (&replica.files()[place.file], place.offset);
+    let end = at + place.bytes as u64;
+    while at < end {
+        let bytes = (end - at) as usize;
+        let send = || Ok(rustix::fs::sendfile(stream, file, Some(&mut at), bytes)?);
+        if stream.async_io(Interest::WRITABLE, send).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}

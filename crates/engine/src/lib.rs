@@ -13,6 +13,7 @@ pub mod protocol;
 mod run;
 pub mod serial;
 pub mod shape;
+pub mod shared;
 
 pub use assignment::Assignment;
 pub use job::Job;

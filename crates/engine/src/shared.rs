@@ -1,0 +1,141 @@
+//! A host's copy of the launch's shared files.
+//!
+//! Each file is a sealed memfd of the host's command, so it is gone the moment that the command is,
+//! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
+
+mod memory;
+mod originals;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use logstep_collective::view::{HostId, View};
+use logstep_net::{
+    Switchboard,
+    allgather::{Allgather, Peers, Replica, Tally},
+};
+use tokio::sync::{oneshot, watch};
+
+use self::originals::Originals;
+use crate::{
+    launcher::resources::MemoryLimit,
+    protocol::{
+        local::Loaded,
+        record::{Launch, SharedFile},
+    },
+};
+
+/// Loads the shared files, and then supplies other hosts for as long as it lives.
+///
+/// It has a thread of its own, so that gigabytes of copying never delay the host's heartbeats.
+#[derive(Debug)]
+pub struct SharedFiles {
+    dir: PathBuf,
+    outcome: Option<oneshot::Receiver<Result<(Loaded, Tally)>>>,
+    tally: Tally,
+    /// Dropping it ends the thread.
+    _alive: oneshot::Sender<()>,
+}
+
+impl SharedFiles {
+    /// Starts to load, and returns at once. Every later view of the launch must come through
+    /// `views`, whether or not this host is in it.
+    pub fn load(
+        state: &Path,
+        launch: &Launch,
+        me: HostId,
+        switchboard: Switchboard,
+        views: watch::Receiver<Arc<View>>,
+        suspect_after: Duration,
+    ) -> Result<Self> {
+        let dir = state.join("hosts").join(me.to_string());
+        let peers = Peers { switchboard, me, launch: launch.id, views, patience: suspect_after };
+        let (report, outcome) = oneshot::channel();
+        let (alive, dropped) = oneshot::channel();
+        let work = load_and_serve(launch.shared.clone(), dir.clone(), peers, report);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        thread::Builder::new().name("allgather".into()).spawn(move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    () = work => {}
+                    _ = dropped => {}
+                }
+            });
+        })?;
+        Ok(Self { dir, outcome: Some(outcome), tally: Tally::default(), _alive: alive })
+    }
+
+    /// Returns once, when the files are in memory or cannot be. After that it waits for ever, and
+    /// cancelling it loses nothing, so it can be a branch of the host's event loop.
+    pub async fn loaded(&mut self) -> Result<Loaded> {
+        let Some(outcome) = &mut self.outcome else { return std::future::pending().await };
+        let outcome = outcome.await;
+        self.outcome = None;
+        let (loaded, tally) = outcome.context("the loader of shared files has died")??;
+        self.tally = tally;
+        Ok(loaded)
+    }
+
+    /// What loading took in. It is all zero until [`Self::loaded`] has returned.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+}
+
+impl Drop for SharedFiles {
+    fn drop(&mut self) {
+        // Links that are left behind lead nowhere, and harm nothing.
+        _ = fs::remove_dir_all(&self.dir);
+    }
+}
+
+async fn load_and_serve(
+    files: Vec<SharedFile>,
+    dir: PathBuf,
+    peers: Peers,
+    report: oneshot::Sender<Result<(Loaded, Tally)>>,
+) {
+    let began = Instant::now();
+    match load(files, &dir, peers).await {
+        Ok((mut allgather, tally)) => {
+            let loaded =
+                Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes };
+            _ = report.send(Ok((loaded, tally)));
+            allgather.serve().await;
+        }
+        Err(error) => _ = report.send(Err(error)),
+    }
+}
+
+async fn load(files: Vec<SharedFile>, dir: &Path, peers: Peers) -> Result<(Allgather, Tally)> {
+    let bytes = files.iter().fold(0, |sum, file| file.stamp.bytes.saturating_add(sum));
+    MemoryLimit::of_this_machine().check_shared(bytes)?;
+    let memfds = files.iter().map(memory::create).collect::<Result<_>>()?;
+    let replica = Arc::new(Replica::new(memfds)?);
+
+    let links = memory::links(&files, replica.files())?;
+    let dir = dir.to_owned();
+    let naming = tokio::task::spawn_blocking(move || memory::name(&dir, &links));
+
+    let originals = Originals::new(files.clone());
+    let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;
+    let tally = allgather.load().await?;
+    for (file, memfd) in files.iter().zip(replica.files()) {
+        memory::seal(memfd, file)
+            .with_context(|| format!("cannot seal the copy of {}", file.name))?;
+    }
+    // Other hosts need this one while it waits for the file system.
+    tokio::select! {
+        named = naming => named??,
+        () = allgather.serve() => {}
+    }
+    Ok((allgather, tally))
+}

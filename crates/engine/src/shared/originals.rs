@@ -1,0 +1,56 @@
+//! The shared files as they lie on storage.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use anyhow::{Context, Result};
+use logstep_net::allgather::Storage;
+use rustix::fs::{Advice, fadvise};
+
+use crate::protocol::record::SharedFile;
+
+/// Opens a file only when some of it falls to this host, which for most hosts is never.
+pub(super) struct Originals {
+    files: Vec<SharedFile>,
+    open: Option<(usize, File)>,
+}
+
+impl Originals {
+    pub fn new(files: Vec<SharedFile>) -> Self {
+        Self { files, open: None }
+    }
+
+    fn try_read(
+        &mut self,
+        index: usize,
+        at: u64,
+        buffer: &mut [u8],
+        sequential: bool,
+    ) -> Result<()> {
+        let SharedFile { path, stamp, .. } = &self.files[index];
+        let unreadable = || format!("cannot read {}", path.display());
+        let file = match self.open.take() {
+            Some((open, file)) if open == index => file,
+            _ => File::open(path).with_context(unreadable)?,
+        };
+        // Advice that is not taken costs bytes, and nothing else.
+        _ = fadvise(&file, 0, None, if sequential { Advice::Sequential } else { Advice::Random });
+        let read = file.read_exact_at(buffer, at);
+        // Before any host gets these bytes. Opening makes NFS drop the attributes that it has cached.
+        stamp.check(&File::open(path).with_context(unreadable)?, path)?;
+        self.open = Some((index, file));
+        read.with_context(unreadable)
+    }
+}
+
+impl Storage for Originals {
+    fn read(
+        &mut self,
+        file: usize,
+        at: u64,
+        buffer: &mut [u8],
+        sequential: bool,
+    ) -> io::Result<()> {
+        let read = self.try_read(file, at, buffer, sequential);
+        read.map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+}

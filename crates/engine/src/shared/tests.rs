@@ -1,0 +1,68 @@
+use std::{io::Write, net::Ipv4Addr, process::Command};
+
+use logstep_collective::view::{Epoch, Host};
+use logstep_net::Secret;
+use tempfile::TempDir;
+
+use super::*;
+use crate::job::FileStamp;
+
+fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
+    let path = dir.path().join(name);
+    fs::write(&path, content).unwrap();
+    SharedFile { name: name.to_owned(), stamp: FileStamp::of(&path).unwrap(), path }
+}
+
+fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles> {
+    let launch = Launch { id: 1, unix_ms: 0, settings: Vec::new(), tasks: 0, shared };
+    let bind =
+        |me| Switchboard::bind((Ipv4Addr::LOCALHOST, 0).into(), me, Secret([1; 32])).unwrap();
+    let boards: Vec<_> = (0..hosts).map(|me| (HostId(me), bind(me))).collect();
+    let host = |(id, board): &(HostId, Switchboard)| {
+        let address = (Ipv4Addr::LOCALHOST, board.port()).into();
+        Host { id: *id, address, threads: 1, memory_bytes: 0, nodes: Vec::new() }
+    };
+    let view = View { epoch: Epoch(1), hosts: boards.iter().map(host).collect() };
+    let (_, views) = watch::channel(Arc::new(view));
+    let patience = Duration::from_secs(60);
+    let load =
+        |(me, board)| SharedFiles::load(dir.path(), &launch, me, board, views.clone(), patience);
+    boards.into_iter().map(load).collect::<Result<_>>().unwrap()
+}
+
+#[tokio::test]
+async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
+    let dir = TempDir::new().unwrap();
+    let index: Vec<u8> = (0..3_000_000u32).flat_map(u32::to_le_bytes).collect();
+    let mut hosts = start(&dir, 3, vec![share(&dir, "empty", b""), share(&dir, "index", &index)]);
+    let mut read_bytes = 0;
+    for host in &mut hosts {
+        let loaded = host.loaded().await.unwrap();
+        read_bytes += loaded.storage_read_bytes;
+        let cat = Command::new("cat").args(["empty", "index"]).current_dir(&loaded.dir).output();
+        assert!(cat.unwrap().stdout == index);
+        let copy = fs::File::options().write(true).open(loaded.dir.join("index"));
+        assert!(copy.and_then(|mut copy| copy.write_all(b"x")).is_err());
+    }
+    assert_eq!(read_bytes, index.len() as u64);
+    drop(hosts);
+    assert_eq!(fs::read_dir(dir.path().join("hosts")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_file_that_changed_after_planning_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let planned = share(&dir, "index", b"before");
+    share(&dir, "index", b"after");
+    let error = start(&dir, 1, vec![planned])[0].loaded().await.unwrap_err().to_string();
+    assert!(error.contains("index changed while the job ran"), "{error}");
+}
+
+#[tokio::test]
+async fn a_file_too_big_for_the_host_is_refused_with_its_size() {
+    let dir = TempDir::new().unwrap();
+    let mut huge = share(&dir, "index", b"");
+    huge.stamp.bytes = 1 << 50;
+    let error = start(&dir, 1, vec![huge])[0].loaded().await.unwrap_err().to_string();
+    assert!(error.contains("too big") && error.contains("1 PiB"), "{error}");
+}

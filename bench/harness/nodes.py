@@ -38,6 +38,12 @@ def children(pid):
     return sorted(found)
 
 
+def cpu_seconds(pid):
+    after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    user, system = map(int, after_name[11:13])
+    return (user + system) / os.sysconf("SC_CLK_TCK")
+
+
 class MemoryWatch:
     """The most memory that any node held, as /proc has it."""
 

@@ -12,11 +12,15 @@ from . import tools
 
 
 def timed(action, *arguments):
-    """Calls `action`. Returns the wall time, and the CPU time of the processes that it ran."""
+    """Calls `action`. Returns the wall time, and the CPU time of the processes that it ran.
+
+    If the action returns a dictionary of figures of its own, they are added.
+    """
     os.sync()  # An earlier run's writes must not be flushed on this one's time.
     cpu, start = _children_cpu(), time.monotonic()
-    action(*arguments)
-    return {"seconds": time.monotonic() - start, "cpu_seconds": _children_cpu() - cpu}
+    figures = action(*arguments)
+    times = {"seconds": time.monotonic() - start, "cpu_seconds": _children_cpu() - cpu}
+    return times | figures if isinstance(figures, dict) else times
 
 
 def job(command, folder, run=tools.run):

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import textwrap
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -64,7 +65,8 @@ def run(*command, **popen):
     """Runs a command and returns its stdout. Its stderr is shown only if it fails."""
     words = list(map(str, command))
     done = subprocess.run(words, capture_output=True, text=True, check=False, **popen)
-    check(done.returncode == 0, f"`{shlex.join(words)}` exited {done.returncode}\n{done.stderr}")
+    shown = textwrap.shorten(shlex.join(words), 300)
+    check(done.returncode == 0, f"`{shown}` exited {done.returncode}\n{done.stderr}")
     return done.stdout
 
 

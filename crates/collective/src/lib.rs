@@ -7,4 +7,5 @@ pub mod membership;
 pub mod router;
 pub mod swarm;
 pub mod topology;
+pub mod tree;
 pub mod view;

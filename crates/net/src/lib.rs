@@ -9,8 +9,10 @@ mod label;
 mod link;
 mod mesh;
 mod switchboard;
+mod tree;
 
 pub use label::{Channel, Label, identity};
 pub use link::{Link, LinkError, Receiver, Sender};
 pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, MeshError, Tally};
 pub use switchboard::{Secret, Switchboard};
+pub use tree::{Tree, TreeError};

@@ -4,6 +4,7 @@ use std::{env, fs, num::NonZero, path::Path, thread};
 
 use anyhow::{Result, ensure};
 
+use super::task::Task;
 use crate::options::format_size;
 
 const MIB: u64 = 1 << 20;
@@ -38,6 +39,10 @@ impl Resources {
     /// What this process and its children may use.
     pub fn of_this_machine() -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        // Not every Slurm confines a job to its cores. mpirun's tasks may see its daemon's count.
+        let under_mpirun = Task::current().is_some_and(|task| task.slurm_host.is_none());
+        let allocated = slurm_number("SLURM_CPUS_ON_NODE").filter(|_| !under_mpirun);
+        let cores = allocated.map_or(cores, |allocated| cores.min(allocated as usize));
         Self { cores, memory: MemoryLimit::of_this_machine() }
     }
 
@@ -125,10 +130,14 @@ fn cgroup_bytes(mount: &Path, groups: &str) -> Option<u64> {
 }
 
 fn allocated_bytes() -> Option<u64> {
-    // Slurm counts in MiB, and 0 stands for all that the host has.
-    let number = |name| env::var(name).ok()?.parse::<u64>().ok().filter(|&number| number > 0);
-    let by_cores = || number("SLURM_MEM_PER_CPU")?.checked_mul(number("SLURM_CPUS_ON_NODE")?);
-    number("SLURM_MEM_PER_NODE").or_else(by_cores)?.checked_mul(MIB)
+    let by_cores =
+        || slurm_number("SLURM_MEM_PER_CPU")?.checked_mul(slurm_number("SLURM_CPUS_ON_NODE")?);
+    slurm_number("SLURM_MEM_PER_NODE").or_else(by_cores)?.checked_mul(MIB)
+}
+
+/// To Slurm, 0 stands for all that the host has.
+fn slurm_number(variable: &str) -> Option<u64> {
+    env::var(variable).ok()?.parse().ok().filter(|&number| number > 0)
 }
 
 #[cfg(test)]

@@ -2,10 +2,8 @@
 //!
 //! TCP's own checksum misses about one damaged segment in 65,536, and a campaign moves petabytes.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 /// The bytes that precede each payload.
-pub const HEADER_BYTES: usize = 12;
+pub const HEADER_BYTES: usize = 8;
 
 /// Why the bytes of a stream are no frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +34,7 @@ pub enum Decoded<'a> {
 pub fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&xxh3_64(payload).to_le_bytes());
+    header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
     header
 }
 

@@ -40,7 +40,9 @@ pub struct Audit {
 impl Audit {
     pub(super) fn of(origin: Rank, destination: Rank, block: &[u8]) -> Self {
         let route = u64::from(origin.0) << 32 | u64::from(destination.0);
-        Self { blocks: 1, bytes: block.len() as u64, checksum: xxh3_64_with_seed(block, route) }
+        // A CRC is the quickest way through the bytes, but it is linear, so it is mixed again.
+        let checksum = xxh3_64_with_seed(&crc32fast::hash(block).to_le_bytes(), route);
+        Self { blocks: 1, bytes: block.len() as u64, checksum }
     }
 }
 

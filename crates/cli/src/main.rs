@@ -1,6 +1,7 @@
 //! The `logstep` command. Each subcommand is one file in `command/`: its `Args`, and their `run`.
 
 mod command {
+    pub mod call;
     pub mod completions;
     pub mod index;
     pub mod score;
@@ -24,6 +25,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Call(command::call::Args),
     Stream(command::stream::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
@@ -39,6 +41,7 @@ Exit status:
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Call(args) => args.run(),
         Command::Stream(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),

@@ -1,3 +1,30 @@
 //! A variant-calling campaign as a logstep job: from FASTQ files to a cohort VCF.
+//!
+//! It uses only the engine's public job API, in two stages:
+//!
+//! | Step | Takes | Gives | Modules |
+//! | --- | --- | --- | --- |
+//! | map | a lane | reads, by sample and region | `fastq`, `align`, `read` |
+//! | chain | a sample's region | evidence, by window | `sieve`, `pileup` or `bcftools`, `evidence` |
+//! | reduce | a window of all samples | records of the VCF | `genotype`, `vcf` |
+//!
+//! Every step is a function of the input alone, down to the last bit of each number.
 
+mod align;
+mod allele;
+mod bcftools;
+mod campaign;
+mod coverage;
+mod evidence;
+mod fastq;
+mod genotype;
+mod grid;
 pub mod index;
+mod pileup;
+mod read;
+mod sheet;
+mod sieve;
+mod summary;
+mod vcf;
+
+pub use campaign::{Caller, Campaign};

@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use logstep_genomics::index;
 
-/// Writes the index that `call` needs, beside the reference
+/// Write the index that `call` needs, beside the reference
 ///
 /// It takes one core, and about 11 bytes of memory for each base (20 beyond 1 Gb). An index that
 /// still fits is kept. Run it again after copying the folder, or each job will read the reference

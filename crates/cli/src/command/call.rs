@@ -1,0 +1,46 @@
+//! `logstep call`
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use logstep_engine::ClusterOptions;
+use logstep_genomics::{Caller, Campaign};
+
+/// Align a cohort's reads, and call its variants into one VCF
+///
+/// The sheet is nf-core/sarek's: patient,sample,lane,fastq_1,fastq_2, with paths that start from
+/// its own folder. A sample may have many rows, fastq_2 may be empty, and a path may be a pattern
+/// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF. Each pair of files is one task.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    /// The reference genome, with the index that `logstep index` wrote beside it
+    #[arg(long, value_name = "REF.fa")]
+    reference: PathBuf,
+
+    /// The sample sheet
+    #[arg(long, value_name = "SHEET.csv")]
+    samples: PathBuf,
+
+    /// The folder for cohort.vcf.gz and its index. It appears all at once, complete
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+
+    /// What turns reads into genotypes
+    #[arg(long, value_enum, default_value_t)]
+    caller: Caller,
+
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+const EXAMPLE: &str = "Example:
+  logstep index cohort/ref.fa
+  logstep call --reference cohort/ref.fa --samples cohort/samples.csv --output calls --nodes 4";
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let job = Campaign::new(self.reference, self.samples, self.caller);
+        Ok(logstep_engine::run(job, &self.output, &self.cluster))
+    }
+}

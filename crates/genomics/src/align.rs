@@ -1,0 +1,142 @@
+//! The map task: aligns a lane, and sends each read to the regions that it touches.
+//!
+//! Idle threads of the node join in. Batches are cut by the input alone and take turns to be
+//! emitted, so the pairs are the same however many threads made them.
+
+mod crew;
+mod insert;
+mod router;
+
+use std::{
+    sync::{Condvar, Mutex, MutexGuard, PoisonError},
+    thread,
+};
+
+use anyhow::{Result, ensure};
+use logstep_engine::job::Context;
+use logstep_minibwa::{Aligner, Alignments, Index, InsertSize, Query};
+use rustix::time::{ClockId, clock_gettime};
+
+pub use self::{crew::Crew, router::Router};
+use crate::fastq::{Batch, Reader};
+
+/// One lane on its way through the aligner.
+pub struct Task<'a> {
+    index: &'a Index,
+    cx: &'a Context,
+    intake: Mutex<Intake<'a>>,
+    outlet: Mutex<Outlet<'a>>,
+    turn_taken: Condvar,
+}
+
+impl<'a> Task<'a> {
+    pub fn new(index: &'a Index, reader: Reader<'a>, router: Router<'a>, cx: &'a Context) -> Self {
+        let intake = Mutex::new(Intake { reader: Some(reader), batches: 0 });
+        let outlet = Mutex::new(Outlet { router, batches: 0, align_cpu_ns: 0, error: None });
+        Self { index, cx, intake, outlet, turn_taken: Condvar::new() }
+    }
+
+    /// Aligns and emits every read, with help from as much of the `crew` as is idle.
+    pub fn run(self, crew: &Crew) -> Result<()> {
+        let _place = crew.join();
+        let mut worker = Worker::new(self.index);
+        let paired = lock(&self.outlet).router.is_paired();
+        let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
+        let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
+
+        let (task, threads) = (&self, self.cx.threads());
+        thread::scope(|scope| {
+            while more {
+                if let Some(place) = crew.recruit(threads) {
+                    scope.spawn(move || {
+                        let (_place, mut helper) = (place, Worker::new(task.index));
+                        while !crew.is_crowded(threads) && task.step(&mut helper, insert) {}
+                    });
+                }
+                more = task.step(&mut worker, insert);
+            }
+        });
+
+        let outlet = self.outlet.into_inner().unwrap_or_else(PoisonError::into_inner);
+        outlet.error.map_or(Ok(()), Err)?;
+        self.cx.count("align_cpu_ns", outlet.align_cpu_ns);
+        outlet.router.finish(self.cx)
+    }
+
+    /// Takes one batch from end to end, and says whether there may be more.
+    fn step(&self, worker: &mut Worker, insert: Option<InsertSize>) -> bool {
+        let (turn, filled) = lock(&self.intake).fill(&mut worker.batch);
+        let cpu_ns = if filled.is_ok() { worker.align(insert) } else { 0 };
+
+        let waiting = self.turn_taken.wait_while(lock(&self.outlet), |out| out.batches != turn);
+        let mut outlet = waiting.unwrap_or_else(PoisonError::into_inner);
+        if outlet.error.is_none() {
+            let routed = filled.and_then(|()| {
+                ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+                outlet.router.route(&worker.batch, &worker.hits)
+            });
+            outlet.error = routed.err();
+        }
+        outlet.batches += 1;
+        outlet.align_cpu_ns += cpu_ns;
+        self.turn_taken.notify_all();
+        outlet.error.is_none() && !worker.batch.is_empty()
+    }
+}
+
+struct Intake<'a> {
+    /// Nothing after a failure.
+    reader: Option<Reader<'a>>,
+    batches: u64,
+}
+
+struct Outlet<'a> {
+    router: Router<'a>,
+    batches: u64,
+    align_cpu_ns: u64,
+    error: Option<anyhow::Error>,
+}
+
+struct Worker<'a> {
+    aligner: Aligner<'a>,
+    batch: Batch,
+    hits: Alignments,
+}
+
+impl Intake<'_> {
+    /// Fills `batch`, and gives its number.
+    fn fill(&mut self, batch: &mut Batch) -> (u64, Result<()>) {
+        let filled = match &mut self.reader {
+            Some(reader) => reader.fill(batch),
+            None => Err(anyhow::anyhow!("an earlier batch failed")),
+        };
+        self.reader.take_if(|_| filled.is_err());
+        self.batches += 1;
+        (self.batches - 1, filled)
+    }
+}
+
+impl<'a> Worker<'a> {
+    fn new(index: &'a Index) -> Self {
+        Self { aligner: Aligner::new(index), batch: Batch::default(), hits: Alignments::default() }
+    }
+
+    /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.
+    fn align(&mut self, insert: Option<InsertSize>) -> u64 {
+        let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
+        let queries: Vec<_> =
+            reads.map(|read| Query { name: read.name, bases: read.bases }).collect();
+        let before = thread_cpu_ns();
+        self.aligner.align(&queries, insert, &mut self.hits);
+        thread_cpu_ns() - before
+    }
+}
+
+fn thread_cpu_ns() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

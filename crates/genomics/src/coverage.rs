@@ -1,0 +1,82 @@
+//! The depth at every position of a region, for the price of two additions a read.
+
+use std::ops::Range;
+
+use crate::{
+    evidence::{Depth, Step},
+    grid::WINDOW,
+};
+
+/// Counts reads. Only the part of the region that they touch costs any time.
+pub struct Coverage {
+    /// Changes in depth until [`settle`](Self::settle), and depths after.
+    cells: Vec<[i16; 2]>,
+    touched: Option<Range<usize>>,
+}
+
+impl Coverage {
+    pub fn new(region_size: u64) -> Self {
+        Self { cells: vec![[0; 2]; region_size as usize + 1], touched: None }
+    }
+
+    /// Adds `reads` to the depth of `span`, which may reach outside the region.
+    pub fn add(&mut self, span: Range<i32>, sure: bool, reads: i16) {
+        let size = self.cells.len() as i32 - 1;
+        let [start, end] = [span.start, span.end].map(|offset| offset.clamp(0, size) as usize);
+        self.cells[start][usize::from(!sure)] += reads;
+        self.cells[end][usize::from(!sure)] -= reads;
+        let touched = self.touched.get_or_insert(start..end);
+        *touched = touched.start.min(start)..touched.end.max(end);
+    }
+
+    /// Ends the adding, and returns the number of positions that have any read.
+    pub fn settle(&mut self) -> u64 {
+        let Some(touched) = self.touched.clone() else { return 0 };
+        let (mut depth, mut covered) = ([0; 2], 0);
+        for cell in &mut self.cells[touched.start..=touched.end] {
+            depth = [depth[0] + cell[0], depth[1] + cell[1]];
+            covered += u64::from(depth != [0; 2]);
+            *cell = depth;
+        }
+        covered
+    }
+
+    /// The depth at `offset`, once settled.
+    pub fn at(&self, offset: usize) -> Depth {
+        let [sure, unsure] = self.cells[offset].map(|reads| reads.max(0) as u32);
+        Depth { sure, unsure }
+    }
+
+    /// The windows of the region that may have reads.
+    pub fn windows(&self) -> Range<usize> {
+        self.touched.as_ref().map_or(0..0, |span| span.start / WINDOW..span.end.div_ceil(WINDOW))
+    }
+
+    /// The depth of sure reads and of unsure ones along `window`, once settled.
+    pub fn steps(&self, window: usize, tracks: &mut [Vec<Step>; 2]) {
+        let cells = &self.cells[window * WINDOW..][..WINDOW];
+        for (track, steps) in tracks.iter_mut().enumerate() {
+            steps.clear();
+            if cells.iter().fold(0, |any, cell| any | cell[track]) == 0 {
+                continue;
+            }
+            // Where the depth changes is as good as random, so a branch would often be missed.
+            steps.resize(WINDOW, Step::default());
+            let (mut count, mut last) = (0, 0);
+            for (offset, cell) in cells.iter().enumerate() {
+                steps[count] = Step { offset: offset as u16, depth: cell[track].max(0) as u16 };
+                let changed = steps[count].depth != last;
+                last = steps[count].depth;
+                count += usize::from(changed);
+            }
+            steps.truncate(count);
+        }
+    }
+
+    /// Makes ready for the next region.
+    pub fn clear(&mut self) {
+        if let Some(touched) = self.touched.take() {
+            self.cells[touched.start..=touched.end].fill([0; 2]);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What one sample's reads say about one window: all that is saved of them.
+//!
+//! Nobody knows yet where the other samples vary, so it must answer for any position. It has the
+//! exact depth everywhere, every mismatch, and likelihoods wherever this sample may carry a variant.
+
+mod bits;
+mod codec;
+mod findings;
+mod support;
+
+pub use self::{findings::Findings, support::Support};
+use crate::allele::{Allele, Kind};
+
+/// One sample's evidence for one window. Offsets count from the window's start, and ascend.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    pub sample: u32,
+    /// The reads that start here, with duplicates and before thinning.
+    pub arrivals: u32,
+    pub sites: Vec<Site>,
+    pub strays: Vec<Stray>,
+    /// Of the reads that are surely placed, and of the others.
+    pub depth: [Vec<Step>; 2],
+}
+
+/// A place where the reads were weighed one by one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub offset: u32,
+    pub kind: Kind,
+    pub alleles: Vec<(Allele, Support)>,
+    /// What bcftools made of it, if that is not `0/0`.
+    pub verdict: Option<Verdict>,
+}
+
+/// A genotype that has been settled for one sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// Indexes into [`Site::alleles`].
+    pub alleles: [u32; 2],
+    pub genotype_quality: u32,
+    pub site_quality: u32,
+}
+
+/// A mismatch in one read, which looks like an error unless another sample has the allele.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stray {
+    pub offset: u32,
+    pub base: u8,
+    /// Saved to the nearest 4.
+    pub quality: u8,
+}
+
+/// The depth from `offset` up to the next step. Before the first it is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Step {
+    pub offset: u16,
+    pub depth: u16,
+}
+
+/// The reads over one position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Depth {
+    pub sure: u32,
+    pub unsure: u32,
+}
+
+impl Evidence {
+    /// The site at `offset`, if the reads were weighed there.
+    pub fn site(&self, offset: u32, kind: Kind) -> Option<&Site> {
+        let found =
+            self.sites.binary_search_by_key(&(offset, kind), |site| (site.offset, site.kind));
+        found.ok().map(|index| &self.sites[index])
+    }
+
+    /// The mismatches at `offset`, where the reads were not weighed.
+    pub fn strays_at(&self, offset: u32) -> impl Iterator<Item = &Stray> {
+        let first = self.strays.partition_point(|stray| stray.offset < offset);
+        self.strays[first..].iter().take_while(move |stray| stray.offset == offset)
+    }
+
+    /// The reads over `offset`.
+    pub fn depth_at(&self, offset: u32) -> Depth {
+        let [sure, unsure] = self.depth.each_ref().map(|steps| {
+            let passed = steps.partition_point(|step| u32::from(step.offset) <= offset);
+            steps[..passed].last().map_or(0, |step| step.depth.into())
+        });
+        Depth { sure, unsure }
+    }
+}

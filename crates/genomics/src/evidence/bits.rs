@@ -1,0 +1,76 @@
+//! Small numbers in few bits.
+
+use anyhow::{Result, ensure};
+
+/// Appends bits to a vector, lowest first.
+pub struct Writer<'a> {
+    bytes: &'a mut Vec<u8>,
+    pending: u64,
+    filled: u32,
+}
+
+/// Reads what a [`Writer`] wrote.
+pub struct Reader<'a> {
+    bytes: &'a [u8],
+    position: usize,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(bytes: &'a mut Vec<u8>) -> Self {
+        Self { bytes, pending: 0, filled: 0 }
+    }
+
+    /// Writes `value`, which must fit in `bits`, of which there are at most 32.
+    pub fn fixed(&mut self, value: u32, bits: u32) {
+        self.pending |= u64::from(value) << self.filled;
+        self.filled += bits;
+        if self.filled >= 32 {
+            self.bytes.extend_from_slice(&(self.pending as u32).to_le_bytes());
+            (self.pending, self.filled) = (self.pending >> 32, self.filled - 32);
+        }
+    }
+
+    /// Writes an exponential Golomb code, which is shortest for values of about `2^order`.
+    pub fn number(&mut self, value: u32, order: u32) {
+        let shifted = value.saturating_add(1 << order);
+        let bits = shifted.ilog2();
+        self.fixed(1 << (bits - order), bits - order + 1);
+        self.fixed(shifted ^ 1 << bits, bits);
+    }
+
+    pub fn finish(self) {
+        self.bytes.extend(&self.pending.to_le_bytes()[..self.filled.div_ceil(8) as usize]);
+    }
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, position: 0 }
+    }
+
+    pub fn fixed(&mut self, bits: u32) -> Result<u32> {
+        let value = self.peek() & ((1 << bits) - 1);
+        self.position += bits as usize;
+        ensure!(self.position <= self.bytes.len() * 8, DAMAGED);
+        Ok(value as u32)
+    }
+
+    pub fn number(&mut self, order: u32) -> Result<u32> {
+        let zeros = self.peek().trailing_zeros();
+        ensure!(zeros + order < 32, DAMAGED);
+        self.position += zeros as usize + 1;
+        Ok((self.fixed(zeros + order)? | 1 << (zeros + order)) - (1 << order))
+    }
+
+    /// At least the next 57 bits, with zeros past the end.
+    fn peek(&self) -> u64 {
+        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
+        let word = match rest.first_chunk() {
+            Some(&word) => u64::from_le_bytes(word),
+            None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        word >> (self.position % 8)
+    }
+}
+
+const DAMAGED: &str = "a window's evidence is damaged";

@@ -1,0 +1,64 @@
+//! What a caller found in one sample's region, and its cutting into windows.
+
+use anyhow::Result;
+use logstep_engine::job::Emit;
+
+use super::{Evidence, Site, Stray};
+use crate::{
+    coverage::Coverage,
+    grid::{EvidenceKey, WINDOW},
+};
+
+/// Offsets count from the region's start, and lie where there is coverage.
+pub struct Findings {
+    /// Settled.
+    pub coverage: Coverage,
+    /// In any order.
+    pub sites: Vec<Site>,
+    /// By offset.
+    pub strays: Vec<Stray>,
+    evidence: Evidence,
+    bytes: Vec<u8>,
+}
+
+impl Findings {
+    pub fn new(region_size: u64) -> Self {
+        let (sites, strays, evidence, bytes) = Default::default();
+        Self { coverage: Coverage::new(region_size), sites, strays, evidence, bytes }
+    }
+
+    /// Emits each window that has reads, and makes ready for the next region.
+    pub fn emit(
+        &mut self,
+        sample: u32,
+        origin: u64,
+        arrivals: &[u32],
+        out: &mut dyn Emit,
+    ) -> Result<()> {
+        self.sites.sort_by_key(|site| (site.offset, site.kind));
+        self.sites.dedup_by_key(|site| (site.offset, site.kind));
+        let mut sites = self.sites.drain(..).peekable();
+        let mut strays = self.strays.drain(..).peekable();
+        let evidence = &mut self.evidence;
+        for window in self.coverage.windows() {
+            let (size, end) = (WINDOW as u32, ((window + 1) * WINDOW) as u32);
+            (evidence.sample, evidence.arrivals) = (sample, arrivals[window]);
+            evidence.sites.clear();
+            while let Some(site) = sites.next_if(|site| site.offset < end) {
+                evidence.sites.push(Site { offset: site.offset % size, ..site });
+            }
+            evidence.strays.clear();
+            while let Some(stray) = strays.next_if(|stray| stray.offset < end) {
+                evidence.strays.push(Stray { offset: stray.offset % size, ..stray });
+            }
+            self.coverage.steps(window, &mut evidence.depth);
+            if evidence.depth.iter().any(|steps| !steps.is_empty()) {
+                evidence.encode(&mut self.bytes);
+                let key = EvidenceKey::Window((origin / WINDOW as u64) as u32 + window as u32);
+                out.emit(&key.encode(), &self.bytes)?;
+            }
+        }
+        self.coverage.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! The model of a read's errors, reduced to sums.
+//!
+//! A read shows its chromosome's allele, or with chance `e` one of three others. So the likelihood
+//! of any genotype, over any set of alleles, follows from two sums for each allele that was seen.
+
+use std::{ops::AddAssign, sync::LazyLock};
+
+/// The reads of one sample that show one allele.
+///
+/// The sums are log-likelihood ratios against a genotype without the allele, in tenths of a decibel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Support {
+    pub reads: u32,
+    /// For a genotype with two copies of it.
+    pub two_copies: u32,
+    /// For a genotype with one.
+    pub one_copy: u32,
+}
+
+impl Support {
+    /// The units of the sums in a decibel.
+    pub const DECIBEL: u32 = 10;
+
+    /// That of `reads` reads, each wrong as often as the Phred score `quality` says.
+    pub fn of(reads: u32, quality: u8) -> Self {
+        let [two_copies, one_copy] = WEIGHTS[usize::from(quality.min(BEST_QUALITY))];
+        Self { reads, two_copies: reads * two_copies, one_copy: reads * one_copy }
+    }
+
+    /// How much likelier a sample's reads are with this allele than with `rival` alone, in decibels.
+    pub fn advantage_over(self, rival: Self) -> i32 {
+        let best = self.two_copies.max(self.one_copy + rival.one_copy);
+        (best as i32 - rival.two_copies as i32) / Self::DECIBEL as i32
+    }
+}
+
+impl AddAssign for Support {
+    fn add_assign(&mut self, other: Self) {
+        self.reads += other.reads;
+        self.two_copies += other.two_copies;
+        self.one_copy += other.one_copy;
+    }
+}
+
+/// A sequencer's scores know nothing of the errors that were made in the library.
+const BEST_QUALITY: u8 = 33;
+
+static WEIGHTS: LazyLock<[[u32; 2]; BEST_QUALITY as usize + 1]> = LazyLock::new(|| {
+    std::array::from_fn(|quality| {
+        let wrong = libm::exp10(quality as f64 / -10.0).min(0.75);
+        let odds = (1.0 - wrong) / (wrong / 3.0);
+        let units = |ratio: f64| (10.0 * libm::log10(ratio) * f64::from(Support::DECIBEL)).round();
+        [units(odds) as u32, units((odds + 1.0) / 2.0) as u32]
+    })
+});

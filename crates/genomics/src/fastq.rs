@@ -1,0 +1,219 @@
+//! Reading a lane's FASTQ files in batches, and refusing any that are not whole and in step.
+
+mod buffer;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    ffi::CStr,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_engine::job::{Context, FileStamp};
+
+use self::{buffer::Buffer, source::Source};
+
+/// The longest read that the callers take.
+pub const LONGEST_READ: usize = 30_000;
+
+/// Reads one file of single reads, or two of mates.
+pub struct Reader<'a> {
+    files: Vec<File<'a>>,
+}
+
+/// Some reads, mate after mate if they are paired.
+#[derive(Default)]
+pub struct Batch {
+    text: Vec<u8>,
+    /// Where each read's name starts, and where its bases lie. Its qualities follow those.
+    reads: Vec<(usize, Range<usize>)>,
+}
+
+/// One read.
+#[derive(Clone, Copy, Debug)]
+pub struct Read<'a> {
+    /// Without its comment. Mates have the same one.
+    pub name: &'a CStr,
+    /// In upper case.
+    pub bases: &'a [u8],
+    /// Phred scores plus 33.
+    pub qualities: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    /// Opens the files, which must still be as they were stamped.
+    pub fn open(folder: &Path, files: &[(PathBuf, FileStamp)], cx: &'a Context) -> Result<Self> {
+        let files = files.iter().map(|(path, stamp)| {
+            let path = folder.join(path);
+            let source = Source::open(&path, *stamp, cx)?;
+            Ok(File { path, source, text: Buffer::new(TEXT_BYTES), records: 0 })
+        });
+        Ok(Self { files: files.collect::<Result<_>>()? })
+    }
+
+    /// Replaces `batch` with the next reads. It is left empty at the end.
+    pub fn fill(&mut self, batch: &mut Batch) -> Result<()> {
+        batch.text.clear();
+        batch.reads.clear();
+        while batch.reads.len() < BATCH_READS && batch.text.len() < BATCH_BYTES {
+            let Some((first, others)) = self.files.split_first_mut() else { break };
+            let more = first.next(batch)?;
+            if let Some(second) = others.first_mut() {
+                match (more, second.next(batch)?) {
+                    (true, true) => first.check_mates(second, batch)?,
+                    (true, false) => return Err(second.ends_before(first)),
+                    (false, true) => return Err(first.ends_before(second)),
+                    (false, false) => {}
+                }
+            }
+            if !more {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Batch {
+    /// The number of reads.
+    pub fn len(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// Whether the lane has ended.
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    /// Read number `index`, which must exist.
+    pub fn get(&self, index: usize) -> Read<'_> {
+        let (name, bases) = self.reads[index].clone();
+        Read {
+            name: CStr::from_bytes_until_nul(&self.text[name..bases.start]).unwrap_or_default(),
+            qualities: &self.text[bases.end..][..bases.len()],
+            bases: &self.text[bases],
+        }
+    }
+
+    fn name(&self, index: usize) -> &[u8] {
+        let (name, bases) = &self.reads[index];
+        &self.text[*name..bases.start - 1]
+    }
+
+    fn push(&mut self, [title, bases, plus, qualities]: [&[u8]; 4]) -> Result<()> {
+        let title = title.strip_prefix(b"@").context("it does not start with `@`")?;
+        ensure!(plus.starts_with(b"+"), "its third line does not start with `+`");
+        let (length, scores) = (bases.len(), qualities.len());
+        ensure!(length == scores, "it has {length} bases and {scores} qualities");
+        ensure!(length <= LONGEST_READ, "it has {length} bases, and the limit is {LONGEST_READ}");
+        // Folds have no early exit, so they compile to vector code.
+        let letters =
+            bases.iter().fold(true, |ok, b| ok & (b.is_ascii_alphabetic() | (*b == b'.')));
+        ensure!(letters, "its bases are not all letters");
+        let printable = qualities.iter().fold(true, |ok, score| ok & score.is_ascii_graphic());
+        ensure!(printable, "its qualities are not all between `!` and `~`");
+
+        let name = match &title[..memchr::memchr2(b' ', b'\t', title).unwrap_or(title.len())] {
+            [name @ .., b'/', b'1' | b'2'] | name => name,
+        };
+        let name_at = self.text.len();
+        self.text.extend_from_slice(name);
+        self.text.push(0);
+        let bases_at = self.text.len();
+        self.text.extend(bases.iter().map(|base| base & !0x20));
+        self.text.extend_from_slice(qualities);
+        self.reads.push((name_at, bases_at..bases_at + length));
+        Ok(())
+    }
+}
+
+/// Even, so that mates stay together.
+const BATCH_READS: usize = 512;
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Room for the longest record and one more BGZF block.
+const TEXT_BYTES: usize = 160 << 10;
+
+struct File<'a> {
+    path: PathBuf,
+    source: Source<'a>,
+    text: Buffer,
+    records: u64,
+}
+
+impl File<'_> {
+    /// Adds the next record to `batch`, if there is one.
+    fn next(&mut self, batch: &mut Batch) -> Result<bool> {
+        loop {
+            if let Some((lines, bytes)) = four_lines(self.text.unread()) {
+                if lines.iter().all(|line| line.is_empty()) {
+                    self.text.consume(bytes);
+                    continue;
+                }
+                batch.push(lines).with_context(|| self.malformed())?;
+                self.text.consume(bytes);
+                self.records += 1;
+                return Ok(true);
+            }
+            if self.text.unread().len() > TEXT_BYTES - source::LEAST_ROOM {
+                bail!("{}: it is longer than a read of {LONGEST_READ} bases", self.malformed());
+            }
+            let added = self.text.refill(|room| self.source.read(room));
+            if added.with_context(|| format!("cannot read {}", self.path.display()))? > 0 {
+                continue;
+            }
+            match self.text.unread() {
+                rest if rest.trim_ascii().is_empty() => return Ok(false),
+                [.., b'\n'] => bail!("{}: the file ends in the middle of it", self.malformed()),
+                _ => self.text.push(b'\n'),
+            }
+        }
+    }
+
+    fn check_mates(&self, second: &Self, batch: &Batch) -> Result<()> {
+        let names = [batch.name(batch.len() - 2), batch.name(batch.len() - 1)];
+        let in_step = match names {
+            // As the Sequence Read Archive numbers mates.
+            [[one @ .., b'.', b'1'], [two @ .., b'.', b'2']] if one.contains(&b'.') => one == two,
+            [one, two] => one == two,
+        };
+        ensure!(
+            in_step,
+            "the mates are out of step: record {} is `{}` in {}, but `{}` in {}",
+            self.records,
+            names[0].escape_ascii(),
+            self.path.display(),
+            names[1].escape_ascii(),
+            second.path.display()
+        );
+        Ok(())
+    }
+
+    fn ends_before(&self, longer: &Self) -> anyhow::Error {
+        let (path, longer) = (self.path.display(), longer.path.display());
+        anyhow::anyhow!(
+            "{path} ends after {} reads, but their mates in {longer} go on",
+            self.records
+        )
+    }
+
+    fn malformed(&self) -> String {
+        let (record, line) = (self.records + 1, self.records * 4 + 1);
+        format!("{}: record {record}, at line {line}, is malformed", self.path.display())
+    }
+}
+
+/// The first four lines of `text` without their ends, and their size with them.
+fn four_lines(text: &[u8]) -> Option<([&[u8]; 4], usize)> {
+    let (mut lines, mut start) = ([&text[..0]; 4], 0);
+    let mut ends = memchr::memchr_iter(b'\n', text);
+    for line in &mut lines {
+        let end = ends.next()?;
+        *line = text[start..end].strip_suffix(b"\r").unwrap_or(&text[start..end]);
+        start = end + 1;
+    }
+    Some((lines, start))
+}

@@ -1,0 +1,118 @@
+//! The fixed grids that the two shuffles are keyed by.
+//!
+//! Both run through the contigs laid end to end, so nothing costs more for having many contigs.
+//! Reads are shuffled by sample and region. Evidence is shuffled by window, which is smaller:
+//! a reducer holds one window of every sample at once.
+
+use std::ops::{Range, RangeInclusive};
+
+use anyhow::{Result, bail};
+
+/// The positions in a window.
+pub const WINDOW: usize = 1024;
+
+/// No alignment may cover more positions.
+pub const LONGEST_SPAN: u64 = 1 << 15;
+
+/// Cuts the genome into regions.
+#[derive(Clone, Copy, Debug)]
+pub struct Regions {
+    /// A whole number of windows.
+    pub size: u64,
+    /// A region is also sent the reads that come this near it.
+    pub padding: u64,
+}
+
+/// A key of the first shuffle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadKey {
+    Region { sample: u32, region: u32 },
+    Tally { sample: u32 },
+}
+
+/// A key of the second shuffle. Windows sort in the genome's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EvidenceKey {
+    Window(u32),
+    Tally { sample: u32 },
+}
+
+impl Regions {
+    /// The positions of `region`. The last may reach past the genome's end.
+    pub fn span(self, region: u32) -> Range<u64> {
+        u64::from(region) * self.size..(u64::from(region) + 1) * self.size
+    }
+
+    /// The regions that need a read which covers `span`.
+    pub fn needing(self, span: &Range<u64>) -> RangeInclusive<u32> {
+        let (first, last) = (span.start.saturating_sub(self.padding), span.end - 1 + self.padding);
+        (first / self.size) as u32..=(last / self.size) as u32
+    }
+
+    /// Sorts a region's reads by their start, and those of one start best first.
+    pub fn order(self, region: u32, start: u64, mean_quality: u8) -> u64 {
+        let offset = start + LONGEST_SPAN + self.padding - self.span(region).start;
+        offset << 4 | u64::from(15 - (mean_quality / 3).min(15))
+    }
+
+    /// The start of the read with this [`order`](Self::order).
+    pub fn start(self, region: u32, order: u64) -> u64 {
+        ((order >> 4) + self.span(region).start).saturating_sub(LONGEST_SPAN + self.padding)
+    }
+}
+
+impl ReadKey {
+    pub fn sample(self) -> u32 {
+        let (Self::Region { sample, .. } | Self::Tally { sample }) = self;
+        sample
+    }
+
+    pub fn encode(self) -> [u8; 8] {
+        match self {
+            Self::Region { sample, region } => join(sample, region),
+            Self::Tally { sample } => join(sample, TALLY),
+        }
+    }
+
+    pub fn decode(key: &[u8]) -> Result<Self> {
+        Ok(match split(key)? {
+            (sample, TALLY) => Self::Tally { sample },
+            (sample, region) => Self::Region { sample, region },
+        })
+    }
+}
+
+impl EvidenceKey {
+    pub fn encode(self) -> Vec<u8> {
+        match self {
+            Self::Window(window) => window.to_be_bytes().to_vec(),
+            Self::Tally { sample } => join(TALLY, sample).to_vec(),
+        }
+    }
+
+    pub fn decode(key: &[u8]) -> Result<Self> {
+        Ok(match key.try_into() {
+            Ok(window) => Self::Window(u32::from_be_bytes(window)),
+            Err(_) => Self::Tally { sample: split(key)?.1 },
+        })
+    }
+}
+
+/// The first position of `window`.
+pub fn window_start(window: u32) -> u64 {
+    u64::from(window) * WINDOW as u64
+}
+
+/// No genome has this many windows.
+const TALLY: u32 = u32::MAX;
+
+fn join(high: u32, low: u32) -> [u8; 8] {
+    (u64::from(high) << 32 | u64::from(low)).to_be_bytes()
+}
+
+fn split(key: &[u8]) -> Result<(u32, u32)> {
+    let Ok(both) = key.try_into().map(u64::from_be_bytes) else {
+        bail!("a key of {} bytes is not one of this job's", key.len());
+    };
+    Ok(((both >> 32) as u32, both as u32))
+}

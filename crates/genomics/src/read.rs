@@ -1,0 +1,107 @@
+//! An aligned read as it crosses the first shuffle.
+//!
+//! The pair's order holds its start. Its value is an [`Envelope`], which is all that duplicate
+//! marking needs, then a body in the format of the caller.
+
+pub mod packed;
+pub mod plain;
+
+use std::ops::Range;
+
+use anyhow::Result;
+use logstep_minibwa::Hit;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::fastq;
+
+/// A read as the aligner left it.
+pub struct Aligned<'a> {
+    pub read: fastq::Read<'a>,
+    pub hit: Hit<'a>,
+    pub mate: Option<Hit<'a>>,
+    /// Which of its lane's two files it came from, if there are two.
+    pub number: Option<usize>,
+}
+
+/// What every read starts with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// The same for all reads of one end of one molecule.
+    pub molecule: [u8; 4],
+    /// The positions that it covers.
+    pub length: u16,
+    pub mapping_quality: u8,
+}
+
+/// Where a read that has been written belongs among the others.
+pub struct Written {
+    pub span: Range<u64>,
+    pub mean_quality: u8,
+}
+
+impl Aligned<'_> {
+    /// Its bases and qualities as the genome runs.
+    fn orient(&self, bases: &mut Vec<u8>, qualities: &mut Vec<u8>) {
+        bases.clear();
+        qualities.clear();
+        if self.hit.reverse {
+            // Swaps A with T and C with G, so no other letter can turn into one of them.
+            let complement =
+                |base: &u8| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
+            bases.extend(self.read.bases.iter().map(complement));
+            qualities.extend_from_slice(self.read.qualities);
+            reverse(bases);
+            reverse(qualities);
+        } else {
+            bases.extend_from_slice(self.read.bases);
+            qualities.extend_from_slice(self.read.qualities);
+        }
+    }
+
+    /// Duplicates begin at the same base, and so do their mates, whatever was clipped.
+    fn molecule(&self) -> [u8; 4] {
+        let origin = |hit: &Hit| match hit.reverse {
+            false => hit.start.wrapping_sub(hit.clipped[0].into()) << 1,
+            true => (hit.end + u64::from(hit.clipped[1])) << 1 | 1,
+        };
+        let ends = [origin(&self.hit), self.mate.as_ref().map_or(u64::MAX, origin)];
+        (xxh3_64(ends.map(u64::to_le_bytes).as_flattened()) as u32).to_le_bytes()
+    }
+}
+
+impl Envelope {
+    /// Splits a pair's value into its envelope and its body.
+    pub fn open(value: &[u8]) -> Result<(Self, &[u8])> {
+        Ok(postcard::take_from_bytes(value)?)
+    }
+
+    /// Whether the read very likely comes from where it was put.
+    pub fn is_sure(self) -> bool {
+        self.mapping_quality >= 10
+    }
+}
+
+fn append(value: &impl Serialize, out: &mut Vec<u8>) -> Result<()> {
+    *out = postcard::to_extend(value, std::mem::take(out))?;
+    Ok(())
+}
+
+fn mean_quality(qualities: &[u8]) -> u8 {
+    let sum: u32 = qualities.iter().map(|&quality| u32::from(quality)).sum();
+    ((sum / qualities.len().max(1) as u32) as u8).saturating_sub(b'!')
+}
+
+/// Eight bytes at a time, since baseline x86-64 has no byte shuffle to do it with.
+fn reverse(bytes: &mut [u8]) {
+    let mut rest = bytes;
+    while let Some((front, others)) = rest.split_first_chunk_mut::<8>()
+        && let Some((_, back)) = others.split_last_chunk_mut::<8>()
+    {
+        let (first, last) = (u64::from_le_bytes(*front), u64::from_le_bytes(*back));
+        (*front, *back) = (last.to_be_bytes(), first.to_be_bytes());
+        let inner = 8..rest.len() - 8;
+        rest = &mut rest[inner];
+    }
+    rest.reverse();
+}

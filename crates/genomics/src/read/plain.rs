@@ -1,0 +1,105 @@
+//! A read with every base and quality, for bcftools, which realigns them.
+
+use std::{io::Write, ops::Range};
+
+use anyhow::Result;
+use logstep_minibwa::Operation;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Aligned, Envelope, Written, append, mean_quality};
+use crate::allele;
+
+/// A plain read's body: the fields of SAM.
+#[derive(Serialize, Deserialize)]
+pub struct Body<'a> {
+    /// A hash, by which bcftools finds mates that overlap.
+    name: [u8; 8],
+    flags: u16,
+    cigar: Vec<(u32, u8)>,
+    /// From the read's start, if the pair is proper.
+    mate_start: i64,
+    template_length: i64,
+    bases: &'a [u8],
+    qualities: &'a [u8],
+}
+
+/// Appends `read` to `out`.
+pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
+    let hit = &read.hit;
+    let (mut bases, mut qualities) = (Vec::new(), Vec::new());
+    read.orient(&mut bases, &mut qualities);
+    bases.iter_mut().filter(|base| !allele::is_base(**base)).for_each(|base| *base = b'N');
+
+    let aligned = hit.cigar.iter().map(|operation| match *operation {
+        Operation::Match(length) => (length, b'M'),
+        Operation::Insertion(length) => (length, b'I'),
+        Operation::Deletion(length) => (length, b'D'),
+    });
+    let [left, right] = hit.clipped.map(|length| (length > 0).then_some((length, b'S')));
+    let (mate_start, template_length) = read.mate.filter(|_| hit.proper).map_or((0, 0), |mate| {
+        let length = (hit.end.max(mate.end) - hit.start.min(mate.start)) as i64;
+        (mate.start as i64 - hit.start as i64, if hit.reverse { -length } else { length })
+    });
+    let body = Body {
+        name: xxh3_64(read.read.name.to_bytes()).to_le_bytes(),
+        flags: flags(read),
+        cigar: left.into_iter().chain(aligned).chain(right).collect(),
+        mate_start,
+        template_length,
+        bases: &bases,
+        qualities: &qualities,
+    };
+    let length = (hit.end - hit.start) as u16;
+    let envelope = Envelope { molecule: read.molecule(), length, mapping_quality: hit.quality };
+    append(&(envelope, body), out)?;
+    Ok(Written { span: hit.start..hit.end, mean_quality: mean_quality(&qualities) })
+}
+
+impl<'a> Body<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// The stretches of the reference that its bases face, if it starts at `start`.
+    pub fn matched(&self, mut start: i32) -> impl Iterator<Item = Range<i32>> {
+        let steps = self.cigar.iter().filter(|(_, letter)| b"MD".contains(letter));
+        steps.filter_map(move |&(length, letter)| {
+            start += length as i32;
+            (letter == b'M').then_some(start - length as i32..start)
+        })
+    }
+
+    /// Writes its line of SAM, at `position` of `contig`.
+    pub fn write_sam(
+        &self,
+        contig: &str,
+        position: u64,
+        mapping_quality: u8,
+        out: &mut impl Write,
+    ) -> std::io::Result<()> {
+        let name = u64::from_le_bytes(self.name);
+        write!(out, "{name:x}\t{}\t{contig}\t{position}\t{mapping_quality}\t", self.flags)?;
+        for &(length, letter) in &self.cigar {
+            write!(out, "{length}{}", char::from(letter))?;
+        }
+        let mate = position.saturating_add_signed(self.mate_start).max(1);
+        write!(out, "\t=\t{mate}\t{}\t", self.template_length)?;
+        [self.bases, b"\t", self.qualities, b"\n"].iter().try_for_each(|text| out.write_all(text))
+    }
+}
+
+fn flags(read: &Aligned) -> u16 {
+    let paired = read.number.is_some();
+    let bits = [
+        paired,
+        read.hit.proper,
+        false,
+        paired && read.mate.is_none(),
+        read.hit.reverse,
+        read.mate.is_some_and(|mate| mate.reverse),
+        read.number == Some(0),
+        read.number == Some(1),
+    ];
+    bits.iter().rfold(0, |flags, &bit| flags << 1 | u16::from(bit))
+}

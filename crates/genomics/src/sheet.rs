@@ -1,0 +1,221 @@
+//! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
+
+mod pattern;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{HashMap, HashSet},
+    fmt, fs,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_engine::job::FileStamp;
+use serde::{Deserialize, Serialize};
+
+use self::pattern::Folders;
+
+/// A sheet whose files have all been found.
+#[derive(Debug)]
+pub struct Sheet {
+    /// In order of first appearance.
+    pub samples: Vec<String>,
+    /// By sample, then by path, so that the order of the rows does not matter.
+    pub lanes: Vec<Lane>,
+}
+
+/// One file of single reads, or two of mates.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lane {
+    pub sample: u32,
+    /// Relative paths start from the sheet's folder.
+    pub files: Vec<(PathBuf, FileStamp)>,
+}
+
+impl Sheet {
+    /// Reads the sheet at `path`, and stamps every file that it names.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text, &folder_of(path)).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &[u8], folder: &Path) -> Result<Self> {
+        let (samples, rows) = read_rows(text)?;
+        let folders = Folders::new(folder);
+        let matches = in_parallel(&rows, |row| row.expand(&folders))?;
+        let mut found: Vec<(&Row, Vec<PathBuf>)> = Vec::new();
+        for (row, lanes) in rows.iter().zip(matches) {
+            found.extend(lanes.into_iter().map(|paths| (row, paths)));
+        }
+
+        let mut seen = HashSet::new();
+        for (row, paths) in &found {
+            for (path, cell) in paths.iter().zip(&row.files) {
+                let new = seen.insert(folder.join(path));
+                ensure!(new, "{}: {} is listed twice", cell.place, path.display());
+            }
+        }
+        found.sort_by(|(a, left), (b, right)| (a.sample, left).cmp(&(b.sample, right)));
+        let lanes = in_parallel(&found, |(row, paths)| {
+            let files = paths.iter().zip(&row.files).map(|(path, cell)| {
+                Ok((path.clone(), FileStamp::of(&folder.join(path)).context(cell.place)?))
+            });
+            Ok(Lane { sample: row.sample, files: files.collect::<Result<_>>()? })
+        })?;
+        Ok(Self { samples, lanes })
+    }
+}
+
+impl Lane {
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|(_, stamp)| stamp.bytes).sum()
+    }
+}
+
+/// Where the relative paths of the sheet at `path` start.
+pub fn folder_of(path: &Path) -> PathBuf {
+    path.with_file_name("")
+}
+
+struct Row {
+    sample: u32,
+    files: Vec<Cell>,
+}
+
+struct Cell {
+    text: String,
+    place: Place,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    line: u64,
+    column: usize,
+    heading: &'static str,
+}
+
+impl Row {
+    /// The paths of each lane that the row stands for.
+    fn expand(&self, folders: &Folders) -> Result<Vec<Vec<PathBuf>>> {
+        let expand = |cell: &Cell| folders.expand(&cell.text).context(cell.place);
+        let firsts = expand(&self.files[0])?;
+        let Some(cell) = self.files.get(1) else {
+            return Ok(firsts.into_iter().map(|path| vec![path]).collect());
+        };
+        let seconds = expand(cell)?;
+        if let Some(orphan) = pattern::first_without_mate(&firsts, &seconds) {
+            let (place, ones, twos) = (cell.place, firsts.len(), seconds.len());
+            bail!(
+                "{place}: {twos} files for the {ones} of fastq_1: {} has no mate",
+                orphan.display()
+            );
+        }
+        Ok(firsts.into_iter().zip(seconds).map(|(first, second)| vec![first, second]).collect())
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "line {}, column {} ({})", self.line, self.column + 1, self.heading)
+    }
+}
+
+fn read_rows(text: &[u8]) -> Result<(Vec<String>, Vec<Row>)> {
+    let mut reader =
+        csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
+    let header = reader.headers().context("line 1")?.clone();
+    let column = |heading: &'static str| {
+        let column = header.iter().position(|found| found == heading).with_context(|| {
+            format!(
+                "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2"
+            )
+        })?;
+        anyhow::Ok((column, heading))
+    };
+    let columns = [column("patient")?, column("sample")?, column("fastq_1")?, column("fastq_2")?];
+
+    let (mut samples, mut rows) = (Vec::new(), Vec::new());
+    let mut known: HashMap<String, (u32, Cell)> = HashMap::new();
+    let mut lines = LineCounter { text, at: 0, line: 1 };
+    for record in reader.records() {
+        let record = record?;
+        let line = lines.line_of(record.position().map_or(0, |at| at.byte() as usize));
+        if record.iter().all(str::is_empty) {
+            continue;
+        }
+        let (fields, expected) = (record.len(), header.len());
+        ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
+        let [patient, sample, first, second] = columns.map(|(column, heading)| Cell {
+            text: record.get(column).unwrap_or_default().to_owned(),
+            place: Place { line, column, heading },
+        });
+        for cell in [&patient, &sample, &first] {
+            ensure!(!cell.text.is_empty(), "{}: it is empty", cell.place);
+        }
+        let printable = !sample.text.contains(char::is_control);
+        ensure!(printable, "{}: a VCF cannot name a sample {:?}", sample.place, sample.text);
+
+        let (place, claimed) = (patient.place, patient.text.clone());
+        let (number, owner) = known.entry(sample.text.clone()).or_insert_with(|| {
+            samples.push(sample.text.clone());
+            (samples.len() as u32 - 1, patient)
+        });
+        ensure!(
+            owner.text == claimed,
+            "{place}: line {} gives sample {} to patient {}, not {claimed}",
+            owner.place.line,
+            sample.text,
+            owner.text
+        );
+        let files = [first, second].into_iter().filter(|cell| !cell.text.is_empty()).collect();
+        rows.push(Row { sample: *number, files });
+    }
+    ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
+    Ok((samples, rows))
+}
+
+/// The CSV reader's own count stops short of the blank lines before a record.
+struct LineCounter<'a> {
+    text: &'a [u8],
+    at: usize,
+    line: u64,
+}
+
+impl LineCounter<'_> {
+    fn line_of(&mut self, record_byte: usize) -> u64 {
+        let blank = self.text[record_byte..].iter().take_while(|byte| b"\r\n".contains(byte));
+        let start = record_byte + blank.count();
+        self.line += memchr::memchr_iter(b'\n', &self.text[self.at..start]).count() as u64;
+        self.at = start;
+        self.line
+    }
+}
+
+/// Does `work` for many items at once, since on a network file system each mostly waits. The error
+/// is that of the first item to fail.
+fn in_parallel<T: Sync, U: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    const REQUESTS_IN_FLIGHT: usize = 32;
+    let next = AtomicUsize::new(0);
+    let take = || {
+        let index = next.fetch_add(1, Ordering::Relaxed);
+        Some((index, work(items.get(index)?)))
+    };
+    let mut results = Vec::with_capacity(items.len());
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..REQUESTS_IN_FLIGHT.min(items.len()))
+            .map(|_| scope.spawn(|| std::iter::from_fn(take).collect::<Vec<_>>()))
+            .collect();
+        for thread in threads {
+            results.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+    });
+    results.sort_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
+}

@@ -240,6 +240,16 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         self.actions.pop_front()
     }
 
+    /// Brings the next [`Self::handle_timeout`] forward, for a caller that has news for it.
+    pub fn wake(&mut self) {
+        self.stirred = true;
+    }
+
+    /// The record of the latest epoch that this host knows.
+    pub fn opening(&self) -> Option<&O> {
+        self.opening.as_ref()
+    }
+
     /// Whether this host is in the latest view that it knows.
     pub fn is_member(&self) -> bool {
         matches!(self.role, Role::Member(_))

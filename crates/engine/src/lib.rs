@@ -4,6 +4,7 @@
 
 mod assignment;
 mod attempt;
+pub mod host;
 pub mod job;
 pub mod launch;
 pub mod launcher;

@@ -5,18 +5,55 @@
 
 use std::{collections::HashSet, fs};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// Kills a process and all its descendants. It does not reap them.
 pub fn kill_tree(pid: u32) {
+    signal(pid, Signal::STOP);
+    kill_descendants(pid, &HashSet::new());
+    signal(pid, Signal::KILL);
+}
+
+/// This process's children, dead or alive.
+pub(crate) fn children() -> HashSet<u32> {
+    let me = std::process::id();
+    let all = has_children().then(parents).into_iter().flatten();
+    all.filter(|&(_, parent)| parent == me).map(|(child, _)| child).collect()
+}
+
+/// Kills this process's descendants, but for those children that are spared, and theirs. Returns
+/// whether there were any, counting the dead that have yet to be reaped.
+pub(crate) fn kill_children_but(spared: &HashSet<u32>) -> bool {
+    has_children() && kill_descendants(std::process::id(), spared)
+}
+
+/// Ends this process and all that it has started, before its other threads can start more.
+pub(crate) fn die_with_family() -> ! {
+    kill_children_but(&HashSet::new());
+    signal(std::process::id(), Signal::KILL);
+    std::process::abort()
+}
+
+/// Whether a process's main thread is waiting for a core or for a device.
+pub(crate) fn is_held_up(pid: u32) -> bool {
+    matches!(status(pid), Some(('R' | 'D', _)))
+}
+
+/// Thousands of nodes that all searched `/proc` at once would take a while.
+fn has_children() -> bool {
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    waitid(WaitId::All, peek).is_ok()
+}
+
+fn kill_descendants(root: u32, spared: &HashSet<u32>) -> bool {
     // Stop them all first: a killed parent's children could no longer be found, and a running
     // one could start more.
-    signal(pid, Signal::STOP);
-    let mut family = HashSet::from([pid]);
+    let mut family = HashSet::new();
     loop {
         let known = family.len();
         for (child, parent) in parents() {
-            if family.contains(&parent) && family.insert(child) {
+            let descends = parent == root || family.contains(&parent);
+            if descends && !spared.contains(&child) && family.insert(child) {
                 signal(child, Signal::STOP);
             }
         }
@@ -24,7 +61,8 @@ pub fn kill_tree(pid: u32) {
             break;
         }
     }
-    family.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    family.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    !family.is_empty()
 }
 
 fn signal(pid: u32, signal: Signal) {
@@ -38,9 +76,15 @@ fn signal(pid: u32, signal: Signal) {
 fn parents() -> impl Iterator<Item = (u32, u32)> {
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
         let pid = entry.file_name().to_str()?.parse().ok()?;
-        let stat = fs::read(entry.path().join("stat")).ok()?;
-        // The name, in brackets, may hold anything. The state and the parent follow it.
-        let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
-        Some((pid, fields.split_whitespace().nth(1)?.parse().ok()?))
+        Some((pid, status(pid)?.1))
     })
+}
+
+/// A process's state, and its parent.
+fn status(pid: u32) -> Option<(char, u32)> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    // The name, in brackets, may hold anything. The state and the parent follow it.
+    let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+    let mut fields = fields.split_whitespace();
+    Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
 }

@@ -2,4 +2,5 @@
 
 pub mod local;
 pub mod progress;
+pub mod pulse;
 pub mod record;

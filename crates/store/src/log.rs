@@ -37,7 +37,7 @@ pub enum Appended {
 pub enum LogError {
     /// Storage failed several times running. An append may still have taken effect, and trying
     /// the same one again tells.
-    #[error("cannot use the commit record {}: {cause}", path.display())]
+    #[error("cannot use {}: {cause}", path.display())]
     Io {
         /// The record's file.
         path: PathBuf,

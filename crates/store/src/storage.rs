@@ -116,7 +116,7 @@ impl Storage for Folder {
 }
 
 /// Runs calls on a [`Folder`], which never yield.
-pub(crate) fn block_on<T>(calls: impl Future<Output = T>) -> T {
+pub fn block_on<T>(calls: impl Future<Output = T>) -> T {
     match pin!(calls).poll(&mut Context::from_waker(Waker::noop())) {
         Poll::Ready(value) => value,
         Poll::Pending => unreachable!("a real folder blocks instead of yielding"),

@@ -152,7 +152,13 @@ impl LogError {
         match self {
             Self::Io { cause, .. } => !matches!(
                 cause.kind(),
-                PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | Unsupported
+                PermissionDenied
+                    | ReadOnlyFilesystem
+                    | NotADirectory
+                    | IsADirectory
+                    | Unsupported
+                    | StorageFull
+                    | QuotaExceeded
             ),
             Self::Damaged { .. } => false,
         }

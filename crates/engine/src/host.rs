@@ -1,0 +1,117 @@
+//! The command that the user starts on each machine.
+//!
+//! A host starts its nodes as child processes, watches and replaces them, holds the shared files,
+//! and agrees with the other hosts on who takes part. It does none of the job's work. Its event
+//! loop never touches storage, so a stalled file system cannot make it look dead.
+
+mod child;
+mod clerk;
+mod console;
+mod event_loop;
+mod files;
+mod herald;
+mod janitor;
+mod nodes;
+mod peers;
+mod pipe;
+pub mod registrar;
+mod secret;
+mod signals;
+mod start;
+
+use std::{
+    path::Path,
+    process::ExitCode,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+pub use child::Berth;
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+use crate::{
+    ClusterOptions, launcher,
+    protocol::{
+        local::Ending,
+        record::{Halt, Launch, Sealed},
+    },
+};
+
+/// The exit status of a job that has saved its work and stopped: `EX_TEMPFAIL`.
+const STOPPED: u8 = 75;
+
+/// What a host needs to know of the work that its nodes do: a job, or a benchmark.
+///
+/// The fallible methods may block.
+pub trait Work: Send + Sync + 'static {
+    /// The cluster options.
+    fn options(&self) -> &ClusterOptions;
+
+    /// The state folder, as an absolute path. A benchmark uses it only to share the secret among
+    /// several hosts, and to name its shared files.
+    fn state(&self) -> &Path;
+
+    /// A benchmark keeps no log, waits for every host, and fails if it loses a node.
+    fn is_benchmark(&self) -> bool;
+
+    /// Plans a launch, on one host. An error is a refusal, which every host prints.
+    fn prepare(&self) -> Result<Launch>;
+
+    /// Refuses to take part in, or follow, a launch of some other work.
+    fn check_settings(&self, _launch: &Launch) -> Result<()> {
+        Ok(())
+    }
+
+    /// Makes sure that a sealed output is in place.
+    fn check_finished(&self, _sealed: &Sealed) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Runs this process as a host, or as `node` if a host has started it. Prints its own errors.
+pub fn run(work: impl Work, node: impl AsyncFnOnce(Berth)) -> ExitCode {
+    trace_if_asked();
+    let options = work.options().clone();
+    let status = child::channel_to_host().and_then(|channel| match channel {
+        Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
+        None => launcher::once_a_host(&options, || run_to_end(start::run(Arc::new(work)))),
+    });
+    status.unwrap_or_else(|error| exit_status(failure(&error)))
+}
+
+fn run_to_end(process: impl Future<Output = Result<Ending>>) -> ExitCode {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let ending = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(process));
+    exit_status(ending.unwrap_or_else(|error| failure(&error)))
+}
+
+fn exit_status(ending: Ending) -> ExitCode {
+    match ending {
+        Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
+        Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
+        Ending::Halted(Halt::Failed(cause)) => {
+            eprintln!("logstep: {cause}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Milliseconds since 1970.
+fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
+fn failure(error: &anyhow::Error) -> Ending {
+    Ending::Halted(Halt::Failed(format!("{error:#}")))
+}
+
+/// `LOGSTEP_LOG` is a level, or a list such as `logstep_engine::host=debug`.
+fn trace_if_asked() {
+    let filter = std::env::var("LOGSTEP_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
+    if let Some(filter) = filter {
+        let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+        // A program that embeds the engine may have a subscriber of its own.
+        let _ = tracing_subscriber::registry().with(lines).with(filter).try_init();
+    }
+}

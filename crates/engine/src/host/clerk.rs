@@ -1,0 +1,203 @@
+//! The host's file calls. Each kind has a thread, which may hang without harm to the others.
+
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    sync::{Arc, PoisonError, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use logstep_collective::{
+    membership::{Reply, Sighting},
+    view::{Epoch, HostId, View},
+};
+use logstep_store::{
+    log::{LogError, Protocol},
+    storage::{Folder, block_on},
+};
+use tokio::sync::oneshot;
+
+use super::{
+    Work,
+    console::Console,
+    event_loop::{Event, Events},
+    failure,
+    janitor::Truce,
+    registrar::{Next, Opened, Registrar},
+    unix_ms,
+};
+use crate::protocol::{
+    local::Ending,
+    pulse::Pulse,
+    record::{Halt, Launch, Opening},
+};
+
+/// How long an exiting host waits for storage.
+pub(super) const LAST_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) enum Errand {
+    Learn(Opened),
+    Look,
+    Propose(View),
+    Halt { epoch: Epoch, halt: Halt, done: oneshot::Sender<()> },
+}
+
+pub(super) struct Clerk {
+    errands: mpsc::Sender<Errand>,
+    probes: mpsc::Sender<()>,
+    pulses: mpsc::SyncSender<Pulse>,
+}
+
+/// The log as one host uses it. Every call blocks.
+pub(super) struct Registry {
+    work: Arc<dyn Work>,
+    registrar: Registrar<Folder>,
+    truce: Truce,
+}
+
+impl Clerk {
+    pub fn start(mut registry: Registry, events: Events, console: Console) -> io::Result<Self> {
+        let (errands, errand_queue) = mpsc::channel();
+        let (probes, probe_queue) = mpsc::channel();
+        let (pulses, pulse_queue) = mpsc::sync_channel::<Pulse>(1);
+
+        let (work, replies) = (Arc::clone(&registry.work), events.clone());
+        serve("probe", probe_queue, move |()| {
+            let answered = work.is_benchmark() || probe(&*work);
+            let _ = replies.send(Event::Reply(Reply::Probed { answered }));
+        })?;
+        let work = Arc::clone(&registry.work);
+        serve("pulse", pulse_queue, move |pulse| {
+            if !work.is_benchmark()
+                && let Err(error) = pulse.write(work.state())
+            {
+                tracing::debug!(%error, "cannot write the pulse");
+            }
+        })?;
+        serve("registry", errand_queue, move |errand| {
+            let _ = events.send(match registry.run(errand) {
+                Ok(None) => return,
+                Ok(Some(reply)) => Event::Reply(reply),
+                Err(error) if error.downcast_ref().is_some_and(LogError::may_pass) => {
+                    console.warn(format!("{error:#}; trying again"));
+                    Event::Reply(Reply::Looked(None))
+                }
+                Err(error) => Event::Fatal(error),
+            });
+        })?;
+        Ok(Self { errands, probes, pulses })
+    }
+
+    pub fn ask(&self, errand: Errand) {
+        let _ = self.errands.send(errand);
+    }
+
+    pub fn probe(&self) {
+        let _ = self.probes.send(());
+    }
+
+    /// Skips the pulse if storage is behind.
+    pub fn pulse(&self, pulse: Pulse) {
+        let _ = self.pulses.try_send(pulse);
+    }
+}
+
+impl Registry {
+    pub fn new(work: Arc<dyn Work>, me: HostId, truce: Truce) -> Self {
+        let log = Protocol::new(Folder::new(work.state().join("log")), &me.to_string(), 0);
+        Self { work, registrar: Registrar::new(log), truce }
+    }
+
+    pub fn look(&mut self) -> Result<Sighting<Opened, Ending>> {
+        if self.work.is_benchmark() {
+            return self.sighting(None);
+        }
+        let pulse = self.pulse()?;
+        block_on(self.registrar.look(pulse.as_ref()))?;
+        self.sighting(pulse.as_ref())
+    }
+
+    fn run(&mut self, errand: Errand) -> Result<Option<Reply<Opened, Ending>>> {
+        match errand {
+            Errand::Learn(opened) => self.registrar.learn(opened),
+            Errand::Look => return Ok(Some(Reply::Looked(Some(self.look()?)))),
+            Errand::Propose(view) => return self.propose(view).map(Some),
+            Errand::Halt { epoch, halt, done } => {
+                block_on(self.registrar.halt(epoch, halt))?;
+                let _ = done.send(());
+            }
+        }
+        Ok(None)
+    }
+
+    fn propose(&mut self, view: View) -> Result<Reply<Opened, Ending>> {
+        let (pulse, next) = if self.work.is_benchmark() {
+            (None, Next::Launch)
+        } else {
+            let pulse = self.pulse()?;
+            let next = block_on(self.registrar.consider(&view, pulse.as_ref()))?;
+            (pulse, next)
+        };
+        let launch = match &next {
+            Next::Yield => None,
+            Next::Continue(launch) => Some(launch.clone()),
+            Next::Launch => match self.prepare() {
+                Ok(launch) => Some(launch),
+                Err(refusal) => return Ok(Reply::Refused(failure(&refusal))),
+            },
+        };
+        match launch.map(|launch| Opening { view, launch, unix_ms: unix_ms() }) {
+            Some(opening) if self.work.is_benchmark() => {
+                self.registrar.learn(Opened { opening: Arc::new(opening), position: 0 });
+            }
+            Some(opening) => block_on(self.registrar.open(opening, &next))?,
+            None => {}
+        }
+        Ok(Reply::Looked(Some(self.sighting(pulse.as_ref())?)))
+    }
+
+    fn prepare(&self) -> Result<Launch> {
+        let _truce = self.truce.lock().unwrap_or_else(PoisonError::into_inner);
+        self.work.prepare()
+    }
+
+    fn sighting(&self, pulse: Option<&Pulse>) -> Result<Sighting<Opened, Ending>> {
+        if let Some(opened) = self.registrar.opened() {
+            self.work.check_settings(&opened.opening.launch)?;
+        }
+        if let Some(sealed) = self.registrar.sealed() {
+            self.work.check_finished(sealed)?;
+        }
+        Ok(self.registrar.sighting(pulse))
+    }
+
+    /// A pulse that cannot be read must not pass for one that has stopped.
+    fn pulse(&self) -> Result<Option<Pulse>, LogError> {
+        let state = self.work.state();
+        Pulse::read(state).map_err(|cause| LogError::Io { path: Pulse::path(state), cause })
+    }
+}
+
+/// Opening a file goes to the server, where looking at its attributes may not.
+fn probe(work: &dyn Work) -> bool {
+    File::open(Pulse::path(work.state())).map_or_else(|e| e.kind() == ErrorKind::NotFound, |_| true)
+}
+
+fn serve<T: Send + 'static>(
+    name: &str,
+    queue: mpsc::Receiver<T>,
+    handle: impl FnMut(T) + Send + 'static,
+) -> io::Result<()> {
+    thread::Builder::new().name(name.into()).spawn(|| queue.into_iter().for_each(handle)).map(drop)
+}
+
+/// Runs a blocking call on a thread that nobody will wait for at exit.
+pub(super) fn detached<T: Send + 'static>(
+    call: impl FnOnce() -> T + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (result, receiver) = oneshot::channel();
+    thread::spawn(|| drop(result.send(call())));
+    receiver
+}

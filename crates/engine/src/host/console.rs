@@ -1,0 +1,167 @@
+//! What the user sees: a bar on a terminal, plain lines in a log.
+//!
+//! A thread does the writing, because a log lies on the file system that may stall.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    io::{self, IsTerminal, Write},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use logstep_collective::view::{Host, View};
+use tokio::sync::oneshot;
+
+use super::clerk::LAST_WAIT;
+use crate::protocol::progress::Progress;
+
+/// A log gets its first line of progress soon, and then fewer and fewer.
+const FIRST_GAP: Duration = Duration::from_secs(2);
+const LAST_GAP: Duration = Duration::from_secs(60);
+/// The rate is that of about this much of the past.
+const WINDOW: Duration = Duration::from_secs(120);
+const HOSTS_NAMED: usize = 8;
+
+#[derive(Clone)]
+pub(super) struct Console {
+    notes: mpsc::Sender<Note>,
+    quiet: bool,
+}
+
+enum Note {
+    Line(String),
+    Progress(Progress),
+    Clear(Option<oneshot::Sender<()>>),
+}
+
+struct Screen {
+    bar: Option<ProgressBar>,
+    last_line: Instant,
+    gap: Duration,
+    /// How many tasks were done when.
+    history: VecDeque<(Instant, u64)>,
+}
+
+impl Console {
+    pub fn start(quiet: bool) -> io::Result<Self> {
+        let (notes, queue) = mpsc::channel();
+        let mut screen =
+            Screen { bar: None, last_line: Instant::now(), gap: FIRST_GAP, history: [].into() };
+        let show = move || queue.into_iter().for_each(|note| screen.show(note));
+        thread::Builder::new().name("console".into()).spawn(show)?;
+        Ok(Self { notes, quiet })
+    }
+
+    pub fn say(&self, line: String) {
+        if !self.quiet {
+            self.warn(line);
+        }
+    }
+
+    pub fn warn(&self, line: String) {
+        let _ = self.notes.send(Note::Line(line));
+    }
+
+    pub fn progress(&self, progress: Progress) {
+        if !self.quiet {
+            let _ = self.notes.send(Note::Progress(progress));
+        }
+    }
+
+    /// Takes the bar away.
+    pub fn clear(&self) {
+        let _ = self.notes.send(Note::Clear(None));
+    }
+
+    /// Takes the bar away, and waits until all is written.
+    pub async fn close(&self) {
+        let (done, written) = oneshot::channel();
+        let _ = self.notes.send(Note::Clear(Some(done)));
+        let _ = tokio::time::timeout(LAST_WAIT, written).await;
+    }
+}
+
+/// Says who is in a view, and how that differs from the one before it in the launch.
+pub(super) fn describe_epoch(before: Option<&View>, view: &View) -> String {
+    let (nodes, hosts) = (count(view.node_count(), "node"), count(view.hosts.len(), "host"));
+    let mut line = format!("epoch {}: {nodes} on {hosts}", view.epoch);
+    if let Some(before) = before {
+        let changes = [("lost", only_in(before, view)), ("joined by", only_in(view, before))];
+        for (verb, names) in changes.into_iter().filter(|(_, names)| !names.is_empty()) {
+            line += &format!("; {verb} {}", names[..names.len().min(HOSTS_NAMED)].join(", "));
+            if names.len() > HOSTS_NAMED {
+                line += &format!(" and {} more", names.len() - HOSTS_NAMED);
+            }
+        }
+    }
+    line
+}
+
+impl Screen {
+    fn show(&mut self, note: Note) {
+        match note {
+            Note::Line(line) => self.print(&line),
+            Note::Progress(progress) => self.advance(&progress),
+            Note::Clear(done) => {
+                self.bar.take().inspect(|bar| bar.finish_and_clear());
+                done.map(|done| done.send(()));
+            }
+        }
+    }
+
+    fn print(&self, line: &str) {
+        // One write, so that the lines of hosts that share a log do not mingle.
+        let write = || drop(io::stderr().write_all(format!("logstep: {line}\n").as_bytes()));
+        self.bar.as_ref().map_or_else(write, |bar| bar.suspend(write));
+    }
+
+    fn advance(&mut self, progress: &Progress) {
+        let Progress { done_tasks: done, total_tasks: total, activity, .. } = progress;
+        let text = format!("{done} of {total} tasks{}; {activity}", self.pace(*done, *total));
+        if io::stderr().is_terminal() {
+            let bar = self.bar.get_or_insert_with(|| {
+                let style = ProgressStyle::with_template("{elapsed_precise} {bar:24} {wide_msg}");
+                ProgressBar::new(0).with_style(style.expect("the template is sound"))
+            });
+            bar.set_length(*total);
+            bar.set_position(*done);
+            bar.set_message(text);
+        } else if self.last_line.elapsed() >= self.gap {
+            (self.last_line, self.gap) = (Instant::now(), self.gap.mul_f64(1.25).min(LAST_GAP));
+            self.print(&text);
+        }
+    }
+
+    fn pace(&mut self, done: u64, total: u64) -> String {
+        self.history.push_back((Instant::now(), done));
+        while self.history.pop_front_if(|(then, _)| then.elapsed() > WINDOW).is_some() {}
+        let Some(&(then, done_then)) = self.history.front() else { return String::new() };
+        if done <= done_then || done >= total {
+            return String::new();
+        }
+        let rate = (done - done_then) as f64 / then.elapsed().as_secs_f64();
+        let seconds = ((total - done) as f64 / rate).ceil() as u64;
+        let seconds = if seconds > 600 { seconds / 60 * 60 } else { seconds };
+        let left = humantime::format_duration(Duration::from_secs(seconds));
+        format!(", {rate:.*} a second, about {left} left", if rate < 10.0 { 2 } else { 0 })
+    }
+}
+
+/// The hosts, or parts of hosts, that the other view lacks.
+fn only_in(view: &View, other: &View) -> Vec<String> {
+    let known: HashSet<_> = other.node_ids().map(|id| (id.host, id.serial)).collect();
+    let name = |host: &Host| {
+        let missing = host.nodes.iter().filter(|node| !known.contains(&(host.id, node.serial)));
+        match missing.count() {
+            0 => None,
+            nodes => Some(format!("{} of {}", count(nodes, "node"), host.address.ip())),
+        }
+    };
+    view.hosts.iter().filter_map(name).collect()
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

@@ -1,0 +1,332 @@
+//! The host's one loop. It connects membership to links, storage, nodes and the user.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use anyhow::{Error, Result, anyhow};
+use logstep_collective::{
+    membership::{Action, Config, LinkEvent, Local, Membership, Message, Reply, Seat, Sighting},
+    view::{Epoch, HostId},
+};
+use logstep_net::Switchboard;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::{
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+        oneshot,
+    },
+    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
+};
+
+use super::{
+    Work,
+    clerk::{Clerk, Errand, LAST_WAIT, Registry},
+    console::Console,
+    failure,
+    files::Files,
+    herald::Herald,
+    janitor::{Chore, Janitor, Truce},
+    nodes::{NodeEvent, Nodes, alive_period},
+    peers::{LinkId, Peers},
+    registrar::Opened,
+    signals::{Stop, StopSignals},
+};
+use crate::protocol::{
+    local::{Ending, ToHost, ToNode, Welcome},
+    record::Halt,
+};
+
+pub(super) type Events = UnboundedSender<Event>;
+
+pub(super) enum Event {
+    Peer(Message<Opened, Ending>),
+    Link(LinkId, LinkEvent),
+    Reply(Reply<Opened, Ending>),
+    /// From the node with this serial.
+    Node(u32, NodeEvent),
+    /// This host cannot go on. The others may.
+    Fatal(Error),
+}
+
+/// What start-up hands over.
+pub(super) struct Parts {
+    pub work: Arc<dyn Work>,
+    pub config: Config,
+    pub sighting: Sighting<Opened, Ending>,
+    pub registry: Registry,
+    pub truce: Truce,
+    pub switchboard: Switchboard,
+    pub welcome: Welcome,
+    pub nodes: u32,
+}
+
+pub(super) struct EventLoop {
+    work: Arc<dyn Work>,
+    id: HostId,
+    seat: Seat,
+    started: Instant,
+    events: UnboundedReceiver<Event>,
+    membership: Membership<Opened, Ending>,
+    /// The latest epoch that this host has entered.
+    entered: Option<Opened>,
+    stopping: bool,
+    interrupted: bool,
+    nodes: Nodes,
+    peers: Peers,
+    files: Files,
+    clerk: Clerk,
+    janitor: Janitor,
+    herald: Herald,
+    console: Console,
+}
+
+/// Breaks when the host is to exit.
+type Flow = ControlFlow<Ending>;
+
+impl EventLoop {
+    pub fn new(parts: Parts) -> Result<Self> {
+        let Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes } = parts;
+        let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
+        let (sender, events) = unbounded_channel();
+        let console = Console::start(work.options().quiet)?;
+        let janitor = Janitor::start(sender.clone(), truce)?;
+        let roster = Arc::clone(&config.roster);
+        let started = Instant::now();
+        Ok(Self {
+            id,
+            seat,
+            started,
+            events,
+            membership: Membership::new(config, started.elapsed(), sighting),
+            entered: None,
+            stopping: false,
+            interrupted: false,
+            clerk: Clerk::start(registry, sender.clone(), console.clone())?,
+            peers: Peers::start(switchboard.clone(), id, roster, patience, sender.clone()),
+            nodes: Nodes::start(nodes, welcome, patience, janitor.clone(), sender, console.clone()),
+            files: Files::new(Arc::clone(&work), id, switchboard),
+            herald: Herald::new(console.clone(), patience),
+            janitor,
+            console,
+            work,
+        })
+    }
+
+    pub async fn run(mut self, signals: StopSignals) -> Ending {
+        let (ending, is_ours_alone) = match self.turn(signals).await {
+            Ok(ending) => (ending, false),
+            Err(error) => (failure(&error), true),
+        };
+        self.peers.close().await;
+        self.janitor.kill_all().await;
+        if let (Ending::Halted(halt @ Halt::Failed(_)), true) = (&ending, is_ours_alone) {
+            self.record_if_last(halt.clone()).await;
+        }
+        self.files.close().await;
+        match &ending {
+            Ending::Complete if self.herald.is_leading() => {
+                let seconds = self.started.elapsed().as_secs_f64();
+                self.console.say(format!("complete after {seconds:.1} s"));
+            }
+            Ending::Halted(Halt::Stopped) => {
+                self.console.say("stopped; run the same command to go on".into());
+            }
+            _ => {}
+        }
+        self.console.close().await;
+        if let (Ending::Measured(line), Seat(0)) = (&ending, self.seat) {
+            println!("{line}");
+        }
+        ending
+    }
+
+    async fn turn(&mut self, mut signals: StopSignals) -> Result<Ending> {
+        let mut child_exits = signal(SignalKind::child())?;
+        self.janitor.ask(Chore::Reap);
+        let mut rounds = interval(alive_period(self.work.options().suspect_after));
+        rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(event) = self.events.recv() => self.handle(event)?,
+                () = sleep_until(self.started + self.membership.poll_timeout()) => self.step(),
+                _ = rounds.tick() => self.nodes.watch(),
+                _ = child_exits.recv() => self.janitor.ask(Chore::Reap),
+                loaded = self.files.arrival() => self.handle_files(loaded)?,
+                stop = signals.next() => if let Flow::Break(ending) = self.handle_signal(stop) {
+                    return Ok(ending);
+                },
+            }
+            while let Some(action) = self.membership.poll_action() {
+                if let Flow::Break(ending) = self.act(action)? {
+                    return Ok(ending);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        if let Some((nodes, settling)) = self.nodes.take_change(self.membership.is_member()) {
+            self.tell(Local::Nodes { nodes, settling });
+        }
+        self.membership.handle_timeout(self.started.elapsed());
+        let speaks = self.herald.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
+        self.herald.handle_waiting(self.membership.waiting_for(), speaks);
+        if let Some(pulse) = self.herald.poll_pulse() {
+            self.clerk.pulse(pulse);
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        let now = self.started.elapsed();
+        match event {
+            Event::Peer(message) => self.membership.handle_message(now, message),
+            Event::Link(id, event) if self.peers.note(id, event) => {
+                tracing::debug!(?id, ?event, "link");
+                self.membership.handle_link(now, id.0, event);
+            }
+            Event::Link(..) => {}
+            Event::Reply(reply) => self.membership.handle_reply(now, reply),
+            Event::Node(serial, event) => {
+                if let Some(message) = self.nodes.handle(serial, event)? {
+                    self.handle_node(message);
+                }
+                if self.nodes.has_changed() {
+                    self.membership.wake();
+                }
+            }
+            Event::Fatal(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn handle_node(&mut self, message: ToHost) {
+        match message {
+            ToHost::LinkBroken { epoch, peer, timed_out } => {
+                tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
+                self.tell(Local::LinkBroken { epoch, peer, timed_out });
+            }
+            ToHost::Fenced => self.tell(Local::Fenced),
+            ToHost::Progress { progress, log_len, busy } => {
+                self.herald.handle_progress(progress, log_len);
+                self.tell(Local::Busy(busy));
+            }
+            ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
+            ToHost::Listening(_) | ToHost::Alive | ToHost::Reserve { .. } => {}
+        }
+    }
+
+    /// What keeps a member from loading, such as a changed file, keeps the launch from working.
+    fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
+        match loaded {
+            Ok(()) => self.offer_files(),
+            Err(error) if self.membership.is_member() => self.tell(Local::Ended(failure(&error))),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn handle_signal(&mut self, stop: Stop) -> Flow {
+        let insists = stop == Stop::CtrlC && std::mem::replace(&mut self.interrupted, true);
+        if insists {
+            return Flow::Break(failure(&anyhow!("interrupted; work that was not saved is lost")));
+        }
+        if !self.membership.is_member() {
+            return Flow::Break(Ending::Halted(Halt::Stopped));
+        }
+        if stop == Stop::CtrlC {
+            self.console.say("saving, then stopping; press Ctrl-C again to quit at once".into());
+        }
+        self.stopping = true;
+        self.tell(Local::Stop);
+        Flow::Continue(())
+    }
+
+    fn act(&mut self, action: Action<Opened, Ending>) -> Result<Flow> {
+        match action {
+            Action::Dial(seat) => self.peers.dial(seat),
+            Action::HangUp(seat) => self.peers.hang_up(seat),
+            Action::Send(seat, message) => self.peers.send(seat, &message),
+            Action::Knock(hosts) => self.peers.knock(hosts),
+            Action::Probe => self.clerk.probe(),
+            Action::Look => self.visit_log(Errand::Look),
+            Action::Propose(view) if self.work.is_benchmark() && view.epoch > Epoch(1) => {
+                self.tell(Local::Ended(failure(&anyhow!("the benchmark lost a node or a link"))));
+            }
+            Action::Propose(view) => {
+                tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
+                self.visit_log(Errand::Propose(view));
+            }
+            Action::Enter(opened) => self.enter(opened)?,
+            Action::Leave if self.stopping => {
+                return Ok(Flow::Break(Ending::Halted(Halt::Stopped)));
+            }
+            Action::Leave => {
+                self.herald.step_down();
+                self.console
+                    .say("the job went on without this host, which will try to rejoin".into());
+                self.nodes.retire();
+            }
+            Action::Approach(opened) => self.follow(&opened)?,
+            Action::Stop => {
+                self.stopping = true;
+                self.nodes.stop();
+            }
+            Action::End(ending) => return Ok(Flow::Break(ending)),
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    fn enter(&mut self, opened: Opened) -> Result<()> {
+        let Opened { opening, position } = opened.clone();
+        tracing::debug!(epoch = %opening.view.epoch, position, "entering");
+        self.work.check_settings(&opening.launch)?;
+        let mut hosts = opening.view.hosts.iter().enumerate();
+        if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
+            if index == 0 {
+                self.herald.lead(self.entered.as_ref(), &opened);
+            }
+            self.nodes
+                .enter(&host.nodes, &ToNode::Epoch { opening: Arc::clone(&opening), position });
+        }
+        self.follow(&opened)?;
+        if self.stopping {
+            self.nodes.stop();
+        }
+        self.entered = Some(opened);
+        Ok(())
+    }
+
+    fn follow(&mut self, opened: &Opened) -> Result<()> {
+        self.work.check_settings(&opened.opening.launch)?;
+        self.files.follow(&opened.opening)?;
+        self.offer_files();
+        Ok(())
+    }
+
+    fn offer_files(&mut self) {
+        if let Some(loaded) = self.files.loaded() {
+            self.nodes.share(loaded);
+            self.tell(Local::Loaded);
+        }
+    }
+
+    fn visit_log(&self, errand: Errand) {
+        if let Some(opened) = self.membership.opening() {
+            self.clerk.ask(Errand::Learn(opened.clone()));
+        }
+        self.clerk.ask(errand);
+    }
+
+    /// So that `logstep status` can tell why a job is not running.
+    async fn record_if_last(&self, halt: Halt) {
+        let Some(view) = self.entered.as_ref().map(AsRef::as_ref) else { return };
+        if view.hosts.len() == 1 && !self.work.is_benchmark() {
+            let (done, written) = oneshot::channel();
+            self.visit_log(Errand::Halt { epoch: view.epoch, halt, done });
+            let _ = timeout(LAST_WAIT, written).await;
+        }
+    }
+
+    fn tell(&mut self, local: Local<Ending>) {
+        self.membership.handle_local(self.started.elapsed(), local);
+    }
+}

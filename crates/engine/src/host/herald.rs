@@ -1,0 +1,103 @@
+//! What the leader's host tells the world: lines for the user, and the pulse.
+
+use std::{
+    mem::discriminant,
+    time::{Duration, Instant},
+};
+
+use logstep_collective::membership::Waiting;
+
+use super::{
+    console::{Console, describe_epoch},
+    registrar::Opened,
+    unix_ms,
+};
+use crate::protocol::{progress::Progress, pulse::Pulse};
+
+/// A shorter wait is not worth a line.
+const NOTABLE_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) struct Herald {
+    console: Console,
+    suspect_after: Duration,
+    /// Set while this host leads.
+    pulse: Option<Pulse>,
+    next_pulse: Instant,
+    announced_phases: u64,
+    /// Since when this host has waited, and what it last said that it waits for.
+    wait: Option<(Instant, Option<Waiting>)>,
+}
+
+impl Herald {
+    pub fn new(console: Console, suspect_after: Duration) -> Self {
+        let next_pulse = Instant::now();
+        Self { console, suspect_after, pulse: None, next_pulse, announced_phases: 0, wait: None }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.pulse.is_some()
+    }
+
+    /// This host leads an epoch, which follows `before`.
+    pub fn lead(&mut self, before: Option<&Opened>, Opened { opening, position }: &Opened) {
+        let before = before.filter(|before| before.opening.launch.id == opening.launch.id);
+        self.console.say(describe_epoch(before.map(AsRef::as_ref), &opening.view));
+        self.next_pulse = Instant::now();
+        self.pulse = Some(Pulse {
+            beat: 0,
+            launch: opening.launch.id,
+            epoch: opening.view.epoch,
+            opening_position: *position,
+            log_len: position + 1,
+            progress: self.pulse.take().and_then(|pulse| pulse.progress),
+            waiting_for: None,
+            suspect_after: self.suspect_after,
+            unix_ms: 0,
+        });
+    }
+
+    pub fn step_down(&mut self) {
+        self.pulse = None;
+        self.console.clear();
+    }
+
+    /// The leader reports a phase only once its record is durable.
+    pub fn handle_progress(&mut self, progress: Progress, log_len: u64) {
+        let Some(pulse) = &mut self.pulse else { return };
+        let Progress { saved_phases: phases, saved_tasks: saved, total_tasks: total, .. } =
+            progress;
+        if phases > self.announced_phases {
+            let is_inherited = pulse.progress.is_none() && log_len <= pulse.opening_position + 1;
+            let news = if is_inherited { "going on from" } else { "saved" };
+            self.console.say(format!("{news} phase {phases}: {saved} of {total} tasks"));
+            self.announced_phases = phases;
+        }
+        pulse.log_len = pulse.log_len.max(log_len);
+        pulse.progress = Some(progress.clone());
+        self.console.progress(progress);
+    }
+
+    /// Says what this host waits for, once for each kind of wait.
+    pub fn handle_waiting(&mut self, waiting: Option<Waiting>, speaks_for_all: bool) {
+        if let Some(pulse) = &mut self.pulse {
+            pulse.waiting_for = waiting.map(|waiting| waiting.to_string());
+        }
+        let Some(waiting) = waiting else { return self.wait = None };
+        let (since, said) = self.wait.get_or_insert((Instant::now(), None));
+        let is_news = said.is_none_or(|said| discriminant(&said) != discriminant(&waiting));
+        let is_shared = matches!(waiting, Waiting::Members(_) | Waiting::Arrivals(_));
+        if is_news && since.elapsed() >= NOTABLE_WAIT && (speaks_for_all || !is_shared) {
+            *said = Some(waiting);
+            self.console.say(format!("waiting for {waiting}"));
+        }
+    }
+
+    /// The next pulse, if one is due.
+    pub fn poll_pulse(&mut self) -> Option<Pulse> {
+        let pulse = self.pulse.as_mut().filter(|_| Instant::now() >= self.next_pulse)?;
+        self.next_pulse = Instant::now() + Pulse::PERIOD.mul_f64(0.8);
+        pulse.beat += 1;
+        pulse.unix_ms = unix_ms();
+        Some(pulse.clone())
+    }
+}

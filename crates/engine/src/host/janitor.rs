@@ -1,0 +1,177 @@
+//! The thread that starts, kills and reaps processes.
+//!
+//! Starting one can block on storage. And with one owner for all process ids, none is ever
+//! signalled after it has been reaped.
+
+use std::{
+    collections::{HashMap, HashSet},
+    env, io,
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    process::{Command, Stdio},
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
+use tokio::sync::oneshot;
+
+use super::{
+    child::NODE_VARIABLE,
+    event_loop::{Event, Events},
+    nodes::NodeEvent,
+};
+use crate::process;
+
+/// How long to wait for killed processes. One that hangs in a file call may take longer.
+const LAST_WAIT: Duration = Duration::from_secs(5);
+
+/// Held while the job's own code runs in the host, since it may start and await commands.
+pub(super) type Truce = Arc<Mutex<()>>;
+
+#[derive(Clone)]
+pub(super) struct Janitor(mpsc::Sender<Chore>);
+
+pub(super) enum Chore {
+    Start {
+        serial: u32,
+    },
+    Kill {
+        serial: u32,
+    },
+    /// Some child has exited.
+    Reap,
+    KillAll {
+        done: oneshot::Sender<()>,
+    },
+}
+
+struct Children {
+    nodes: HashMap<u32, Pid>,
+    /// Children that are not ours, such as the `tee` of a shell's `2> >(tee log)`.
+    inherited: HashSet<u32>,
+    /// Whether a node has died since orphans were last looked for.
+    bereaved: bool,
+    truce: Truce,
+    events: Events,
+}
+
+impl Janitor {
+    pub fn start(events: Events, truce: Truce) -> io::Result<Self> {
+        // The commands of a node that dies become our children, instead of running on unseen.
+        rustix::process::set_child_subreaper(Some(getpid()))?;
+        let (chores, queue) = mpsc::channel();
+        let inherited = process::children();
+        let children =
+            Children { nodes: HashMap::new(), inherited, bereaved: false, truce, events };
+        thread::Builder::new().name("janitor".into()).spawn(move || children.serve(&queue))?;
+        Ok(Self(chores))
+    }
+
+    pub fn ask(&self, chore: Chore) {
+        let _ = self.0.send(chore);
+    }
+
+    pub async fn kill_all(&self) {
+        let (done, all_dead) = oneshot::channel();
+        self.ask(Chore::KillAll { done });
+        let _ = tokio::time::timeout(2 * LAST_WAIT, all_dead).await;
+    }
+}
+
+impl Children {
+    fn serve(mut self, queue: &mpsc::Receiver<Chore>) {
+        while let Ok(first) = queue.recv() {
+            for chore in std::iter::once(first).chain(queue.try_iter()) {
+                match chore {
+                    Chore::Start { serial } => self.start(serial),
+                    Chore::Kill { serial } => self.nodes.get(&serial).into_iter().for_each(kill),
+                    Chore::Reap => {}
+                    Chore::KillAll { done } => {
+                        self.kill_all();
+                        let _ = done.send(());
+                        return;
+                    }
+                }
+            }
+            self.reap();
+        }
+    }
+
+    fn start(&mut self, serial: u32) {
+        let _ = self.events.send(match spawn().context("cannot start a node process") {
+            Ok((pid, channel)) => {
+                self.nodes.insert(serial, pid);
+                let pid = pid.as_raw_pid() as u32;
+                Event::Node(serial, NodeEvent::Started { pid, channel })
+            }
+            Err(error) => Event::Fatal(error),
+        });
+    }
+
+    fn reap(&mut self) {
+        let truce = self.truce.try_lock();
+        let mut exits = Vec::new();
+        if truce.is_ok() {
+            exits.extend(std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?));
+        } else {
+            let exit = |&pid| waitpid(Some(pid), WaitOptions::NOHANG).ok()?;
+            exits.extend(self.nodes.values().filter_map(exit));
+        }
+        let exits: HashMap<_, _> = exits.into_iter().collect();
+        for (serial, pid) in self.nodes.extract_if(|_, pid| exits.contains_key(pid)) {
+            self.bereaved = true;
+            let _ = self.events.send(Event::Node(serial, NodeEvent::Exited(describe(exits[&pid]))));
+        }
+        if truce.is_ok() && std::mem::take(&mut self.bereaved) {
+            let nodes = self.nodes.values().map(|pid| pid.as_raw_pid() as u32);
+            process::kill_children_but(&nodes.chain(self.inherited.iter().copied()).collect());
+        }
+    }
+
+    fn kill_all(&mut self) {
+        self.nodes.values().for_each(kill);
+        let deadline = Instant::now() + LAST_WAIT;
+        loop {
+            while let Ok(Some((dead, _))) = wait(WaitOptions::NOHANG) {
+                self.nodes.retain(|_, pid| *pid != dead);
+            }
+            let is_late = Instant::now() >= deadline;
+            if (self.nodes.is_empty() || is_late)
+                && (!process::kill_children_but(&self.inherited) || is_late)
+            {
+                return;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+/// The same program with the same arguments, even if its file has been replaced since.
+fn spawn() -> io::Result<(Pid, UnixStream)> {
+    let (ours, theirs) = UnixStream::pair()?;
+    ours.set_nonblocking(true)?;
+    let mut arguments = env::args_os();
+    let child = Command::new("/proc/self/exe")
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .env(NODE_VARIABLE, rustix::fs::fstat(&theirs)?.st_ino.to_string())
+        .stdin(Stdio::from(OwnedFd::from(theirs)))
+        .spawn()?;
+    Ok((Pid::from_child(&child), ours))
+}
+
+fn kill(pid: &Pid) {
+    let _ = kill_process(*pid, Signal::KILL);
+}
+
+fn describe(status: WaitStatus) -> String {
+    match (status.terminating_signal(), status.exit_status()) {
+        (Some(signal), _) => format!("was killed by signal {signal}"),
+        (None, code) => format!("exited with status {}", code.unwrap_or_default()),
+    }
+}

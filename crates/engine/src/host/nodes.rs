@@ -1,0 +1,344 @@
+//! This host's nodes: which are up, what they are told, and when one is replaced.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::SocketAddr,
+    os::unix::net,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use logstep_collective::view::{Node, NodeId};
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    net::UnixStream,
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+};
+
+use super::{
+    console::Console,
+    event_loop::{Event, Events},
+    janitor::{Chore, Janitor},
+    pipe::{self, Frame},
+};
+use crate::{
+    process,
+    protocol::{
+        local::{Ending, Loaded, ToHost, ToNode, Welcome},
+        record::Halt,
+    },
+};
+
+/// How often a node that keeps crashing is started again.
+const MAX_RESTARTS: u32 = 8;
+/// A node that lives this long wipes its slot's record clean.
+const LONG_LIFE: Duration = Duration::from_secs(600);
+/// How long the job waits for a replacement, so that one new epoch does instead of two.
+const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
+/// How much longer a node may be silent if it is waiting for a core or for storage.
+const STARVED_FACTOR: u32 = 30;
+
+pub(super) enum NodeEvent {
+    Started { pid: u32, channel: net::UnixStream },
+    Said(ToHost),
+    Closed,
+    Exited(String),
+}
+
+pub(super) struct Nodes {
+    /// What every node is told, but for its name and port.
+    welcome: Welcome,
+    suspect_after: Duration,
+    /// By serial.
+    processes: BTreeMap<u32, Process>,
+    next_serial: u32,
+    /// Counts the rounds of [`Self::watch`], so it stands still while the host is paused.
+    now: Duration,
+    last_loss: Duration,
+    changed: bool,
+    /// The end of each file that the nodes write together.
+    extents: HashMap<String, u64>,
+    janitor: Janitor,
+    events: Events,
+    console: Console,
+}
+
+struct Process {
+    slot: u32,
+    crashes: u32,
+    born: Duration,
+    last_heard: Duration,
+    pid: Option<u32>,
+    outbox: Option<UnboundedSender<Frame>>,
+    stage: Stage,
+    has_files: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Starting,
+    Listening {
+        port: u16,
+    },
+    /// It has been in an epoch, and so has state.
+    Working {
+        port: u16,
+    },
+    Crashed,
+    Silent,
+    /// Killed through no fault of its own.
+    Retired,
+}
+
+/// How often a node says that it is alive, and its host checks.
+pub(super) fn alive_period(suspect_after: Duration) -> Duration {
+    (suspect_after / 8).min(Duration::from_millis(500))
+}
+
+impl Nodes {
+    /// `welcome` has the host's address. Unless its port is 0, the nodes take the ports after it.
+    pub fn start(
+        count: u32,
+        welcome: Welcome,
+        suspect_after: Duration,
+        janitor: Janitor,
+        events: Events,
+        console: Console,
+    ) -> Self {
+        let mut nodes = Self {
+            welcome,
+            suspect_after,
+            processes: BTreeMap::new(),
+            next_serial: 0,
+            now: Duration::ZERO,
+            last_loss: Duration::ZERO,
+            changed: false,
+            extents: HashMap::new(),
+            janitor,
+            events,
+            console,
+        };
+        (0..count).for_each(|slot| nodes.fill(slot, 0));
+        nodes
+    }
+
+    /// Returns what concerns the rest of the host. An error ends this host.
+    pub fn handle(&mut self, serial: u32, event: NodeEvent) -> Result<Option<ToHost>> {
+        let Some(process) = self.processes.get_mut(&serial) else { return Ok(None) };
+        process.last_heard = self.now;
+        match (event, process.stage) {
+            (NodeEvent::Started { pid, channel }, _) => {
+                let (outbox, frames) = unbounded_channel();
+                let _ = outbox.send(pipe::encode(&welcome(&self.welcome, serial, process.slot)));
+                (process.pid, process.outbox) = (Some(pid), Some(outbox));
+                let channel = UnixStream::from_std(channel)?;
+                tokio::spawn(converse(serial, channel, frames, self.events.clone()));
+            }
+            (NodeEvent::Said(ToHost::Listening(port)), Stage::Starting) => {
+                process.stage = Stage::Listening { port };
+                self.changed = true;
+            }
+            (
+                NodeEvent::Said(ToHost::Ended(Ending::Halted(Halt::Failed(cause)))),
+                Stage::Starting,
+            ) => {
+                bail!(cause)
+            }
+            (NodeEvent::Said(ToHost::Reserve { file, bytes }), Stage::Working { .. }) => {
+                let end = self.extents.entry(file).or_default();
+                process.send(&pipe::encode(&ToNode::Reserved { offset: *end }));
+                *end = end.saturating_add(bytes);
+            }
+            (NodeEvent::Said(message), Stage::Working { .. }) => return Ok(Some(message)),
+            (NodeEvent::Said(_), _) => {}
+            (NodeEvent::Closed, _) => self.kill(serial, Stage::Crashed),
+            (NodeEvent::Exited(how), _) => self.replace(serial, &how)?,
+        }
+        Ok(None)
+    }
+
+    /// Kills the nodes that have fallen silent. To be called every [`alive_period`].
+    pub fn watch(&mut self) {
+        let was_replacing = self.is_replacing();
+        self.now += alive_period(self.suspect_after);
+        self.changed |= was_replacing != self.is_replacing();
+        let is_silent = |process: &Process| {
+            let silence = self.now - process.last_heard;
+            let starved =
+                |pid| silence <= STARVED_FACTOR * self.suspect_after && process::is_held_up(pid);
+            silence > self.suspect_after && process.pid.is_some_and(|pid| !starved(pid))
+        };
+        for serial in self.serials(|process| process.is_alive() && is_silent(process)) {
+            self.kill(serial, Stage::Silent);
+        }
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.changed
+    }
+
+    /// The nodes that listen and whether more are worth waiting for, if that has changed.
+    pub fn take_change(&mut self, is_member: bool) -> Option<(Vec<Node>, bool)> {
+        if !std::mem::take(&mut self.changed) {
+            return None;
+        }
+        let node = |(&serial, process): (_, &Process)| Some(Node { serial, port: process.port()? });
+        let nodes: Vec<_> = self.processes.iter().filter_map(node).collect();
+        let settling = nodes.len() < self.processes.len() && (!is_member || self.is_replacing());
+        Some((nodes, settling))
+    }
+
+    /// Tells those of `members` that are still alive of their new epoch.
+    pub fn enter(&mut self, members: &[Node], epoch: &ToNode) {
+        let frame = pipe::encode(epoch);
+        for member in members {
+            let process = self.processes.get_mut(&member.serial);
+            if let Some(process) = process.filter(|process| process.is_alive()) {
+                process.stage = Stage::Working { port: member.port };
+                process.send(&frame);
+            }
+        }
+        self.changed = true;
+    }
+
+    /// Replaces every node that has been in an epoch.
+    pub fn retire(&mut self) {
+        for serial in self.serials(Process::is_working) {
+            self.kill(serial, Stage::Retired);
+        }
+    }
+
+    /// Tells each working node once. What was read from storage is handed on only once in all.
+    pub fn share(&mut self, loaded: &mut Loaded) {
+        for process in self.processes.values_mut().filter(|process| process.is_working()) {
+            if !std::mem::replace(&mut process.has_files, true) {
+                process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
+                loaded.storage_read_bytes = 0;
+            }
+        }
+    }
+
+    pub fn stop(&self) {
+        let frame = pipe::encode(&ToNode::Stop);
+        let working = self.processes.values().filter(|process| process.is_working());
+        working.for_each(|process| process.send(&frame));
+    }
+
+    fn fill(&mut self, slot: u32, crashes: u32) {
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        let process = Process {
+            slot,
+            crashes,
+            born: self.now,
+            last_heard: self.now,
+            pid: None,
+            outbox: None,
+            stage: Stage::Starting,
+            has_files: false,
+        };
+        self.processes.insert(serial, process);
+        self.janitor.ask(Chore::Start { serial });
+    }
+
+    /// Its replacement starts once it has exited, and so has let go of its port and memory.
+    fn kill(&mut self, serial: u32, why: Stage) {
+        if let Some(process) = self.processes.get_mut(&serial).filter(|process| process.is_alive())
+        {
+            process.stage = why;
+            (self.last_loss, self.changed) = (self.now, true);
+            self.janitor.ask(Chore::Kill { serial });
+        }
+    }
+
+    fn replace(&mut self, serial: u32, how: &str) -> Result<()> {
+        self.kill(serial, Stage::Crashed);
+        self.changed = true;
+        let Some(dead) = self.processes.remove(&serial) else { return Ok(()) };
+        if dead.stage == Stage::Retired {
+            self.fill(dead.slot, dead.crashes);
+            return Ok(());
+        }
+        let how = if dead.stage == Stage::Silent { "fell silent" } else { how };
+        let what = format!("node {} on {} {how}", dead.slot, self.welcome.host_name);
+        let crashes = if self.now >= dead.born + LONG_LIFE { 1 } else { dead.crashes + 1 };
+        if crashes <= MAX_RESTARTS {
+            self.console.say(format!("{what}; starting it again"));
+            self.fill(dead.slot, crashes);
+        } else if self.processes.is_empty() {
+            bail!("{what}, and this host has given up: each of its nodes failed {crashes} times");
+        } else {
+            self.console.warn(format!("{what}, for the {crashes}th time; going on without it"));
+        }
+        Ok(())
+    }
+
+    fn is_replacing(&self) -> bool {
+        self.now < self.last_loss + REPLACEMENT_WAIT
+    }
+
+    fn serials(&self, wanted: impl Fn(&Process) -> bool) -> Vec<u32> {
+        self.processes.iter().filter(|(_, process)| wanted(process)).map(|(&at, _)| at).collect()
+    }
+}
+
+impl Process {
+    fn port(&self) -> Option<u16> {
+        match self.stage {
+            Stage::Listening { port } | Stage::Working { port } => Some(port),
+            _ => None,
+        }
+    }
+
+    fn is_alive(&self) -> bool {
+        self.stage == Stage::Starting || self.port().is_some()
+    }
+
+    fn is_working(&self) -> bool {
+        matches!(self.stage, Stage::Working { .. })
+    }
+
+    fn send(&self, frame: &Frame) {
+        if let Some(outbox) = &self.outbox {
+            let _ = outbox.send(Frame::clone(frame));
+        }
+    }
+}
+
+fn welcome(common: &Welcome, serial: u32, slot: u32) -> Welcome {
+    let port = match common.address.port() {
+        0 => 0,
+        host_port => host_port + 1 + slot as u16,
+    };
+    Welcome {
+        id: NodeId { host: common.id.host, serial },
+        address: SocketAddr::new(common.address.ip(), port),
+        ..common.clone()
+    }
+}
+
+async fn converse(
+    serial: u32,
+    mut channel: UnixStream,
+    mut frames: UnboundedReceiver<Frame>,
+    events: Events,
+) {
+    let (reader, mut writer) = channel.split();
+    let listen = async {
+        let mut reader = BufReader::with_capacity(512, reader);
+        while let Ok(message) = pipe::read(&mut reader).await {
+            let _ = events.send(Event::Node(serial, NodeEvent::Said(message)));
+        }
+    };
+    let tell = async {
+        while let Some(frame) = frames.recv().await {
+            // A failure shows on the reading side, after the node's last words.
+            let _ = writer.write_all(&frame).await;
+        }
+    };
+    tokio::select! {
+        () = listen => {}
+        () = tell => {}
+    }
+    let _ = events.send(Event::Node(serial, NodeEvent::Closed));
+}

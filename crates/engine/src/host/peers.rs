@@ -1,0 +1,187 @@
+//! Membership's links to other hosts. They carry nothing else, so they never queue behind data.
+
+use std::{collections::HashMap, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+
+use logstep_collective::{
+    membership::{LinkEvent, Message, Reply, Roster, Seat},
+    view::{Epoch, Host, HostId},
+};
+use logstep_net::{Channel, Label, Link, LinkError, Switchboard};
+use tokio::{
+    sync::mpsc,
+    task::{AbortHandle, JoinSet},
+    time::timeout,
+};
+
+use super::{
+    event_loop::{Event, Events},
+    registrar::Opened,
+};
+use crate::protocol::local::Ending;
+
+/// Room for the view of a million nodes.
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A link with more waiting than this is closed. A new one starts with all that there is to know.
+const MAX_QUEUED: usize = 1024;
+/// A dead host's machine answers within one round trip, or not at all.
+const KNOCK_LIMIT: Duration = Duration::from_secs(2);
+/// How long an ending may take to be passed on.
+const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+
+pub(super) struct Peers {
+    dialler: Dialler,
+    roster: Arc<Roster>,
+    links: HashMap<Seat, Outgoing>,
+    dials: u64,
+    tasks: JoinSet<()>,
+    events: Events,
+}
+
+/// Names one dial, so that news of a link that was hung up is not taken for its successor's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LinkId(pub Seat, u64);
+
+struct Outgoing {
+    id: LinkId,
+    is_up: bool,
+    queue: mpsc::Sender<Vec<u8>>,
+    task: AbortHandle,
+}
+
+#[derive(Clone)]
+struct Dialler {
+    switchboard: Switchboard,
+    me: HostId,
+    patience: Duration,
+}
+
+impl Peers {
+    pub fn start(
+        switchboard: Switchboard,
+        me: HostId,
+        roster: Arc<Roster>,
+        suspect_after: Duration,
+        events: Events,
+    ) -> Self {
+        tokio::spawn(answer(switchboard.clone(), events.clone()));
+        let dialler = Dialler { switchboard, me, patience: suspect_after.max(KNOCK_LIMIT) };
+        Self { dialler, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
+    }
+
+    pub fn dial(&mut self, seat: Seat) {
+        while self.tasks.try_join_next().is_some() {}
+        self.dials += 1;
+        let (id, address) = (LinkId(seat, self.dials), self.roster.address(seat));
+        let (queue, messages) = mpsc::channel(MAX_QUEUED);
+        let (dialler, events) = (self.dialler.clone(), self.events.clone());
+        let task = self.tasks.spawn(async move {
+            let end = match dialler.dial(address, None).await {
+                Ok(link) => {
+                    let _ = events.send(Event::Link(id, LinkEvent::Up));
+                    carry(link, messages).await;
+                    LinkEvent::Down
+                }
+                Err(error) if is_refusal(&error) => LinkEvent::Refused,
+                Err(_) => LinkEvent::Down,
+            };
+            let _ = events.send(Event::Link(id, end));
+        });
+        self.links.insert(seat, Outgoing { id, is_up: false, queue, task });
+    }
+
+    pub fn hang_up(&mut self, seat: Seat) {
+        if let Some(link) = self.links.remove(&seat) {
+            link.task.abort();
+        }
+    }
+
+    pub fn send(&mut self, seat: Seat, message: &Message<Opened, Ending>) {
+        let Some(link) = self.links.get(&seat) else { return };
+        let bytes = postcard::to_stdvec(message).expect("it was a record, or has no paths");
+        if let Err(mpsc::error::TrySendError::Full(_)) = link.queue.try_send(bytes) {
+            link.task.abort();
+            let _ = self.events.send(Event::Link(link.id, LinkEvent::Down));
+        }
+    }
+
+    /// Returns whether the event concerns a link that is still wanted.
+    pub fn note(&mut self, id: LinkId, event: LinkEvent) -> bool {
+        let link = self.links.get_mut(&id.0).filter(|link| link.id == id);
+        link.map(|link| link.is_up = event == LinkEvent::Up).is_some()
+    }
+
+    pub fn knock(&self, hosts: Vec<Host>) {
+        let knock = |host: Host| {
+            let dialler = self.dialler.clone();
+            async move {
+                let answer = timeout(KNOCK_LIMIT, dialler.dial(host.address, Some(host.id))).await;
+                matches!(answer, Ok(Err(error)) if is_refusal(&error) || matches!(error, LinkError::Replaced))
+            }
+        };
+        let knocks: JoinSet<bool> = hosts.into_iter().map(knock).collect();
+        let events = self.events.clone();
+        tokio::spawn(async move {
+            let all_gone = knocks.join_all().await.into_iter().all(|gone| gone);
+            let _ = events.send(Event::Reply(Reply::Knocked { all_gone }));
+        });
+    }
+
+    /// Sends what is queued.
+    pub async fn close(&mut self) {
+        self.links.drain().filter(|(_, link)| !link.is_up).for_each(|(_, link)| link.task.abort());
+        let all_sent = async { while self.tasks.join_next().await.is_some() {} };
+        let _ = timeout(FAREWELL_LIMIT, all_sent).await;
+    }
+}
+
+impl Dialler {
+    async fn dial(&self, address: SocketAddr, host: Option<HostId>) -> Result<Link, LinkError> {
+        let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: self.me.0 };
+        let dial = self.switchboard.dial(address, host.map(|id| id.0), label, self.patience);
+        // A cut in mid-handshake may leave neither end with bytes in flight to time out.
+        timeout(2 * self.patience, dial).await.map_err(std::io::Error::from)?
+    }
+}
+
+/// Whether no host of this job listens there.
+fn is_refusal(error: &LinkError) -> bool {
+    match error {
+        LinkError::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+        error => matches!(error, LinkError::Stranger),
+    }
+}
+
+async fn carry(link: Link, mut messages: mpsc::Receiver<Vec<u8>>) {
+    let (mut sender, mut receiver) = link.split(MAX_MESSAGE_BYTES);
+    loop {
+        let message = tokio::select! {
+            message = messages.recv() => message,
+            // The peer never writes, so this is the end of the stream.
+            _ = receiver.recv() => None,
+        };
+        match message {
+            Some(message) if sender.send(&message).await.is_ok() => {}
+            _ => return,
+        }
+    }
+}
+
+async fn answer(switchboard: Switchboard, events: Events) {
+    // A link whose caller was cut off would otherwise stay open for ever.
+    let mut listeners = HashMap::<u64, AbortHandle>::new();
+    loop {
+        let (label, link) = switchboard.accept_any(Channel::Membership).await;
+        listeners.retain(|_, listener| !listener.is_finished());
+        let listener = tokio::spawn(listen(link, events.clone())).abort_handle();
+        if let Some(superseded) = listeners.insert(label.from, listener) {
+            superseded.abort();
+        }
+    }
+}
+
+async fn listen(link: Link, events: Events) {
+    let (_keeps_the_link_open, mut receiver) = link.split(MAX_MESSAGE_BYTES);
+    while let Ok(Ok(message)) = receiver.recv().await.map(|bytes| postcard::from_bytes(&bytes)) {
+        let _ = events.send(Event::Peer(message));
+    }
+}

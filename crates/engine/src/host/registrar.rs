@@ -1,0 +1,214 @@
+//! A host's dealings with the commit log: finding its end, and opening epochs.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use logstep_collective::{
+    membership::Sighting,
+    view::{Epoch, View},
+};
+use logstep_store::{
+    log::{Appended, Protocol},
+    storage::Storage,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::protocol::{
+    local::Ending,
+    pulse::Pulse,
+    record::{Halt, Launch, Opening, Record, Sealed},
+};
+
+/// A durable record that opens an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    /// The record.
+    pub opening: Arc<Opening>,
+    /// Its number in the log.
+    pub position: u64,
+}
+
+/// What one host knows of the log's end. It reads only the records that it must.
+#[derive(Debug)]
+pub struct Registrar<S> {
+    log: Protocol<S>,
+    /// All these records are durable, and `opened` is the last of them to open an epoch.
+    len: u64,
+    opened: Option<Opened>,
+    last: Last,
+}
+
+/// What to do about a view.
+#[derive(Debug)]
+pub enum Next {
+    /// Nothing: the log has moved on.
+    Yield,
+    /// Plan a launch, and [`Registrar::open`] the view with it.
+    Launch,
+    /// [`Registrar::open`] the view with this launch, which a host of the last view carries on.
+    Continue(Launch),
+}
+
+#[derive(Debug)]
+enum Last {
+    Open,
+    Halt(Halt),
+    Sealed(Sealed),
+}
+
+impl<S: Storage> Registrar<S> {
+    /// Knows nothing yet.
+    pub fn new(log: Protocol<S>) -> Self {
+        Self { log, len: 0, opened: None, last: Last::Open }
+    }
+
+    /// Takes in a record that a peer has passed on.
+    pub fn learn(&mut self, opened: Opened) {
+        if opened.position >= self.len {
+            (self.len, self.last) = (opened.position + 1, Last::Open);
+            self.opened = Some(opened);
+        }
+    }
+
+    /// Catches up with the log. With a recent pulse, that takes a constant number of requests.
+    pub async fn look(&mut self, pulse: Option<&Pulse>) -> Result<()> {
+        let mut from = self.len;
+        if let Some(pulse) = pulse.filter(|pulse| pulse.log_len > self.len)
+            && self.confirm(pulse).await?
+        {
+            from = self.len.max(pulse.log_len - 1);
+        }
+        let mut last = None;
+        for position in (from..self.log.len(from).await?).rev() {
+            let Some(record) = self.read(position).await? else { continue };
+            let Record::Epoch(opening) = record else {
+                last.get_or_insert((position, record));
+                continue;
+            };
+            self.learn(Opened { opening: Arc::new(opening), position });
+            break;
+        }
+        if let Some((position, record)) = last {
+            self.absorb(position, record);
+        }
+        Ok(())
+    }
+
+    /// Looks at the log, and says what proposing `view` takes.
+    pub async fn consider(&mut self, view: &View, pulse: Option<&Pulse>) -> Result<Next> {
+        let len_when_judged = self.len;
+        self.look(pulse).await?;
+        let latest = self.opened.as_ref().map(|opened| &*opened.opening);
+        if latest.map_or(Epoch(0), |latest| latest.view.epoch).next() != view.epoch {
+            return Ok(Next::Yield);
+        }
+        // Survivors come first in a view.
+        let survives = |latest: &&Opening| {
+            view.hosts
+                .first()
+                .is_some_and(|first| latest.view.hosts.iter().any(|h| h.id == first.id))
+        };
+        Ok(match (latest.filter(survives), &self.last) {
+            (Some(latest), Last::Open) => Next::Continue(latest.launch.clone()),
+            // A new record shows that the hosts which were taken for dead are not.
+            (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
+            _ => Next::Yield,
+        })
+    }
+
+    /// Appends the record that opens an epoch, unless another record stands in its way.
+    pub async fn open(&mut self, opening: Opening, next: &Next) -> Result<()> {
+        let record = Record::Epoch(opening);
+        // The last epoch's leader may go on saving phases until it is fenced.
+        while let Some(Record::Phase(_)) = self.append(&record).await?
+            && matches!(next, Next::Continue(_))
+        {}
+        Ok(())
+    }
+
+    /// Records the end of a launch whose last host has no node left to do so.
+    pub async fn halt(&mut self, epoch: Epoch, halt: Halt) -> Result<()> {
+        self.look(None).await?;
+        let is_ours = self.opened.as_ref().is_some_and(|opened| opened.as_ref().epoch == epoch);
+        if is_ours && matches!(self.last, Last::Open) {
+            self.append(&Record::Halt(halt)).await?;
+        }
+        Ok(())
+    }
+
+    /// The record of the latest epoch.
+    pub fn opened(&self) -> Option<&Opened> {
+        self.opened.as_ref()
+    }
+
+    /// The record that decides the output, if there is one.
+    pub fn sealed(&self) -> Option<&Sealed> {
+        if let Last::Sealed(sealed) = &self.last { Some(sealed) } else { None }
+    }
+
+    /// What membership needs to know.
+    pub fn sighting(&self, pulse: Option<&Pulse>) -> Sighting<Opened, Ending> {
+        let ending = match &self.last {
+            Last::Open => None,
+            Last::Halt(halt) => Some(Ending::Halted(halt.clone())),
+            Last::Sealed(_) => Some(Ending::Complete),
+        };
+        let beat = pulse.map_or(0, |pulse| pulse.beat ^ u64::from(pulse.epoch.0) << 32);
+        let pulse = xxh3_64_with_seed(&self.len.to_le_bytes(), beat);
+        Sighting { opening: self.opened.clone(), ending, pulse }
+    }
+
+    /// Whether the log holds the epoch that a pulse speaks of. It may be that of a removed log.
+    async fn confirm(&mut self, pulse: &Pulse) -> Result<bool> {
+        let position = pulse.opening_position;
+        if position >= self.len
+            && let Some(Record::Epoch(opening)) = self.read(position).await?
+        {
+            self.learn(Opened { opening: Arc::new(opening), position });
+        }
+        Ok(self.opened.as_ref().is_some_and(|opened| {
+            opened.position == position && opened.opening.launch.id == pulse.launch
+        }))
+    }
+
+    /// Returns the winner's record, if that is another.
+    async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
+        let position = self.len;
+        let rival = match self.log.append(position, &postcard::to_stdvec(record)?).await? {
+            Appended::Won => None,
+            Appended::Lost(bytes) => Some(self.decode(position, &bytes)?),
+        };
+        self.absorb(position, rival.as_ref().unwrap_or(record).clone());
+        Ok(rival)
+    }
+
+    fn absorb(&mut self, position: u64, record: Record) {
+        self.last = match record {
+            Record::Epoch(opening) => {
+                return self.learn(Opened { opening: Arc::new(opening), position });
+            }
+            Record::Phase(_) => Last::Open,
+            Record::Halt(halt) => Last::Halt(halt),
+            Record::Sealed(sealed) => Last::Sealed(sealed),
+        };
+        self.len = position + 1;
+    }
+
+    async fn read(&self, position: u64) -> Result<Option<Record>> {
+        self.log.read(position).await?.map(|bytes| self.decode(position, &bytes)).transpose()
+    }
+
+    fn decode(&self, position: u64, bytes: &[u8]) -> Result<Record> {
+        postcard::from_bytes(bytes).with_context(|| {
+            let path = self.log.path(position);
+            format!("{} was written by another version of logstep: use that one", path.display())
+        })
+    }
+}
+
+impl AsRef<View> for Opened {
+    fn as_ref(&self) -> &View {
+        &self.opening.view
+    }
+}

@@ -1,0 +1,92 @@
+//! The job's secret, in a file that only its owner can read.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_net::Secret;
+use logstep_store::storage::create_dir_durably;
+use rustix::rand::{GetRandomFlags, getrandom};
+
+/// Reads the secret of a state folder. Of the hosts that find none, one creates it.
+pub(super) fn obtain(state: &Path) -> Result<Secret> {
+    let path = state.join("secret");
+    // "Not found" can be stale, even just after our own link found the name taken.
+    for pause_ms in (0..10).map(|tries| (1 << tries) * 10 - 10) {
+        match File::open(&path) {
+            Ok(file) => return read(file, &path),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
+        }
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        offer(state, &path)
+            .with_context(|| format!("cannot write in the state folder {}", state.display()))?;
+    }
+    bail!("{} was created, but cannot be found", path.display())
+}
+
+pub(super) fn random<const N: usize>() -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    getrandom(&mut bytes, GetRandomFlags::empty())?;
+    Ok(bytes)
+}
+
+fn read(mut file: File, path: &Path) -> Result<Secret> {
+    let name = path.display();
+    ensure!(
+        file.metadata()?.permissions().mode() & 0o077 == 0,
+        "other users have access to the job's secret {name}: remove it, and a new one will be made"
+    );
+    let mut secret = [0; 32];
+    file.read_exact(&mut secret).with_context(|| {
+        format!("cannot read the job's secret {name}: remove it, and a new one will be made")
+    })?;
+    Ok(Secret(secret))
+}
+
+/// The file gets its name only when it is whole, and only if the name is free.
+fn offer(state: &Path, path: &Path) -> io::Result<()> {
+    create_dir_durably(state)?;
+    let draft = state.join(format!(".secret-{:016x}", u64::from_le_bytes(random()?)));
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let linked = file
+        .write_all(&random::<32>()?)
+        .and_then(|()| file.sync_all())
+        .and_then(|()| fs::hard_link(&draft, path));
+    let _ = fs::remove_file(&draft);
+    match linked {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_that_race_end_up_with_one_private_secret() {
+        let dir = tempfile::tempdir().unwrap();
+        let state = dir.path().join("state");
+        let secrets: Vec<_> = std::thread::scope(|scope| {
+            let hosts: Vec<_> = (0..8).map(|_| scope.spawn(|| obtain(&state).unwrap().0)).collect();
+            hosts.into_iter().map(|host| host.join().unwrap()).collect()
+        });
+        assert!(secrets.iter().all(|secret| *secret == secrets[0]));
+        assert_eq!(fs::read_dir(&state).unwrap().count(), 1);
+        assert_eq!(fs::metadata(state.join("secret")).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+
+    #[test]
+    fn a_secret_that_others_can_read_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        obtain(dir.path()).unwrap();
+        fs::set_permissions(dir.path().join("secret"), PermissionsExt::from_mode(0o640)).unwrap();
+        assert!(obtain(dir.path()).unwrap_err().to_string().contains("other users"));
+    }
+}

@@ -1,0 +1,157 @@
+//! From the command line to a running host.
+
+use std::{
+    io::ErrorKind,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_collective::{
+    membership::{Config, Roster, Seat, Sighting},
+    view::{Host, HostId, NodeId},
+};
+use logstep_net::{Secret, Switchboard};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    Work,
+    clerk::{Registry, detached},
+    event_loop::{EventLoop, Parts},
+    janitor::Truce,
+    registrar::Opened,
+    secret,
+    signals::StopSignals,
+};
+use crate::{
+    launcher::{self, Placement},
+    protocol::{
+        local::{Ending, Welcome},
+        record::Halt,
+    },
+};
+
+/// The processes of a run that was just killed take a moment to let go of their ports.
+const PORT_WAIT: Duration = Duration::from_secs(2);
+/// Descriptors that a host needs beside one for each node.
+const SPARE_DESCRIPTORS: u64 = 256;
+
+/// What storage has to say before a host can start.
+struct Findings {
+    registry: Registry,
+    sighting: Sighting<Opened, Ending>,
+    placement: Placement,
+    secret: Secret,
+}
+
+pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
+    let mut signals = StopSignals::catch()?;
+    let id = HostId(u64::from_le_bytes(secret::random()?));
+    let truce = Truce::default();
+    let registry = Registry::new(Arc::clone(&work), id, Arc::clone(&truce));
+    let consulting = detached({
+        let work = Arc::clone(&work);
+        move || consult_storage(&*work, registry)
+    });
+    let findings = tokio::select! {
+        findings = consulting => findings??,
+        _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
+    };
+    let Some(Findings { registry, sighting, placement, secret }) = findings else {
+        return Ok(Ending::Complete);
+    };
+
+    check_room(&placement)?;
+    let switchboard = listen(placement.address(), id.0, secret).await?;
+    let config = configure(&*work, &placement, id, switchboard.port());
+    let welcome = Welcome {
+        id: NodeId { host: id, serial: 0 },
+        address: placement.address(),
+        host_name: placement.host_name,
+        secret: secret.0,
+        threads: placement.threads,
+        memory_bytes: placement.memory_bytes,
+    };
+    let nodes = placement.nodes;
+    let parts = Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes };
+    Ok(EventLoop::new(parts)?.run(signals).await)
+}
+
+/// Opens the port of a host or a node.
+pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Switchboard> {
+    let deadline = Instant::now() + PORT_WAIT;
+    loop {
+        match Switchboard::bind(address, me, secret) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => ensure!(
+                Instant::now() < deadline,
+                "port {} is in use on {}: choose another --port, with a free one after it for \
+                 each node",
+                address.port(),
+                address.ip()
+            ),
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => {
+                bail!("{} is no address of this machine: check --host-index", address.ip())
+            }
+            bound => return bound.with_context(|| format!("cannot listen on {address}")),
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// `None` if the job is finished already.
+fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Findings>> {
+    let sighting = registry.look()?;
+    if sighting.ending == Some(Ending::Complete) {
+        return Ok(None);
+    }
+    let placement = launcher::place(work.options(), work.state())?;
+    let secret = if work.is_benchmark() && placement.roster.len() == 1 {
+        Secret(secret::random()?)
+    } else {
+        secret::obtain(work.state())?
+    };
+    Ok(Some(Findings { registry, sighting, placement, secret }))
+}
+
+/// Makes sure of a port and a descriptor for each node. The nodes inherit the raised limit.
+fn check_room(placement: &Placement) -> Result<()> {
+    let (port, nodes) = (placement.address().port(), placement.nodes);
+    ensure!(
+        u32::from(port) + nodes <= u32::from(u16::MAX),
+        "{nodes} nodes need as many ports after {port}: choose a lower --port"
+    );
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")?;
+    let (allowed, needed) =
+        (limit.maximum.unwrap_or(u64::MAX), u64::from(nodes) + SPARE_DESCRIPTORS);
+    ensure!(
+        allowed >= needed,
+        "{nodes} nodes need {needed} open files, and only {allowed} are allowed: raise `ulimit -Hn`"
+    );
+    Ok(())
+}
+
+fn configure(work: &dyn Work, placement: &Placement, id: HostId, port: u16) -> Config {
+    let options = work.options();
+    let mut addresses = placement.roster.clone();
+    addresses[placement.index].set_port(port);
+    let host = Host {
+        id,
+        address: addresses[placement.index],
+        threads: placement.threads,
+        memory_bytes: placement.memory_bytes,
+        nodes: Vec::new(),
+    };
+    // Nodes that disagreed on the radix would route past each other.
+    let fingerprint = xxh3_64(format!("{addresses:?} {}", options.radix).as_bytes());
+    Config {
+        roster: Arc::new(Roster::new(addresses, fingerprint)),
+        seat: Seat(placement.index as u32),
+        host,
+        suspect_after: options.suspect_after,
+        start_wait: (!work.is_benchmark()).then_some(options.start_wait),
+    }
+}

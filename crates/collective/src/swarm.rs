@@ -163,7 +163,7 @@ impl Swarm {
             }
             Notice::Lease(chunks) => {
                 self.reader.forget_request(supplier);
-                self.read(chunks);
+                self.read(chunks, now);
             }
         }
     }
@@ -221,10 +221,10 @@ impl Swarm {
         }
     }
 
-    fn read(&mut self, mut chunks: Vec<Chunk>) {
+    fn read(&mut self, mut chunks: Vec<Chunk>, now: Duration) {
         chunks.retain(|&chunk| self.holdings.lacks(chunk));
         if self.is_member && !chunks.is_empty() {
-            self.reader.start(&chunks);
+            self.reader.start(&chunks, now);
             self.actions.push_back(Action::Read { chunks, sequential: self.members.len() == 1 });
         }
     }
@@ -249,6 +249,6 @@ impl Swarm {
             let may = dealer.has_unread() && self.members.contains(&subscriber);
             may.then(|| dealer.deal(subscriber, chunks, now)).flatten()
         });
-        self.read(mine.unwrap_or_default());
+        self.read(mine.unwrap_or_default(), now);
     }
 }

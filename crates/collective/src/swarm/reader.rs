@@ -19,7 +19,11 @@ pub(super) struct Reader {
     unread: usize,
     /// Chunks that have been read, and when, but that nobody has asked for.
     fresh: Vec<(Chunk, Duration)>,
+    /// By a clock that stands while there is nothing to do, so that a slow dealer does not make the
+    /// reader look slow.
     passed_on: Pace<MOST_LEASE>,
+    busy: Duration,
+    last_look: Duration,
     /// The dealer that has yet to answer.
     asked: Option<HostId>,
 }
@@ -27,10 +31,11 @@ pub(super) struct Reader {
 impl Reader {
     /// The size of its next lease, if it is time for one.
     pub fn appetite(&mut self, now: Duration, patience: Duration) -> Option<u32> {
+        self.advance(now);
         // A chunk that was read twice may never be asked for.
         self.fresh.retain(|&(_, read)| now < read + patience);
-        let lease = self.passed_on.within(LEASE_TIME, now).max(LEAST_LEASE);
-        (self.unread + self.fresh.len() <= lease).then_some(lease as u32)
+        let pace = self.passed_on.within(LEASE_TIME, self.busy);
+        (self.backlog() <= pace).then_some(pace.max(LEAST_LEASE) as u32)
     }
 
     /// Returns whether this dealer has not been asked already.
@@ -42,7 +47,8 @@ impl Reader {
         self.asked.take_if(|asked| *asked == dealer);
     }
 
-    pub fn start(&mut self, chunks: &[Chunk]) {
+    pub fn start(&mut self, chunks: &[Chunk], now: Duration) {
+        self.advance(now);
         self.unread += chunks.len();
     }
 
@@ -53,8 +59,20 @@ impl Reader {
 
     pub fn pass_on(&mut self, chunk: Chunk, now: Duration) {
         if let Some(at) = self.fresh.iter().position(|&(fresh, _)| fresh == chunk) {
+            self.advance(now);
             self.fresh.swap_remove(at);
-            self.passed_on.record(now);
+            self.passed_on.record(self.busy);
         }
+    }
+
+    fn backlog(&self) -> usize {
+        self.unread + self.fresh.len()
+    }
+
+    fn advance(&mut self, now: Duration) {
+        if self.backlog() > 0 {
+            self.busy += now.saturating_sub(self.last_look);
+        }
+        self.last_look = now;
     }
 }

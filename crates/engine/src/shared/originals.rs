@@ -1,6 +1,6 @@
 //! The shared files as they lie on storage.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io, num::NonZero, ops::Range, os::unix::fs::FileExt};
 
 use anyhow::{Context, Result};
 use logstep_net::allgather::Storage;
@@ -32,8 +32,8 @@ impl Originals {
             Some((open, file)) if open == index => file,
             _ => File::open(path).with_context(unreadable)?,
         };
-        // Advice that is not taken costs bytes, and nothing else.
-        _ = fadvise(&file, 0, None, if sequential { Advice::Sequential } else { Advice::Random });
+        // Advice that is not taken costs time or bytes, and nothing else.
+        _ = advise(&file, at..at + buffer.len() as u64, sequential);
         let read = file.read_exact_at(buffer, at);
         // Before any host gets these bytes. Opening makes NFS drop the attributes that it has cached.
         stamp.check(&File::open(path).with_context(unreadable)?, path)?;
@@ -53,4 +53,16 @@ impl Storage for Originals {
         let read = self.try_read(file, at, buffer, sequential);
         read.map_err(|error| io::Error::other(format!("{error:#}")))
     }
+}
+
+/// Turns read-ahead off, unless this host reads everything, and asks for the whole range at once.
+fn advise(file: &File, range: Range<u64>, sequential: bool) -> rustix::io::Result<()> {
+    /// The kernel cuts each piece of advice down to its read-ahead window, which may be this small.
+    const PIECE_BYTES: u64 = 128 << 10;
+    if sequential {
+        return fadvise(file, 0, None, Advice::Sequential);
+    }
+    fadvise(file, 0, None, Advice::Random)?;
+    let mut pieces = range.step_by(PIECE_BYTES as usize);
+    pieces.try_for_each(|at| fadvise(file, at, NonZero::new(PIECE_BYTES), Advice::WillNeed))
 }

@@ -3,7 +3,6 @@
 use std::{fs::File, io, os::unix::fs::FileExt, sync::OnceLock};
 
 use logstep_collective::swarm::Chunk;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The size of every chunk but a file's last.
 pub const CHUNK_BYTES: usize = 512 << 10;
@@ -14,7 +13,7 @@ pub struct Replica {
     files: Vec<File>,
     places: Vec<Place>,
     /// Set once the chunk is stored.
-    checksums: Vec<OnceLock<u64>>,
+    checksums: Vec<OnceLock<u32>>,
 }
 
 /// Where a chunk lies.
@@ -54,14 +53,14 @@ impl Replica {
     }
 
     /// Where a stored chunk lies, and its checksum.
-    pub(super) fn find(&self, chunk: Chunk) -> Option<(Place, u64)> {
+    pub(super) fn find(&self, chunk: Chunk) -> Option<(Place, u32)> {
         Some((self.place(chunk)?, *self.checksums[chunk.index()].get()?))
     }
 
     /// Stores a chunk that has a place, unless it is stored already.
     ///
     /// A write costs less than a mapping would: the pages are neither zeroed nor faulted in.
-    pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u64) -> io::Result<()> {
+    pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u32) -> io::Result<()> {
         let (place, stored) = (self.places[chunk.index()], &self.checksums[chunk.index()]);
         if stored.get().is_none() {
             self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
@@ -74,6 +73,8 @@ impl Replica {
 }
 
 /// Covers a chunk's number too, so that sound bytes in the wrong place do not pass.
-pub(super) fn checksum(chunk: Chunk, bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, chunk.0.into())
+pub(super) fn checksum(chunk: Chunk, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(chunk.0);
+    hasher.update(bytes);
+    hasher.finalize()
 }

@@ -24,7 +24,7 @@ const MAX_MESSAGE_BYTES: usize = 64 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Supplied {
     Notice(Notice),
-    Chunk { chunk: Chunk, checksum: u64 },
+    Chunk { chunk: Chunk, checksum: u32 },
 }
 
 /// The reading half of a link, which fails after a silence.

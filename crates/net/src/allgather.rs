@@ -5,6 +5,7 @@
 
 mod reading;
 mod replica;
+pub mod schedule;
 mod subscription;
 mod supply;
 #[cfg(test)]

@@ -23,6 +23,8 @@ use self::pattern::Folders;
 pub struct Sheet {
     /// In order of first appearance.
     pub samples: Vec<String>,
+    /// Whose each sample is.
+    pub patients: Vec<String>,
     /// By sample, then by path, so that the order of the rows does not matter.
     pub lanes: Vec<Lane>,
 }
@@ -30,6 +32,7 @@ pub struct Sheet {
 /// One file of single reads, or two of mates.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lane {
+    /// Its place in [`Sheet::samples`].
     pub sample: u32,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
@@ -43,7 +46,8 @@ impl Sheet {
     }
 
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
-        let (samples, rows) = read_rows(text)?;
+        let (names, rows) = read_rows(text)?;
+        let (samples, patients) = names.into_iter().unzip();
         let folders = Folders::new(folder);
         let matches = in_parallel(&rows, |row| row.expand(&folders))?;
         let mut found: Vec<(&Row, Vec<PathBuf>)> = Vec::new();
@@ -65,7 +69,7 @@ impl Sheet {
             });
             Ok(Lane { sample: row.sample, files: files.collect::<Result<_>>()? })
         })?;
-        Ok(Self { samples, lanes })
+        Ok(Self { samples, patients, lanes })
     }
 }
 
@@ -124,7 +128,10 @@ impl fmt::Display for Place {
     }
 }
 
-fn read_rows(text: &[u8]) -> Result<(Vec<String>, Vec<Row>)> {
+/// A sample's name, and its patient's.
+type Names = (String, String);
+
+fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Row>)> {
     let mut reader =
         csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
     let header = reader.headers().context("line 1")?.clone();
@@ -161,7 +168,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<String>, Vec<Row>)> {
 
         let (place, claimed) = (patient.place, patient.text.clone());
         let (number, owner) = known.entry(sample.text.clone()).or_insert_with(|| {
-            samples.push(sample.text.clone());
+            samples.push((sample.text.clone(), claimed.clone()));
             (samples.len() as u32 - 1, patient)
         });
         ensure!(

@@ -15,7 +15,7 @@ build:
 
 demo:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(DEMO_PACKAGES)
-	cargo run --release --locked --bin logstep -- demo
+	cargo run --release --locked --bin logstep -- demo --output scratch/demo
 
 test:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)

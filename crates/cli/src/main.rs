@@ -3,9 +3,11 @@
 mod command {
     pub mod call;
     pub mod completions;
+    pub mod demo;
     pub mod index;
     pub mod score;
     pub mod simulate;
+    pub mod split;
     pub mod stream;
 }
 
@@ -25,10 +27,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(command::demo::Args),
     Call(command::call::Args),
     Stream(command::stream::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
+    Split(command::split::Args),
     Score(command::score::Args),
     Completions(command::completions::Args),
 }
@@ -41,10 +45,12 @@ Exit status:
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Demo(args) => args.run(),
         Command::Call(args) => args.run(),
         Command::Stream(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
+        Command::Split(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Completions(args) => args.run(),
     };

@@ -1,6 +1,5 @@
 //! Task-sized FASTQ files, and the sample sheet that lists them.
 
-use std::fmt::Write as _;
 use std::fs;
 use std::path::Path;
 
@@ -9,6 +8,9 @@ use libdeflater::{CompressionLvl, Compressor};
 
 /// The sheet's name within an output folder.
 pub const SHEET: &str = "samples.csv";
+
+/// The folder beside it that holds the files.
+pub const READS: &str = "reads";
 
 /// The quickest level that compresses at all.
 const LEVEL: CompressionLvl = match CompressionLvl::new(1) {
@@ -21,8 +23,8 @@ const LEVEL: CompressionLvl = match CompressionLvl::new(1) {
 pub struct Chunk {
     pub patient: String,
     pub sample: String,
-    /// Counts from 0 within the sample.
-    pub number: u64,
+    /// Tells it from the sample's other chunks.
+    pub lane: String,
     pub paired: bool,
 }
 
@@ -42,36 +44,30 @@ impl Chunk {
         Ok(())
     }
 
-    /// A folder for each sample keeps every listing short.
+    /// A folder for each sample keeps every listing short. Any name maps to a safe one of its own.
     fn directory(&self) -> String {
-        format!("reads/{}", self.sample)
+        let escaped = self.sample.bytes().map(|byte| match byte {
+            b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'-' | b'_' => char::from(byte).to_string(),
+            _ => format!("%{byte:02X}"),
+        });
+        format!("{READS}/{}", escaped.collect::<String>())
     }
 
     fn file(&self, mate: u8) -> String {
-        format!("{}/{:05}_R{mate}.fq.gz", self.directory(), self.number)
+        format!("{}/{}_R{mate}.fq.gz", self.directory(), self.lane)
     }
 }
 
-/// Removes the sheet of an earlier run, so that it never lists files that are half rewritten.
-pub fn begin(folder: &Path) -> Result<()> {
-    fs::create_dir_all(folder).with_context(|| format!("creating {}", folder.display()))?;
-    let sheet = folder.join(SHEET);
-    if sheet.exists() {
-        fs::remove_file(&sheet).with_context(|| format!("removing {}", sheet.display()))?;
-    }
-    Ok(())
-}
-
-/// Writes the sheet. Call it last: a folder with a sheet is complete.
+/// Writes the sheet, all at once. Call it last: a folder with a sheet is complete.
 pub fn write_sheet<'a>(folder: &Path, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<()> {
-    let mut text = String::from("patient,sample,lane,fastq_1,fastq_2\n");
+    let mut rows = csv::Writer::from_writer(Vec::new());
+    rows.write_record(["patient", "sample", "lane", "fastq_1", "fastq_2"])?;
     for chunk in chunks {
-        let Chunk { patient, sample, number, paired } = chunk;
-        let second = if *paired { chunk.file(2) } else { String::new() };
-        writeln!(text, "{patient},{sample},{number},{},{second}", chunk.file(1))?;
+        let second = if chunk.paired { chunk.file(2) } else { String::new() };
+        rows.write_record([&chunk.patient, &chunk.sample, &chunk.lane, &chunk.file(1), &second])?;
     }
     let (draft, sheet) = (folder.join(format!("{SHEET}.partial")), folder.join(SHEET));
-    fs::write(&draft, text)
+    fs::write(&draft, rows.into_inner()?)
         .and_then(|()| fs::rename(&draft, &sheet))
         .with_context(|| format!("writing {}", sheet.display()))
 }

@@ -12,10 +12,11 @@ mod territory;
 mod truth;
 
 use std::fmt;
+use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use fastrand::Rng;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -45,8 +46,8 @@ pub struct Cohort {
 /// Writes a cohort into `options.output`, on all cores.
 pub fn run(options: &Options) -> Result<Cohort> {
     let folder = &options.output;
-    chunks::begin(folder)?;
-    let reference = options.reference.clone().unwrap_or_else(|| folder.join("ref.fa"));
+    claim(options)?;
+    let reference = options.reference.clone().unwrap_or_else(|| folder.join(REFERENCE));
     if options.reference.is_none() {
         genome::write(&reference, options.genome_size, options.reference_seed)?;
     }
@@ -56,7 +57,7 @@ pub fn run(options: &Options) -> Result<Cohort> {
     let sequencer = Sequencer::new(&territory, &population, &coverage, options);
 
     let tasks = cut_tasks(&coverage, options);
-    let truth = folder.join("truth.vcf.gz");
+    let truth = folder.join(TRUTH);
     let (truth_written, reads_written) = rayon::join(
         || truth::write(&truth, &territory, &population),
         || {
@@ -90,12 +91,35 @@ impl fmt::Display for Cohort {
     }
 }
 
+const REFERENCE: &str = "ref.fa";
+const TRUTH: &str = "truth.vcf.gz";
+
+/// Records the options, and marks the folder as one whose files may be replaced.
+pub(crate) const MARK: &str = "simulated.txt";
+
 const BASES: [u8; 4] = *b"ACGT";
 
 struct Task {
     patient: u32,
     pairs: Range<u64>,
     chunk: Chunk,
+}
+
+/// Readies the output folder, unless that would overwrite files that we did not make.
+fn claim(options: &Options) -> Result<()> {
+    let folder = &options.output;
+    let reference = options.reference.is_none().then_some(REFERENCE);
+    let outputs = [chunks::SHEET, chunks::READS, TRUTH].into_iter().chain(reference);
+    let existing = outputs.map(|name| folder.join(name)).find(|path| path.exists());
+    if let Some(path) = existing.filter(|_| !folder.join(MARK).exists()) {
+        bail!("{} is in the way: choose another --output", path.display());
+    }
+    // An old sheet must never list files that are half rewritten.
+    let sheet = folder.join(chunks::SHEET);
+    fs::create_dir_all(folder)
+        .and_then(|()| fs::write(folder.join(MARK), format!("{options:#?}\n")))
+        .and_then(|()| if sheet.exists() { fs::remove_file(sheet) } else { Ok(()) })
+        .with_context(|| format!("writing in {}", folder.display()))
 }
 
 fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Task> {
@@ -107,7 +131,12 @@ fn cut_tasks(coverage: &Coverage, options: &Options) -> Vec<Task> {
         tasks.extend((0..count).map(|number| Task {
             patient,
             pairs: pairs * number / count..pairs * (number + 1) / count,
-            chunk: Chunk { patient: name.clone(), sample: name.clone(), number, paired: true },
+            chunk: Chunk {
+                patient: name.clone(),
+                sample: name.clone(),
+                lane: format!("{number:05}"),
+                paired: true,
+            },
         }));
     }
     tasks

@@ -117,3 +117,16 @@ fn targets_confine_the_reads_and_are_spread_over_the_genome() {
         assert!(near > starts.len() / 6, "{near} of {} at {middle}", starts.len());
     }
 }
+
+#[test]
+fn it_replaces_its_own_files_but_nobody_elses() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options { genome_size: 2000, ..Options::new(folder.path().to_owned()) };
+    fs::write(folder.path().join("ref.fa"), "mine").unwrap();
+    let refusal = simulate::run(&options).unwrap_err().to_string();
+    assert!(refusal.contains("ref.fa is in the way"), "{refusal}");
+
+    fs::remove_file(folder.path().join("ref.fa")).unwrap();
+    simulate::run(&options).unwrap();
+    simulate::run(&options).unwrap();
+}

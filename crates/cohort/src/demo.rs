@@ -1,0 +1,58 @@
+//! `logstep demo`: a small campaign from start to finish, by the commands that a user would type.
+
+use std::env;
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::simulate;
+
+/// Where and on what to run.
+#[derive(clap::Args, Clone, Debug)]
+pub struct Options {
+    /// The folder to work in; an earlier demo there is replaced
+    #[arg(long, value_name = "DIR", default_value = "logstep-demo")]
+    pub output: PathBuf,
+
+    /// Node processes to start
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    pub nodes: u32,
+}
+
+/// Runs each step as a child of this program, since nodes repeat their host's command line.
+pub fn run(options: &Options) -> Result<()> {
+    let folder = &options.output;
+    let [reference, sheet, truth, calls, state] =
+        ["ref.fa", "samples.csv", "truth.vcf.gz", "calls", "calls.state"].map(|n| folder.join(n));
+    let vcf = calls.join("cohort.vcf.gz");
+
+    if folder.join(simulate::MARK).exists() {
+        for old in [&calls, &state].into_iter().filter(|path| path.exists()) {
+            fs::remove_dir_all(old).with_context(|| format!("removing {}", old.display()))?;
+        }
+    }
+    step("simulate --patients 8 --genome-size 300k --skew 20 --output {}", &[folder])?;
+    step("index {}", &[&reference])?;
+    let call =
+        format!("call --nodes {} --reference {{}} --samples {{}} --output {{}}", options.nodes);
+    step(&call, &[&reference, &sheet, &calls])?;
+    step("score {} --truth {}", &[&vcf, &truth])?;
+
+    println!("\nThe calls are in {}", vcf.display());
+    println!("The report is in {}", state.join("report.html").display());
+    Ok(())
+}
+
+/// Shows and runs `logstep` with these words, each `{}` standing for the next of `paths`.
+fn step(words: &str, paths: &[&Path]) -> Result<()> {
+    let mut paths = paths.iter().map(|path| path.as_os_str());
+    let word = |word| if word == "{}" { paths.next() } else { Some(OsStr::new(word)) };
+    let arguments: Vec<&OsStr> = words.split(' ').filter_map(word).collect();
+    println!("\n$ logstep {}", arguments.join(OsStr::new(" ")).display());
+    let status = Command::new(env::current_exe()?).args(&arguments).status()?;
+    ensure!(status.success(), "that step failed ({status})");
+    Ok(())
+}

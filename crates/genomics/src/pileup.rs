@@ -59,6 +59,7 @@ impl Pileup {
         self.reads.push(Read {
             span,
             sure,
+            reverse: body.reverse,
             mapping_quality,
             quality: body.quality.min(mapping_quality),
             mismatches: firsts[0] as u32..self.mismatches.len() as u32,
@@ -109,6 +110,7 @@ const REGION: Range<i32> = 0..REGIONS.size as i32;
 struct Read {
     span: Range<i32>,
     sure: bool,
+    reverse: bool,
     mapping_quality: u8,
     /// That of a matching base which is not poor.
     quality: u8,

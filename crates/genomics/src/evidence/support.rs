@@ -3,7 +3,10 @@
 //! A read shows its chromosome's allele, or with chance `e` one of three others. So the likelihood
 //! of any genotype, over any set of alleles, follows from two sums for each allele that was seen.
 
-use std::{ops::AddAssign, sync::LazyLock};
+use std::{
+    ops::{Add, AddAssign},
+    sync::LazyLock,
+};
 
 /// The reads of one sample that show one allele.
 ///
@@ -32,13 +35,29 @@ impl Support {
         let best = self.two_copies.max(self.one_copy + rival.one_copy);
         (best as i32 - rival.two_copies as i32) / Self::DECIBEL as i32
     }
+
+    /// The same reads, believed less by so many decibels.
+    pub fn less(self, decibels: u32) -> Self {
+        let units = (decibels * Self::DECIBEL).min(self.one_copy);
+        Self { two_copies: self.two_copies - units, one_copy: self.one_copy - units, ..self }
+    }
+}
+
+impl Add for Support {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            reads: self.reads + other.reads,
+            two_copies: self.two_copies + other.two_copies,
+            one_copy: self.one_copy + other.one_copy,
+        }
+    }
 }
 
 impl AddAssign for Support {
     fn add_assign(&mut self, other: Self) {
-        self.reads += other.reads;
-        self.two_copies += other.two_copies;
-        self.one_copy += other.one_copy;
+        *self = *self + other;
     }
 }
 

@@ -50,7 +50,7 @@ const BEST_GENOTYPE_QUALITY: f64 = 99.0;
 const ROUNDS: usize = 12;
 
 /// Cohorts are not one village, so they have more homozygotes than Hardy and Weinberg expect.
-const INBREEDING: f64 = 0.1;
+const INBREEDING: f64 = 0.2;
 
 /// The decibels against a site's varying among `samples`, after Watterson.
 fn price_of_an_allele(kind: Kind, samples: usize) -> f64 {
@@ -131,14 +131,15 @@ impl Fit {
     fn genotype<'c>(&self, samples: &[&[Support]], calls: impl Iterator<Item = &'c mut Call>) {
         // Or a sample's own few reads would make it sure of itself.
         let priors = self.priors(1.0);
+        let needed =
+            self.alleles.iter().map(|&allele| reads_needed(samples, allele)).collect::<Vec<_>>();
         for ((call, supports), likelihoods) in
             calls.zip(samples).zip(self.likelihoods.chunks(priors.len()))
         {
             let alleles = |index: usize| self.genotypes[index].map(|allele| self.alleles[allele]);
             let posterior = |index: usize| likelihoods[index] * priors[index];
-            // However common an allele is, nobody is given it without a read.
-            let seen =
-                |&index: &usize| alleles(index).iter().all(|&a| a == 0 || supports[a].reads > 0);
+            let is_seen = |&i: &usize| supports[self.alleles[i]].reads >= needed[i];
+            let seen = |&index: &usize| self.genotypes[index].iter().all(is_seen);
             let best = (0..priors.len())
                 .filter(seen)
                 .max_by(|&a, &b| posterior(a).total_cmp(&posterior(b)));
@@ -148,6 +149,17 @@ impl Fit {
             call.alleles = Some(alleles(best));
             call.quality = quality.min(BEST_GENOTYPE_QUALITY).round() as u32;
         }
+    }
+}
+
+/// The reads that a sample needs to be given `allele`. However common it is, that takes one. If just
+/// one sample shows it well, it may be that sample's alone, and another's lone read an error.
+fn reads_needed(samples: &[&[Support]], allele: usize) -> u32 {
+    let witnesses = samples.iter().filter(|supports| supports[allele].reads >= 2);
+    match allele {
+        0 => 0,
+        _ if witnesses.take(2).count() == 1 => 2,
+        _ => 1,
     }
 }
 

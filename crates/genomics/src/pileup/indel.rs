@@ -53,7 +53,7 @@ const BELIEVED: i32 = 20;
 const TAIL: i32 = 15;
 
 /// The bases that a read needs on both sides of the repeat to show that it has no gap.
-const FLANK: i32 = 2;
+const FLANK: i32 = 3;
 
 /// The gaps at one anchor.
 struct Locus<'a> {
@@ -69,25 +69,33 @@ impl<'a> Locus<'a> {
     fn new(gaps: &'a [&'a Gap], after: &[u8]) -> Self {
         let (anchor, mut reach, mut repeat) = (gaps[0].anchor, 0, 0);
         for Gap { allele, .. } in gaps {
-            let (slack, size) = (allele.slack(after), allele.deleted() + allele.inserted().len());
+            let slack = allele.slack(after);
             reach = reach.max(slack + allele.deleted());
-            // Slips grow with the number of units, and units of more than two bases slip little.
-            repeat = repeat.max(slack / size.clamp(1, 2));
+            // A run of one base slips about as often as any other repeat of twice its length.
+            let one_base = after[..slack].iter().all(|&base| base == after[0]);
+            repeat = repeat.max(if one_base { slack } else { slack / 2 });
         }
         let quality = 45usize.saturating_sub(repeat * 5 / 2).max(10) as u8;
         Self { gaps, anchor, end: anchor + 1 + reach as i32, quality }
     }
 
     fn weigh(&self, pileup: &Pileup) -> (Support, Vec<Support>) {
-        let mut reference = Support::default();
+        let (mut reference, mut elsewhere) = (Support::default(), Support::default());
         let mut alternates = vec![Support::default(); self.gaps.len()];
+        let near = self.anchor - TAIL..self.end + TAIL;
         for read in pileup.over(self.anchor..self.anchor + 1) {
             let quality = self.quality.min(read.mapping_quality);
             if let Some(index) = self.gap_of(pileup, read) {
                 alternates[index] += Support::of(1, quality);
             } else if let Some(clarity) = self.clarity(pileup, read) {
-                reference += Support::of(1, quality.min(clarity));
+                let has_another = pileup.gaps(read).iter().any(|gap| near.contains(&gap.anchor));
+                let side = if has_another { &mut elsewhere } else { &mut reference };
+                *side += Support::of(1, quality.min(clarity));
             }
+        }
+        // An error beside an indel can move its gap. A few such reads do not speak against it.
+        if 2 * elsewhere.reads > alternates.iter().map(|support| support.reads).sum() {
+            reference += elsewhere;
         }
         (reference, alternates)
     }
@@ -99,13 +107,9 @@ impl<'a> Locus<'a> {
     /// How clearly a read without the gap shows the reference, as a Phred score, if it does at all.
     fn clarity(&self, pileup: &Pileup, read: &Read) -> Option<u8> {
         let flank = (self.anchor + 1 - read.span.start).min(read.span.end - self.end);
-        if flank < FLANK || self.ragged_ends(pileup, read).next().is_some() {
-            return None;
-        }
-        // An error beside the indel can move its gap.
-        let near = self.anchor - TAIL..self.end + TAIL;
-        let moved = pileup.gaps(read).iter().any(|gap| near.contains(&gap.anchor));
-        Some(if moved { 6 } else { (5 * flank).min(60) as u8 })
+
+        let ragged = self.ragged_ends(pileup, read).next().is_some();
+        (flank >= FLANK && !ragged).then(|| (3 * flank).min(60) as u8)
     }
 
     /// The mismatches of reads that end here without the gap, each with whether its read is sure.

@@ -27,6 +27,10 @@ pub fn weigh(pileup: &Pileup, findings: &mut Findings) {
     }
 }
 
+/// Some motifs make a sequencer err again and again, in one direction. So where one strand speaks
+/// against an allele, the other's word is worth at most this many decibels.
+const STRAND_ARTEFACT: i32 = 70;
+
 /// Whether the mismatches could help to prove a variant, against `others` good reads that match.
 /// Strays still count towards the genotype where another sample has proved one.
 fn is_plausible(mismatches: impl ExactSizeIterator<Item = Stray>, others: u32) -> bool {
@@ -41,19 +45,27 @@ fn is_plausible(mismatches: impl ExactSizeIterator<Item = Stray>, others: u32) -
 }
 
 fn weigh_column(pileup: &Pileup, offset: i32) -> Site {
-    let (mut reference, mut bases) = (Support::default(), [Support::default(); 4]);
+    // For each strand, the four bases and then the reference.
+    let mut strands = [[Support::default(); 5]; 2];
     for read in pileup.over(offset..offset + 1) {
-        match pileup.mismatches(read).iter().find(|mismatch| mismatch.offset == offset) {
-            Some(Mismatch { masked: true, .. }) => {}
-            Some(&Mismatch { base, quality, .. }) => {
-                bases[usize::from(allele::code(base))] += Support::of(1, quality);
-            }
-            None if pileup.gaps(read).iter().any(|gap| gap.deleted().contains(&offset)) => {}
-            None => reference += Support::of(1, quality_of_match(pileup, read, offset)),
-        }
+        let (allele, quality) = match pileup.mismatches(read).iter().find(|m| m.offset == offset) {
+            Some(Mismatch { masked: true, .. }) => continue,
+            Some(mismatch) => (allele::code(mismatch.base), mismatch.quality),
+            None if pileup.gaps(read).iter().any(|gap| gap.deleted().contains(&offset)) => continue,
+            None => (4, quality_of_match(pileup, read, offset)),
+        };
+        strands[usize::from(read.reverse)][usize::from(allele)] += Support::of(1, quality);
     }
-    let alleles =
-        BASES.map(Allele::Base).into_iter().zip(bases).chain([(Allele::Reference, reference)]);
+    let both = |allele: usize| strands[0][allele] + strands[1][allele];
+    let bases = BASES.into_iter().enumerate().map(|(allele, base)| {
+        let [forward, reverse] = strands.map(|strand| strand[allele].advantage_over(strand[4]));
+        let excess = match forward.min(reverse) {
+            weaker @ ..0 => both(allele).advantage_over(both(4)) - (weaker + STRAND_ARTEFACT),
+            _ => 0,
+        };
+        (Allele::Base(base), both(allele).less(excess.max(0) as u32))
+    });
+    let alleles = bases.chain([(Allele::Reference, both(4))]);
     let alleles = alleles.filter(|(_, support)| support.reads > 0).collect();
     Site { offset: offset as u32, kind: Kind::Snp, alleles, verdict: None }
 }

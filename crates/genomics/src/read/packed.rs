@@ -1,7 +1,7 @@
 //! A read as its differences from the reference, for the built-in caller.
 //!
 //! Most bases match and are about as good as the rest of their read, so they take no room. The body
-//! is the mean quality, the gaps, the mismatches, then the matches of poor quality.
+//! is the mean quality, the strand, the gaps, the mismatches, then the matches of poor quality.
 
 use anyhow::{Context, Result};
 use logstep_minibwa::{Genome, Operation};
@@ -23,6 +23,7 @@ pub struct Packer<'a> {
 /// A packed read's body. Offsets count from its start.
 pub struct Body<'a> {
     pub quality: u8,
+    pub reverse: bool,
     /// Left-aligned, by their anchors.
     pub gaps: Vec<(u16, Allele)>,
     pub mismatches: Marks<'a>,
@@ -68,7 +69,7 @@ impl<'a> Packer<'a> {
         let mapping_quality = hit.quality.min(if stray { STRAY_MAPPING_QUALITY } else { u8::MAX });
         let length = (span.end - span.start) as u16;
         let envelope = Envelope { molecule: read.molecule(), length, mapping_quality };
-        append(&(envelope, quality, self.gaps.len(), self.marks[0].len()), out)?;
+        append(&(envelope, quality, hit.reverse, self.gaps.len(), self.marks[0].len()), out)?;
         for (anchor, gap) in &self.gaps {
             append(&((anchor - skipped) as u16, gap.deleted() as u32, gap.inserted()), out)?;
         }
@@ -152,8 +153,10 @@ impl<'a> Packer<'a> {
 
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        let ((quality, gap_count, mismatch_bytes), mut rest): ((u8, usize, usize), _) =
-            postcard::take_from_bytes(bytes)?;
+        let ((quality, reverse, gap_count, mismatch_bytes), mut rest): (
+            (u8, bool, usize, usize),
+            _,
+        ) = postcard::take_from_bytes(bytes)?;
         let mut gaps = Vec::new();
         for _ in 0..gap_count {
             let (anchor, deleted, inserted): (u16, u32, &[u8]);
@@ -164,7 +167,13 @@ impl<'a> Body<'a> {
             });
         }
         let (wrong, poor) = rest.split_at_checked(mismatch_bytes).context("a read is cut short")?;
-        Ok(Self { quality, gaps, mismatches: Marks::new(wrong), poor_matches: Marks::new(poor) })
+        Ok(Self {
+            quality,
+            reverse,
+            gaps,
+            mismatches: Marks::new(wrong),
+            poor_matches: Marks::new(poor),
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The `logstep` command. Each subcommand is one file in `command/`: its `Args`, and their `run`.
 
 mod command {
+    pub mod bench;
     pub mod call;
     pub mod completions;
     pub mod demo;
@@ -34,6 +35,7 @@ enum Command {
     Index(command::index::Args),
     Split(command::split::Args),
     Score(command::score::Args),
+    Bench(command::bench::Args),
     Completions(command::completions::Args),
 }
 
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Command::Index(args) => args.run(),
         Command::Split(args) => args.run(),
         Command::Score(args) => args.run(),
+        Command::Bench(args) => args.run(),
         Command::Completions(args) => args.run(),
     };
     outcome.unwrap_or_else(|error| {

@@ -4,6 +4,7 @@
 
 mod assignment;
 mod attempt;
+pub mod bench;
 pub mod host;
 pub mod job;
 pub mod launch;

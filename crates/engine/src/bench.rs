@@ -1,0 +1,144 @@
+//! Benchmarks of the collectives, run by the same hosts and nodes as jobs are.
+
+mod shuffle;
+
+use std::{
+    fs,
+    path::{self, Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_collective::view::Rank;
+use logstep_net::{Switchboard, Tree};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::shuffle::{Exchanges, shuffle};
+use crate::{
+    ClusterOptions,
+    host::{self, Berth, Work},
+    job::Setting,
+    protocol::{
+        local::{Ending, ToHost, ToNode},
+        record::{Halt, Launch, Opening},
+    },
+};
+
+/// One node of a benchmark, once all are present.
+struct Entrant {
+    opening: Arc<Opening>,
+    me: Rank,
+    switchboard: Switchboard,
+    tree: Tree,
+}
+
+/// A benchmark, as its hosts see it.
+#[derive(Clone)]
+struct Trial {
+    /// What is measured, on which all hosts must agree.
+    setting: Setting,
+    options: ClusterOptions,
+    state: PathBuf,
+}
+
+/// Runs `measure` on every node. Host 0 prints what it returns on the leader.
+fn run(
+    description: &str,
+    options: &ClusterOptions,
+    measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
+) -> ExitCode {
+    let trial = Trial::new(description, options);
+    let status = host::run(trial.clone(), async |mut berth| {
+        let ending = match trial.take_part(&mut berth, measure).await {
+            Ok(None) => return,
+            Ok(Some(results)) => Ending::Measured(results),
+            Err(error) => Ending::Halted(Halt::Failed(format!("{error:#}"))),
+        };
+        let _ = berth.to_host.send(ToHost::Ended(ending));
+    });
+    if status != ExitCode::SUCCESS {
+        trial.clean_up();
+    }
+    status
+}
+
+impl Trial {
+    fn new(description: &str, options: &ClusterOptions) -> Self {
+        // The same on all hosts, and different for a benchmark that runs beside this one.
+        let name =
+            xxh3_64(format!("{description} {:?}", (&options.hosts, options.port)).as_bytes());
+        let state = options.state.clone().unwrap_or(format!("logstep-bench-{name:016x}").into());
+        Self {
+            setting: Setting { name: "bench".into(), value: description.into() },
+            options: options.clone(),
+            state: path::absolute(&state).unwrap_or(state),
+        }
+    }
+
+    /// Only the leader returns the results.
+    async fn take_part(
+        &self,
+        berth: &mut Berth,
+        measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
+    ) -> Result<Option<String>> {
+        let opening = loop {
+            match berth.from_host.recv().await {
+                Some(ToNode::Epoch { opening, .. }) => break opening,
+                Some(ToNode::Stop) | None => bail!("the benchmark was stopped"),
+                Some(_) => {}
+            }
+        };
+        let me = opening.view.rank_of(berth.welcome.id).context("a node is not in the view")?;
+        let switchboard = berth.switchboard.clone();
+        let measuring = async {
+            let patience = self.options.suspect_after;
+            let tree = Tree::open(&switchboard, &opening.view, me, patience).await?;
+            let mut entrant = Entrant { opening, me, switchboard, tree };
+            let results = measure(&mut entrant).await?;
+            // The leader's word ends every host, so all others must first be past caring.
+            entrant.tree.gather::<()>().await?;
+            let _ = entrant.tree.ask_parent::<()>(&()).await;
+            anyhow::Ok((me == Rank::LEADER).then_some(results))
+        };
+        let stopped =
+            async { while !matches!(berth.from_host.recv().await, Some(ToNode::Stop) | None) {} };
+        let results = tokio::select! {
+            results = measuring => results?,
+            () = stopped => bail!("the benchmark was stopped"),
+        };
+        // Before any host exits, and might start the next run in the same folder.
+        Ok(results.inspect(|_| self.clean_up()))
+    }
+
+    fn clean_up(&self) {
+        if self.options.state.is_none() {
+            let _ = fs::remove_dir_all(&self.state);
+        }
+    }
+}
+
+impl Work for Trial {
+    fn options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    fn state(&self) -> &Path {
+        &self.state
+    }
+
+    fn is_benchmark(&self) -> bool {
+        true
+    }
+
+    fn prepare(&self) -> Result<Launch> {
+        let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
+        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared: Vec::new() })
+    }
+
+    fn check_settings(&self, launch: &Launch) -> Result<()> {
+        let agrees = launch.settings.contains(&self.setting);
+        ensure!(agrees, "the hosts were given different benchmarks: run the same command on each");
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! `logstep bench shuffle`: all-to-all exchanges over the mesh that jobs use.
+
+mod traffic;
+
+use std::{
+    ops::Add,
+    process::ExitCode,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use logstep_collective::view::Rank;
+use logstep_net::{Audit, Mesh, Tree};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::mpsc;
+
+use self::traffic::{Noise, Traffic};
+use super::Entrant;
+use crate::ClusterOptions;
+
+/// What to measure.
+#[derive(Clone, Debug)]
+pub struct Exchanges {
+    /// What each node sends to each node. Every size gets its own line of results.
+    pub bytes_per_pair: Vec<u64>,
+    /// One node receives this many times as much, which is at least 1.
+    pub skew: f64,
+    /// How often to time each size, which is at least once. The median is reported.
+    pub repeats: u32,
+}
+
+/// Runs the benchmark as a host or as one of its nodes. Host 0 prints the results.
+pub fn shuffle(exchanges: &Exchanges, options: &ClusterOptions) -> ExitCode {
+    super::run(&format!("{exchanges:?}"), options, async |entrant| {
+        measure(entrant, exchanges, options).await
+    })
+}
+
+/// One exchange, at one node or at many.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Outcome {
+    slowest: Duration,
+    sent: Audit,
+    received: Audit,
+    messages: u64,
+    wire_bytes: u64,
+    max_peers: u32,
+}
+
+async fn measure(
+    Entrant { opening, me, switchboard, tree }: &mut Entrant,
+    exchanges: &Exchanges,
+    options: &ClusterOptions,
+) -> Result<String> {
+    let (view, nodes) = (Arc::new(opening.view.clone()), opening.view.node_count() as u32);
+    let buffer_bytes =
+        view.hosts.iter().map(|host| host.memory_bytes / 8).min().unwrap_or(0) as usize;
+    let (radix, patience) = (options.radix.clone(), options.suspect_after);
+    let mut mesh = Mesh::new(switchboard.clone(), view, *me, radix, buffer_bytes, patience)?;
+    let noise = &Noise::new(opening.launch.id);
+
+    tree.all_reduce((), |(), ()| ()).await?;
+    let start = Instant::now();
+    mesh.connect().await?;
+    let connecting = tree.all_reduce(start.elapsed(), Duration::max).await?;
+
+    let (mut lines, mut numbers) = (Vec::new(), 0..);
+    for &bytes_per_pair in &exchanges.bytes_per_pair {
+        let mut outcomes = Vec::new();
+        for number in numbers.by_ref().take(exchanges.repeats as usize) {
+            let traffic = Traffic { noise, nodes, bytes_per_pair, skew: exchanges.skew, number };
+            outcomes.push(exchange(&mut mesh, tree, *me, traffic).await?);
+        }
+        let all_seconds: Vec<_> = outcomes.iter().map(|it| it.slowest.as_secs_f64()).collect();
+        outcomes.sort_by_key(|outcome| outcome.slowest);
+        let median = outcomes[outcomes.len() / 2];
+        let plan = mesh.topology().plan_for(bytes_per_pair);
+        let line = json!({
+            "nodes": nodes,
+            "hosts": opening.view.hosts.len(),
+            "bytes_per_pair": bytes_per_pair,
+            "skew": exchanges.skew,
+            "radix": plan.to_string(),
+            "seconds": median.slowest.as_secs_f64(),
+            "all_seconds": all_seconds,
+            "connect_seconds": connecting.as_secs_f64(),
+            "rounds": plan.rounds(),
+            "max_peers": median.max_peers,
+            "messages": median.messages,
+            "delivered_bytes": median.received.bytes,
+            "wire_bytes": median.wire_bytes,
+        });
+        lines.push(line.to_string());
+    }
+    Ok(lines.join("\n"))
+}
+
+/// The sum at its end is the barrier before the next.
+async fn exchange(
+    mesh: &mut Mesh,
+    tree: &mut Tree,
+    me: Rank,
+    traffic: Traffic<'_>,
+) -> Result<Outcome> {
+    let ((feed, source), (sink, arrivals)) = (mpsc::channel(1), mpsc::channel(1));
+    let start = Instant::now();
+    let (tally, (), checked) = tokio::join!(
+        mesh.exchange(traffic.bytes_per_pair, source, sink),
+        traffic.send(me, feed),
+        traffic.check(me, arrivals),
+    );
+    let (slowest, tally) = (start.elapsed(), tally?);
+    checked?;
+    let own = Outcome {
+        slowest,
+        sent: tally.sent,
+        received: tally.received,
+        messages: tally.messages,
+        wire_bytes: tally.wire_bytes,
+        max_peers: tally.peers,
+    };
+    let all = tree.all_reduce(own, Outcome::add).await?;
+    ensure!(all.sent == all.received, "{:?} was sent, but {:?} arrived", all.sent, all.received);
+    Ok(all)
+}
+
+impl Add for Outcome {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            slowest: self.slowest.max(other.slowest),
+            sent: self.sent + other.sent,
+            received: self.received + other.received,
+            messages: self.messages + other.messages,
+            wire_bytes: self.wire_bytes + other.wire_bytes,
+            max_peers: self.max_peers.max(other.max_peers),
+        }
+    }
+}

@@ -9,6 +9,7 @@ mod command {
     pub mod score;
     pub mod simulate;
     pub mod split;
+    pub mod status;
     pub mod stream;
 }
 
@@ -31,6 +32,7 @@ enum Command {
     Demo(command::demo::Args),
     Call(command::call::Args),
     Stream(command::stream::Args),
+    Status(command::status::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
     Split(command::split::Args),
@@ -50,6 +52,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => args.run(),
         Command::Call(args) => args.run(),
         Command::Stream(args) => args.run(),
+        Command::Status(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
         Command::Split(args) => args.run(),

@@ -15,7 +15,7 @@ mod nodes;
 mod peers;
 mod pipe;
 pub mod registrar;
-mod secret;
+pub(crate) mod secret;
 mod signals;
 mod start;
 
@@ -54,6 +54,11 @@ pub trait Work: Send + Sync + 'static {
 
     /// A benchmark keeps no log, waits for every host, and fails if it loses a node.
     fn is_benchmark(&self) -> bool;
+
+    /// The size of the shared files, as far as it is known without planning.
+    fn shared_bytes(&self) -> u64 {
+        0
+    }
 
     /// Plans a launch, on one host. An error is a refusal, which every host prints.
     fn prepare(&self) -> Result<Launch>;
@@ -98,7 +103,7 @@ fn exit_status(ending: Ending) -> ExitCode {
 }
 
 /// Milliseconds since 1970.
-fn unix_ms() -> u64 {
+pub(crate) fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 

@@ -12,6 +12,8 @@ mod output;
 mod pairs;
 mod plan;
 
+use std::path::PathBuf;
+
 pub use anyhow::{Error, Result};
 pub use context::{Context, Counters, LargePair, Node};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
@@ -29,6 +31,12 @@ pub trait Job: Send + Sync + 'static {
 
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
     fn plan(&self) -> Result<Plan>;
+
+    /// The files that [`Plan::shared`] will name, so that each host's default memory budget can
+    /// leave room for them before there is a plan.
+    fn shared_files(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
 
     /// Turns one task into pairs.
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()>;

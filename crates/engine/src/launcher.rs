@@ -11,6 +11,7 @@ mod roster;
 mod task;
 
 use std::{
+    collections::HashSet,
     net::{Ipv4Addr, SocketAddr},
     path::Path,
     process::ExitCode,
@@ -19,6 +20,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use logstep_collective::view::View;
 
 use self::{crew::Crew, resources::Resources, task::Task};
 use crate::options::ClusterOptions;
@@ -29,17 +31,16 @@ pub struct Placement {
     /// Where each host listens. A host that is alone may have port 0, which leaves the choice to
     /// the kernel.
     pub roster: Vec<SocketAddr>,
+    /// Each host's name, as the user or the scheduler knows it.
+    pub names: Vec<String>,
     /// This host's place in the roster.
     pub index: usize,
-    /// This host's name, as the user or the scheduler knows it.
-    pub host_name: String,
     /// Node processes to start.
     pub nodes: u32,
     /// Worker threads of each node.
     pub threads: u16,
     /// The memory budget of each node.
     pub memory_bytes: u64,
-    resources: Resources,
 }
 
 /// Runs `host` in one process on each host, however many a launcher has started there. All of them
@@ -57,27 +58,22 @@ pub fn once_a_host(options: &ClusterOptions, host: impl FnOnce() -> ExitCode) ->
     }
 }
 
-/// Finds the other hosts, and divides this one among its nodes.
-///
-/// The budget does not yet allow for shared files: see [`Placement::leave_room`].
-pub fn place(options: &ClusterOptions, state: &Path) -> Result<Placement> {
+/// Finds the other hosts, and divides what the shared files leave of this one among its nodes.
+pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
     let task = launched(options);
+    let nodes = options.nodes.or(task.as_ref().map(|task| task.local_tasks)).unwrap_or(1);
     let seat = match (&options.hosts, &task) {
         (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port)?,
-        (None, Some(task)) => Seat::launched(task, options, state)?,
-        (None, None) => Seat::alone(options.port),
+        (None, Some(task)) => Seat::launched(task, nodes, options, state)?,
+        (None, None) => Seat::alone(machine_name(), options.port),
     };
-    let mut placement = Placement {
-        resources: Resources::of_this_machine().divided(seat.hosts_on_this_machine()),
-        roster: seat.roster,
-        index: seat.index,
-        host_name: seat.host_name,
-        nodes: options.nodes.or(task.map(|task| task.local_tasks)).unwrap_or(1),
-        threads: 0,
-        memory_bytes: 0,
-    };
-    placement.leave_room(0, options)?;
-    Ok(placement)
+    let resources = Resources::of_this_machine();
+    resources.memory.check_shared(shared_bytes)?;
+    let memory = resources.memory.divided(seat.hosts_on_this_machine());
+    let memory_bytes = options.memory.map_or_else(|| memory.budget(nodes, shared_bytes), Ok)?;
+    let threads = options.threads.unwrap_or_else(|| resources.threads(nodes, memory_bytes));
+    let Seat { roster, names, index } = seat;
+    Ok(Placement { roster, names, index, nodes, threads, memory_bytes })
 }
 
 impl Placement {
@@ -86,16 +82,17 @@ impl Placement {
         self.roster[self.index]
     }
 
-    /// Divides the host anew, so that its nodes fit beside this many bytes of shared files.
-    pub fn leave_room(&mut self, shared_bytes: u64, options: &ClusterOptions) -> Result<()> {
-        self.resources.memory.check_shared(shared_bytes)?;
-        self.memory_bytes = match options.memory {
-            Some(bytes) => bytes,
-            None => self.resources.memory.budget(self.nodes, shared_bytes)?,
-        };
-        let threads = || self.resources.threads(self.nodes, self.memory_bytes);
-        self.threads = options.threads.unwrap_or_else(threads);
-        Ok(())
+    /// This host's name.
+    pub fn host_name(&self) -> &str {
+        &self.names[self.index]
+    }
+
+    /// The other hosts that a view lacks, as a Slurm hostlist.
+    pub fn missing_from(&self, view: &View) -> String {
+        let members = view.hosts.iter().map(|host| host.address);
+        let present: HashSet<_> = members.chain([self.address()]).collect();
+        let missing = self.roster.iter().zip(&self.names).filter(|(at, _)| !present.contains(at));
+        hostlist::compress(missing.map(|(_, name)| name.as_str()))
     }
 }
 
@@ -103,25 +100,25 @@ impl Placement {
 #[derive(Debug)]
 struct Seat {
     roster: Vec<SocketAddr>,
+    names: Vec<String>,
     index: usize,
-    host_name: String,
 }
 
 impl Seat {
-    fn alone(port: Option<u16>) -> Self {
+    fn alone(name: String, port: Option<u16>) -> Self {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
-        Self { roster: vec![address], index: 0, host_name: machine_name() }
+        Self { roster: vec![address], names: vec![name], index: 0 }
     }
 
-    fn launched(task: &Task, options: &ClusterOptions, state: &Path) -> Result<Self> {
+    fn launched(task: &Task, nodes: u32, options: &ClusterOptions, state: &Path) -> Result<Self> {
         // Even with no use for it, so that a wrong --interface shows on the smallest trial.
-        let address = address::choose(options, task.job)?;
-        let mut seat = Self::alone(options.port);
-        if task.tasks > task.local_tasks {
-            (seat.roster, seat.index) = rendezvous::meet(state, task, address)?;
-            address::tell_twins_apart(&mut seat.roster);
+        let address = address::choose(options, task.job, nodes)?;
+        if task.tasks == task.local_tasks {
+            return Ok(Self::alone(task.host_name(), options.port));
         }
-        Ok(Self { host_name: task.slurm_host.clone().unwrap_or(seat.host_name), ..seat })
+        let mut seat = rendezvous::meet(state, task, address)?;
+        address::tell_twins_apart(&mut seat.roster);
+        Ok(seat)
     }
 
     fn hosts_on_this_machine(&self) -> usize {

@@ -16,6 +16,7 @@ mod run;
 pub mod serial;
 pub mod shape;
 pub mod shared;
+pub mod status;
 
 pub use assignment::Assignment;
 pub use job::Job;

@@ -4,3 +4,4 @@ pub mod local;
 pub mod progress;
 pub mod pulse;
 pub mod record;
+pub mod waiting;

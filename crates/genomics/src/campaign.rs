@@ -77,6 +77,10 @@ impl Job for Campaign {
         plan::make(&self.reference, &self.sheet, self.caller)
     }
 
+    fn shared_files(&self) -> Vec<PathBuf> {
+        crate::index::files(&self.reference)
+    }
+
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let lane = Tasks(cx.plan_data()).lane(task)?;
         let reader = Reader::open(&sheet::folder_of(&self.sheet), &lane.files, cx)?;

@@ -69,6 +69,10 @@ impl Job for Stream {
         })
     }
 
+    fn shared_files(&self) -> Vec<PathBuf> {
+        self.shared.clone()
+    }
+
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let cuts = Cuts::new(&self.inputs, cx.plan_data())?;
         let source = |sink: Sink| read::task(&cuts, task, sink, cx);

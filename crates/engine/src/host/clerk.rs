@@ -28,10 +28,14 @@ use super::{
     registrar::{Next, Opened, Registrar},
     unix_ms,
 };
-use crate::protocol::{
-    local::Ending,
-    pulse::Pulse,
-    record::{Halt, Launch, Opening},
+use crate::{
+    launcher::Placement,
+    protocol::{
+        local::Ending,
+        pulse::Pulse,
+        record::{Halt, Launch, Opening},
+        waiting::Waiting,
+    },
 };
 
 /// How long an exiting host waits for storage.
@@ -47,7 +51,13 @@ pub(super) enum Errand {
 pub(super) struct Clerk {
     errands: mpsc::Sender<Errand>,
     probes: mpsc::Sender<()>,
-    pulses: mpsc::SyncSender<Pulse>,
+    signs: mpsc::SyncSender<Sign>,
+}
+
+/// A sign of life, for the state folder.
+pub(super) enum Sign {
+    Pulse(Pulse),
+    Waiting(Waiting),
 }
 
 /// The log as one host uses it. Every call blocks.
@@ -55,13 +65,14 @@ pub(super) struct Registry {
     work: Arc<dyn Work>,
     registrar: Registrar<Folder>,
     truce: Truce,
+    placement: Option<Placement>,
 }
 
 impl Clerk {
     pub fn start(mut registry: Registry, events: Events, console: Console) -> io::Result<Self> {
         let (errands, errand_queue) = mpsc::channel();
         let (probes, probe_queue) = mpsc::channel();
-        let (pulses, pulse_queue) = mpsc::sync_channel::<Pulse>(1);
+        let (signs, sign_queue) = mpsc::sync_channel(1);
 
         let (work, replies) = (Arc::clone(&registry.work), events.clone());
         serve("probe", probe_queue, move |()| {
@@ -69,11 +80,14 @@ impl Clerk {
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
         let work = Arc::clone(&registry.work);
-        serve("pulse", pulse_queue, move |pulse| {
-            if !work.is_benchmark()
-                && let Err(error) = pulse.write(work.state())
-            {
-                tracing::debug!(%error, "cannot write the pulse");
+        serve("pulse", sign_queue, move |sign| {
+            let written = match sign {
+                _ if work.is_benchmark() => Ok(()),
+                Sign::Pulse(pulse) => pulse.write(work.state()),
+                Sign::Waiting(waiting) => waiting.write(work.state()),
+            };
+            if let Err(error) = written {
+                tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
         serve("registry", errand_queue, move |errand| {
@@ -87,7 +101,7 @@ impl Clerk {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { errands, probes, pulses })
+        Ok(Self { errands, probes, signs })
     }
 
     pub fn ask(&self, errand: Errand) {
@@ -98,16 +112,21 @@ impl Clerk {
         let _ = self.probes.send(());
     }
 
-    /// Skips the pulse if storage is behind.
-    pub fn pulse(&self, pulse: Pulse) {
-        let _ = self.pulses.try_send(pulse);
+    /// Skips the sign if storage is behind.
+    pub fn show(&self, sign: Sign) {
+        let _ = self.signs.try_send(sign);
     }
 }
 
 impl Registry {
     pub fn new(work: Arc<dyn Work>, me: HostId, truce: Truce) -> Self {
         let log = Protocol::new(Folder::new(work.state().join("log")), &me.to_string(), 0);
-        Self { work, registrar: Registrar::new(log), truce }
+        Self { work, registrar: Registrar::new(log), truce, placement: None }
+    }
+
+    /// So that the epochs that this host opens can name the hosts that they lack.
+    pub fn learn_names(&mut self, placement: &Placement) {
+        self.placement = Some(placement.clone());
     }
 
     pub fn look(&mut self) -> Result<Sighting<Opened, Ending>> {
@@ -148,7 +167,8 @@ impl Registry {
                 Err(refusal) => return Ok(Reply::Refused(failure(&refusal))),
             },
         };
-        match launch.map(|launch| Opening { view, launch, unix_ms: unix_ms() }) {
+        let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();
+        match launch.map(|launch| Opening { view, launch, missing, unix_ms: unix_ms() }) {
             Some(opening) if self.work.is_benchmark() => {
                 self.registrar.learn(Opened { opening: Arc::new(opening), position: 0 });
             }

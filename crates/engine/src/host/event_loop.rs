@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     Work,
-    clerk::{Clerk, Errand, LAST_WAIT, Registry},
+    clerk::{Clerk, Errand, LAST_WAIT, Registry, Sign},
     console::Console,
     failure,
     files::Files,
@@ -171,7 +171,14 @@ impl EventLoop {
         let speaks = self.herald.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
         self.herald.handle_waiting(self.membership.waiting_for(), speaks);
         if let Some(pulse) = self.herald.poll_pulse() {
-            self.clerk.pulse(pulse);
+            self.clerk.show(Sign::Pulse(pulse));
+        }
+        // A few hosts, since the first may be the very one that is awaited.
+        if self.entered.is_none()
+            && self.seat < Seat(4)
+            && let Some(waiting) = self.herald.poll_waiting(self.membership.waiting_for())
+        {
+            self.clerk.show(Sign::Waiting(waiting));
         }
     }
 

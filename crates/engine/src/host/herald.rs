@@ -12,7 +12,7 @@ use super::{
     registrar::Opened,
     unix_ms,
 };
-use crate::protocol::{progress::Progress, pulse::Pulse};
+use crate::protocol::{progress::Progress, pulse::Pulse, waiting};
 
 /// A shorter wait is not worth a line.
 const NOTABLE_WAIT: Duration = Duration::from_secs(3);
@@ -30,7 +30,8 @@ pub(super) struct Herald {
 
 impl Herald {
     pub fn new(console: Console, suspect_after: Duration) -> Self {
-        let next_pulse = Instant::now();
+        // A launch that starts at once has no wait to tell of.
+        let next_pulse = Instant::now() + Pulse::PERIOD / 4;
         Self { console, suspect_after, pulse: None, next_pulse, announced_phases: 0, wait: None }
     }
 
@@ -90,6 +91,15 @@ impl Herald {
             *said = Some(waiting);
             self.console.say(format!("waiting for {waiting}"));
         }
+    }
+
+    /// What to leave for `logstep status` before the first epoch, if it is due.
+    pub fn poll_waiting(&mut self, waiting: Option<Waiting>) -> Option<waiting::Waiting> {
+        (Instant::now() >= self.next_pulse).then(|| {
+            self.next_pulse = Instant::now() + Pulse::PERIOD / 2;
+            let cause = waiting.map_or("the job to be planned".into(), |it| it.to_string());
+            waiting::Waiting { cause, unix_ms: unix_ms() }
+        })
     }
 
     /// The next pulse, if one is due.

@@ -14,20 +14,28 @@ use logstep_store::storage::create_dir_durably;
 use rustix::rand::{GetRandomFlags, getrandom};
 
 /// Reads the secret of a state folder. Of the hosts that find none, one creates it.
-pub(super) fn obtain(state: &Path) -> Result<Secret> {
+pub(crate) fn obtain(state: &Path) -> Result<Secret> {
     let path = state.join("secret");
     // "Not found" can be stale, even just after our own link found the name taken.
     for pause_ms in (0..10).map(|tries| (1 << tries) * 10 - 10) {
-        match File::open(&path) {
-            Ok(file) => return read(file, &path),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
+        if let Some(secret) = find(state)? {
+            return Ok(secret);
         }
         std::thread::sleep(Duration::from_millis(pause_ms));
         offer(state, &path)
             .with_context(|| format!("cannot write in the state folder {}", state.display()))?;
     }
     bail!("{} was created, but cannot be found", path.display())
+}
+
+/// Reads the secret of a state folder, if it has one.
+pub(crate) fn find(state: &Path) -> Result<Option<Secret>> {
+    let path = state.join("secret");
+    match File::open(&path) {
+        Ok(file) => read(file, &path).map(Some),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).context(format!("cannot read {}", path.display())),
+    }
 }
 
 pub(super) fn random<const N: usize>() -> io::Result<[u8; N]> {

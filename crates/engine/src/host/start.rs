@@ -69,7 +69,7 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
     let welcome = Welcome {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
-        host_name: placement.host_name,
+        host_name: placement.host_name().to_owned(),
         secret: secret.0,
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
@@ -106,7 +106,8 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
     if sighting.ending == Some(Ending::Complete) {
         return Ok(None);
     }
-    let placement = launcher::place(work.options(), work.state())?;
+    let placement = launcher::place(work.options(), work.state(), work.shared_bytes())?;
+    registry.learn_names(&placement);
     let secret = if work.is_benchmark() && placement.roster.len() == 1 {
         Secret(secret::random()?)
     } else {

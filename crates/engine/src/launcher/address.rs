@@ -12,14 +12,16 @@ use crate::ClusterOptions;
 const JOB_PORTS: std::ops::Range<u16> = 10_000..16_000;
 
 /// Unless the user names a port, it follows from the job, so that jobs can share a machine.
-pub(super) fn choose(options: &ClusterOptions, job: u64) -> Result<SocketAddr> {
+/// The nodes will take the ports after it.
+pub(super) fn choose(options: &ClusterOptions, job: u64, nodes: u32) -> Result<SocketAddr> {
     let interfaces = interfaces().context("cannot list the network interfaces")?;
     let ip = match &options.interface {
         Some(name) => of_interface(&interfaces, name)?,
         None => usual(&interfaces),
     };
     let ports = JOB_PORTS.cycle().skip(job as usize % JOB_PORTS.len()).take(JOB_PORTS.len());
-    let free = || ports.into_iter().find(|&port| TcpListener::bind((ip, port)).is_ok());
+    let is_free = |port| TcpListener::bind((ip, port)).is_ok();
+    let free = || ports.into_iter().find(|&port| (port..=port + nodes as u16).all(is_free));
     let port = options.port.or_else(free).with_context(|| format!("no port of {ip} is free"))?;
     Ok(SocketAddr::new(ip, port))
 }
@@ -68,13 +70,17 @@ mod tests {
     use super::*;
 
     fn on(interface: &str) -> Result<SocketAddr> {
-        choose(&ClusterOptions { interface: Some(interface.into()), ..Default::default() }, 4_321)
+        choose(
+            &ClusterOptions { interface: Some(interface.into()), ..Default::default() },
+            4_321,
+            8,
+        )
     }
 
     #[test]
-    fn a_port_in_use_is_passed_over() {
+    fn a_port_is_passed_over_if_a_node_would_find_its_own_in_use() {
         let first = on("lo").unwrap();
-        let _taken = TcpListener::bind(first);
+        let _taken = TcpListener::bind((first.ip(), first.port() + 8));
         assert!(first.ip().is_loopback() && on("lo").unwrap() != first);
     }
 

@@ -19,28 +19,25 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{task::Task, wait_for};
+use super::{Seat, task::Task, wait_for};
 
-/// Every host's address in the order of their ranks, and this host's place among them.
-pub(super) fn meet(
-    state: &Path,
-    task: &Task,
-    address: SocketAddr,
-) -> Result<(Vec<SocketAddr>, usize)> {
-    let mine =
-        Answer { rank: task.rank, tasks: task.local_tasks, nonce: fastrand::u64(..), address };
+/// Seats every host in the order of their ranks.
+pub(super) fn meet(state: &Path, task: &Task, address: SocketAddr) -> Result<Seat> {
+    let (rank, tasks, nonce) = (task.rank, task.local_tasks, fastrand::u64(..));
+    let mine = &Answer { rank, tasks, nonce, address, name: task.host_name() };
     let board = Board { dir: state.join("rendezvous"), job: task.job };
     let answers =
         if task.rank == 0 { collect(&board, mine, task.tasks) } else { answer(&board, mine) };
     let answers = answers.with_context(|| {
         format!("cannot meet the other hosts in {}, which all must share", board.dir.display())
     })?;
-    let index = answers.iter().position(|answer| *answer == mine).expect("the list was checked");
-    Ok((answers.iter().map(|answer| answer.address).collect(), index))
+    let index = answers.iter().position(|answer| answer == mine).expect("the list was checked");
+    let (roster, names) = answers.into_iter().map(|answer| (answer.address, answer.name)).unzip();
+    Ok(Seat { roster, names, index })
 }
 
 /// The first host's part.
-fn collect(board: &Board, mine: Answer, tasks: u32) -> Result<Vec<Answer>> {
+fn collect(board: &Board, mine: &Answer, tasks: u32) -> Result<Vec<Answer>> {
     let tray = board.tray(mine.nonce);
     fs::create_dir_all(&tray)?;
     let own_file = tray.join(mine.to_string());
@@ -52,7 +49,7 @@ fn collect(board: &Board, mine: Answer, tasks: u32) -> Result<Vec<Answer>> {
         let mut answers: Vec<Answer> = answers.collect();
         answers.sort_unstable();
         let answered: u64 = answers.iter().map(|answer| u64::from(answer.tasks)).sum();
-        Ok((answered >= tasks.into() && answers.contains(&mine)).then_some(answers))
+        Ok((answered >= tasks.into() && answers.contains(mine)).then_some(answers))
     })?;
     board.post(&Post::List(answers.clone()))?;
     tidy(&own_file);
@@ -60,11 +57,11 @@ fn collect(board: &Board, mine: Answer, tasks: u32) -> Result<Vec<Answer>> {
 }
 
 /// Every other host's part.
-fn answer(board: &Board, mine: Answer) -> Result<Vec<Answer>> {
+fn answer(board: &Board, mine: &Answer) -> Result<Vec<Answer>> {
     let mut own_file = None;
     let answers = wait_for("every host to start", || {
         match board.read()? {
-            Some(Post::List(answers)) if answers.contains(&mine) => return Ok(Some(answers)),
+            Some(Post::List(answers)) if answers.contains(mine) => return Ok(Some(answers)),
             Some(Post::Call(nonce)) => {
                 let file = board.tray(nonce).join(mine.to_string());
                 if own_file.as_ref() != Some(&file) {
@@ -96,12 +93,13 @@ enum Post {
     List(Vec<Answer>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Answer {
     rank: u32,
     tasks: u32,
     nonce: u64,
     address: SocketAddr,
+    name: String,
 }
 
 impl Board {
@@ -133,7 +131,8 @@ impl Board {
 
 impl fmt::Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{},{},{},{}", self.rank, self.tasks, self.nonce, self.address)
+        let Self { rank, tasks, nonce, address, name } = self;
+        write!(f, "{rank},{tasks},{nonce},{address},{name}")
     }
 }
 
@@ -141,10 +140,11 @@ impl FromStr for Answer {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        let mut fields = name.split(',');
+        let mut fields = name.splitn(5, ',');
         let mut next = || fields.next().context("too few fields");
         let (rank, tasks) = (next()?.parse()?, next()?.parse()?);
-        Ok(Self { rank, tasks, nonce: next()?.parse()?, address: next()?.parse()? })
+        let (nonce, address) = (next()?.parse()?, next()?.parse()?);
+        Ok(Self { rank, tasks, nonce, address, name: next()?.to_owned() })
     }
 }
 
@@ -172,7 +172,8 @@ mod tests {
             let task =
                 Task { rank, tasks, local_rank: 0, local_tasks: 2, job: 1, slurm_host: None };
             thread::sleep(Duration::from_millis(if host == 0 { 30 } else { 0 }));
-            assert_eq!(meet(state, &task, address(host)).unwrap(), (roster.clone(), host as usize));
+            let seat = meet(state, &task, address(host)).unwrap();
+            assert_eq!((&seat.roster, seat.index), (&roster, host as usize));
         };
         thread::scope(|scope| (0..hosts).for_each(|index| _ = scope.spawn(move || host(index))));
     }
@@ -190,7 +191,7 @@ mod tests {
         let state = tempfile::tempdir().unwrap();
         let board = Board { dir: state.path().join("rendezvous"), job: 1 };
         fs::create_dir_all(board.tray(7)).unwrap();
-        fs::write(board.tray(7).join("2,2,99,127.0.0.9:1"), "").unwrap();
+        fs::write(board.tray(7).join("2,2,99,127.0.0.9:1,h9"), "").unwrap();
         board.post(&Post::Call(7)).unwrap();
         launch(state.path(), 3, 80);
     }

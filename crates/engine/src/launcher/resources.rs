@@ -46,12 +46,6 @@ impl Resources {
         Self { cores, memory: MemoryLimit::of_this_machine() }
     }
 
-    /// The part of one among several hosts on one machine. Cores can be overbooked; memory cannot.
-    pub(super) fn divided(mut self, hosts: usize) -> Self {
-        self.memory.bytes /= hosts as u64;
-        self
-    }
-
     /// The default number of worker threads for each of `nodes`.
     pub fn threads(&self, nodes: u32, budget_bytes: u64) -> u16 {
         let threads = (self.cores as u64 / u64::from(nodes)).min(budget_bytes / THREAD_BYTES);
@@ -71,6 +65,11 @@ impl MemoryLimit {
         let limits =
             limits.map(|(bytes, source)| Self { bytes: bytes.unwrap_or(u64::MAX), source });
         limits.into_iter().fold(limits[0], Self::min)
+    }
+
+    /// The part of one among several hosts on one machine.
+    pub(super) fn divided(self, hosts: usize) -> Self {
+        Self { bytes: self.bytes / hosts as u64, ..self }
     }
 
     /// Refuses shared files that would leave no room for a single node.

@@ -35,7 +35,7 @@ pub(super) fn from_list(list: &str, index: Option<usize>, port: Option<u16>) -> 
             bail!("`{other}` and `{entry}` in --hosts are both {address}: give each its own port");
         }
     }
-    Ok(Seat { roster, index, host_name: entries[index].clone() })
+    Ok(Seat { roster, index, names: entries })
 }
 
 fn split_port(entry: &str, default: u16) -> Result<(&str, u16)> {
@@ -106,7 +106,7 @@ mod tests {
             roster,
             ["127.0.0.1:80", "127.0.0.2:81", "127.0.0.3:81", "[::1]:80", "[::1]:82"]
         );
-        assert_eq!(seat.host_name, "127.0.0.2:81");
+        assert_eq!(seat.names[1], "127.0.0.2:81");
     }
 
     #[test]

@@ -44,6 +44,11 @@ impl Task {
         Self::from_variables(&|name| env::var(name).ok())
     }
 
+    /// The host's name, as the scheduler would want it in a hostlist.
+    pub fn host_name(&self) -> String {
+        self.slurm_host.clone().unwrap_or_else(super::machine_name)
+    }
+
     /// An mpirun comes first, because inside an allocation its tasks inherit Slurm's variables too.
     fn from_variables(get: &dyn Fn(&str) -> Option<String>) -> Option<Self> {
         let number = |name: &str| get(name)?.parse::<u32>().ok();

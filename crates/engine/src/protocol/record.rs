@@ -29,6 +29,8 @@ pub struct Opening {
     pub view: View,
     /// What they work on. It is carried from epoch to epoch for as long as any host survives.
     pub launch: Launch,
+    /// The hosts that were named at the start and are not members, as a Slurm hostlist.
+    pub missing: String,
     /// When it was opened, in milliseconds since 1970. For people only.
     pub unix_ms: u64,
 }

@@ -1,0 +1,214 @@
+//! Where a job stands, as any machine can tell from its state folder.
+//!
+//! What is saved comes from the commit log alone. Everything else is a best guess.
+
+mod liveness;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use logstep_store::{
+    log::{Log, Protocol},
+    storage::{Folder, block_on},
+};
+use serde::Serialize;
+
+use self::liveness::Life;
+use crate::{
+    host::registrar::Registrar,
+    protocol::{
+        local::Ending,
+        progress::Progress,
+        pulse::Pulse,
+        record::{Halt, Opening, Record, Sealed},
+    },
+};
+
+/// Where a job stands. `logstep status --json` prints these fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// In a word.
+    pub state: State,
+    /// The latest epoch, or 0 before the first.
+    pub epoch: u32,
+    /// The nodes of that epoch, if it is running.
+    pub live_nodes: usize,
+    /// Their hosts.
+    pub live_hosts: usize,
+    /// The hosts that were started with that epoch's and are not in it, as a Slurm hostlist.
+    pub lost_hosts: String,
+    /// Phases in the commit log.
+    pub saved_phases: u64,
+    /// Tasks that will not be run again.
+    pub saved_tasks: u64,
+    /// Tasks that are finished, whether saved or not.
+    pub done_tasks: u64,
+    /// All tasks, or 0 until the job is planned.
+    pub total_tasks: u64,
+    /// What a running job's nodes are doing.
+    pub activity: Option<String>,
+    /// What holds the job up.
+    pub waiting_for: Option<String>,
+    /// Why it failed.
+    pub error: Option<String>,
+    /// Where a complete job's output is.
+    pub output: Option<PathBuf>,
+}
+
+/// A job's state in a word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Some host is at work on it, or waiting to be.
+    Running,
+    /// It was stopped or killed. The same command goes on from what is saved.
+    #[default]
+    Stopped,
+    /// It gave up. What is saved is kept.
+    Failed,
+    /// The output is in place.
+    Complete,
+}
+
+/// Reads a few records, however long the log is. It takes up to three seconds to tell a job that
+/// has just died from one that is out of this machine's reach.
+pub fn read(state: &Path) -> Result<Status> {
+    let before = History::read(state)?;
+    let life = liveness::find(state, &before);
+    // Finding out takes time, in which the job may have begun or ended.
+    let history = History::read(state)?;
+    let mut status = history.saved();
+    let life =
+        if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
+    match (&history.sealed, &history.ending, life) {
+        (Some(sealed), ..) if !sealed.staging.exists() && sealed.output.exists() => {
+            (status.state, status.output) = (State::Complete, Some(sealed.output.clone()));
+        }
+        (Some(sealed), ..) if !sealed.staging.exists() => {
+            status.state = State::Failed;
+            status.error = Some(format!("its output {} has been removed", sealed.output.display()));
+        }
+        (_, None | Some(Ending::Complete), Life::Working { silence }) => {
+            history.describe_work(&mut status);
+            status.waiting_for = silence.or(status.waiting_for);
+        }
+        (.., Life::Starting { cause }) => {
+            (status.state, status.waiting_for) = (State::Running, Some(cause));
+        }
+        (_, Some(Ending::Halted(Halt::Failed(cause))), _) => {
+            (status.state, status.error) = (State::Failed, Some(cause.clone()));
+        }
+        _ => {}
+    }
+    Ok(status)
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, live_nodes, live_hosts, saved_tasks, total_tasks, .. } = self;
+        let state = match self.state {
+            State::Running => "running",
+            State::Stopped => "stopped; run the same command to go on",
+            State::Failed => "failed",
+            State::Complete => "complete",
+        };
+        let saved = match self.epoch {
+            0 => "nothing: the job has not been planned yet".to_owned(),
+            _ => format!("{saved_tasks} of {total_tasks} tasks, as of phase {}", self.saved_phases),
+        };
+        let unsaved = self.done_tasks.saturating_sub(*saved_tasks);
+        let members = || format!("{live_nodes}, on {live_hosts} of the hosts, in epoch {epoch}");
+        let rows = [
+            ("state", Some(state.to_owned())),
+            ("output", self.output.as_ref().map(|output| output.display().to_string())),
+            ("saved", Some(saved)),
+            ("unsaved", (unsaved > 0).then(|| format!("{unsaved} more done"))),
+            ("nodes", (*live_nodes > 0).then(members)),
+            ("lost hosts", Some(self.lost_hosts.clone())),
+            ("doing", self.activity.clone()),
+            ("waiting for", self.waiting_for.clone()),
+            ("cause", self.error.clone()),
+        ];
+        rows.into_iter()
+            .filter_map(|(name, value)| Some((name, value.filter(|value| !value.is_empty())?)))
+            .try_for_each(|(name, value)| writeln!(f, "{name:<12} {value}"))
+    }
+}
+
+/// The end of the log.
+struct History {
+    opening: Option<Opening>,
+    ending: Option<Ending>,
+    sealed: Option<Sealed>,
+    saved: Progress,
+    pulse: Option<Pulse>,
+}
+
+impl History {
+    fn read(state: &Path) -> Result<Self> {
+        let unreadable = || format!("cannot read the state folder {}", state.display());
+        fs::read_dir(state).with_context(unreadable)?;
+        let beside = state.components().as_path().with_added_extension("state");
+        ensure!(
+            !beside.is_dir() || state.join("log").is_dir(),
+            "{} is an output: its state folder is {}",
+            state.display(),
+            beside.display()
+        );
+        let pulse = Pulse::read(state).with_context(unreadable)?;
+        let mut registrar =
+            Registrar::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
+        block_on(registrar.look(pulse.as_ref()))?;
+        let (opened, sealed) = (registrar.opened(), registrar.sealed().cloned());
+        let saved = match &sealed {
+            Some(sealed) => sealed.progress.clone(),
+            None => last_saved(&Log::open(state, "status")?, opened.map_or(0, |it| it.position))?,
+        };
+        let opening = opened.map(|opened| Opening::clone(&opened.opening));
+        Ok(Self { opening, ending: registrar.sighting(None).ending, sealed, saved, pulse })
+    }
+
+    /// The status if nothing is running.
+    fn saved(&self) -> Status {
+        let Some(opening) = &self.opening else { return Status::default() };
+        Status {
+            epoch: opening.view.epoch.0,
+            lost_hosts: opening.missing.clone(),
+            saved_phases: self.saved.saved_phases,
+            saved_tasks: self.saved.saved_tasks,
+            done_tasks: self.saved.saved_tasks,
+            total_tasks: opening.launch.tasks,
+            ..Status::default()
+        }
+    }
+
+    fn describe_work(&self, status: &mut Status) {
+        let Some(Opening { view, launch, .. }) = &self.opening else { return };
+        status.state = State::Running;
+        (status.live_nodes, status.live_hosts) = (view.node_count(), view.hosts.len());
+        let Some(pulse) = self.pulse.as_ref().filter(|pulse| pulse.launch == launch.id) else {
+            return;
+        };
+        status.waiting_for = pulse.waiting_for.clone();
+        if let Some(progress) = &pulse.progress {
+            status.done_tasks = status.done_tasks.max(progress.done_tasks);
+            status.activity = Some(progress.activity.clone());
+        }
+    }
+}
+
+fn last_saved(log: &Log, at_least: u64) -> Result<Progress> {
+    for position in (0..log.len(at_least)?).rev() {
+        let Some(bytes) = log.read(position)? else { continue };
+        let foreign = || format!("{} is from another version", log.path(position).display());
+        if let Record::Phase(phase) = postcard::from_bytes(&bytes).with_context(foreign)? {
+            return Ok(phase.progress);
+        }
+    }
+    Ok(Progress::default())
+}

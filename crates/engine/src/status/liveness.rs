@@ -1,0 +1,126 @@
+//! Whether anything is still at work on a job whose log does not say that it has ended.
+//!
+//! A host that answers settles it. A refused connection may be a firewall's, and a loopback address
+//! may be another machine's, so then the pulse must stand still too.
+
+use std::{
+    io::ErrorKind,
+    net::Ipv4Addr,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use logstep_collective::view::{Epoch, Host, View};
+use logstep_net::{Channel, Label, LinkError, Switchboard};
+use tokio::{task::JoinSet, time::timeout};
+
+use super::History;
+use crate::{
+    host::{secret, unix_ms},
+    protocol::{local::Ending, pulse::Pulse, waiting::Waiting},
+};
+
+/// If so many of the most senior hosts are gone, the pulse will tell about the rest.
+const HOSTS_TRIED: usize = 16;
+const KNOCK_LIMIT: Duration = Duration::from_secs(1);
+/// A sign of life that has not been renewed for this long has stopped.
+const STILL: Duration = Pulse::PERIOD.saturating_mul(2);
+
+pub(super) enum Life {
+    /// The latest epoch goes on, with this to say if its leader is silent.
+    Working {
+        silence: Option<String>,
+    },
+    /// A command waits for its first epoch.
+    Starting {
+        cause: String,
+    },
+    Dead,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Knock {
+    Refused,
+    Unanswered,
+    Answered,
+}
+
+pub(super) fn find(state: &Path, history: &History) -> Life {
+    let open = history.opening.as_ref().filter(|_| match &history.sealed {
+        Some(sealed) => sealed.staging.exists(),
+        None => !matches!(history.ending, Some(Ending::Halted(_))),
+    });
+    let answer = open.map_or(Knock::Refused, |opening| knock(state, &opening.view));
+    let last_sign = open.map_or(0, |opening| opening.unix_ms);
+    let last_sign = history.pulse.as_ref().map_or(last_sign, |pulse| pulse.unix_ms.max(last_sign));
+    // The others may take this long to replace a leader that has fallen silent.
+    let lease = history.pulse.as_ref().map_or(Duration::ZERO, |pulse| 2 * pulse.suspect_after);
+    let quiet = age(last_sign);
+    if answer == Knock::Answered || answer == Knock::Unanswered && quiet < lease + 2 * STILL {
+        let silence = || format!("its leader or the file system, silent for {} s", quiet.as_secs());
+        return Life::Working { silence: (quiet > 2 * STILL).then(silence) };
+    }
+
+    let note = Waiting::read(state).filter(|note| note.unix_ms > last_sign);
+    let newest = note.as_ref().map(|note| note.unix_ms).or(open.map(|_| last_sign));
+    let watch = match (answer, newest) {
+        // With nothing but its age to go by, a wrong clock must not pass for death.
+        (Knock::Unanswered, _) => STILL,
+        (_, newest) => newest.map_or(Duration::ZERO, |sign| STILL.saturating_sub(age(sign))),
+    };
+    let began = Instant::now();
+    while began.elapsed() < watch {
+        thread::sleep(Duration::from_millis(50));
+        if Pulse::read(state).ok().flatten().is_some_and(|new| Some(new) != history.pulse) {
+            return Life::Working { silence: None };
+        }
+        let is_renewed = |new: &Waiting| note.as_ref().is_some_and(|old| old != new);
+        if let Some(Waiting { cause, .. }) = Waiting::read(state).filter(is_renewed) {
+            return Life::Starting { cause };
+        }
+    }
+    Life::Dead
+}
+
+/// The best answer of any host. Only the job's owner can read its secret, and so get one.
+fn knock(state: &Path, view: &View) -> Knock {
+    let knock_on_all = async {
+        let (me, address) = (fastrand::u64(..), (Ipv4Addr::LOCALHOST, 0).into());
+        let switchboard = Switchboard::bind(address, me, secret::find(state).ok()??).ok()?;
+        let hosts = view.hosts.iter().take(HOSTS_TRIED);
+        let mut knocks: JoinSet<_> =
+            hosts.map(|host| knock_on(host.clone(), switchboard.clone(), me)).collect();
+        let mut best = Knock::Refused;
+        while best != Knock::Answered
+            && let Some(Ok(answer)) = knocks.join_next().await
+        {
+            best = best.max(answer);
+        }
+        Some(best)
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.ok().and_then(|runtime| runtime.block_on(knock_on_all)).unwrap_or(Knock::Unanswered)
+}
+
+async fn knock_on(host: Host, switchboard: Switchboard, me: u64) -> Knock {
+    let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: me };
+    let dial = switchboard.dial(host.address, Some(host.id.0), label, KNOCK_LIMIT);
+    match timeout(KNOCK_LIMIT, dial).await {
+        Ok(Ok(_)) => Knock::Answered,
+        Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Knock::Refused,
+        Ok(Err(LinkError::Io(error)))
+            if matches!(
+                error.kind(),
+                ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset
+            ) =>
+        {
+            Knock::Refused
+        }
+        _ => Knock::Unanswered,
+    }
+}
+
+fn age(sign_unix_ms: u64) -> Duration {
+    Duration::from_millis(unix_ms().saturating_sub(sign_unix_ms))
+}

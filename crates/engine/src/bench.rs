@@ -1,5 +1,6 @@
 //! Benchmarks of the collectives, run by the same hosts and nodes as jobs are.
 
+mod allgather;
 mod shuffle;
 
 use std::{
@@ -12,18 +13,25 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::view::Rank;
 use logstep_net::{Switchboard, Tree};
+use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::shuffle::{Exchanges, shuffle};
+pub use self::{
+    allgather::allgather,
+    shuffle::{Exchanges, shuffle},
+};
 use crate::{
     ClusterOptions,
     host::{self, Berth, Work},
-    job::Setting,
+    job::{FileStamp, Setting},
     protocol::{
-        local::{Ending, ToHost, ToNode},
-        record::{Halt, Launch, Opening},
+        local::{Ending, Loaded, ToHost, ToNode},
+        record::{Halt, Launch, Opening, SharedFile},
     },
 };
+
+/// The name of a benchmark's shared file.
+const SHARED_NAME: &str = "file";
 
 /// One node of a benchmark, once all are present.
 struct Entrant {
@@ -31,6 +39,8 @@ struct Entrant {
     me: Rank,
     switchboard: Switchboard,
     tree: Tree,
+    /// Yields the host's copy of the shared file, if there is one.
+    loaded: mpsc::UnboundedReceiver<Loaded>,
 }
 
 /// A benchmark, as its hosts see it.
@@ -38,6 +48,7 @@ struct Entrant {
 struct Trial {
     /// What is measured, on which all hosts must agree.
     setting: Setting,
+    shared: Option<PathBuf>,
     options: ClusterOptions,
     state: PathBuf,
 }
@@ -45,10 +56,11 @@ struct Trial {
 /// Runs `measure` on every node. Host 0 prints what it returns on the leader.
 fn run(
     description: &str,
+    shared: Option<&Path>,
     options: &ClusterOptions,
     measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
 ) -> ExitCode {
-    let trial = Trial::new(description, options);
+    let trial = Trial::new(description, shared, options);
     let status = host::run(trial.clone(), async |mut berth| {
         let ending = match trial.take_part(&mut berth, measure).await {
             Ok(None) => return,
@@ -64,13 +76,14 @@ fn run(
 }
 
 impl Trial {
-    fn new(description: &str, options: &ClusterOptions) -> Self {
+    fn new(description: &str, shared: Option<&Path>, options: &ClusterOptions) -> Self {
         // The same on all hosts, and different for a benchmark that runs beside this one.
         let name =
             xxh3_64(format!("{description} {:?}", (&options.hosts, options.port)).as_bytes());
         let state = options.state.clone().unwrap_or(format!("logstep-bench-{name:016x}").into());
         Self {
             setting: Setting { name: "bench".into(), value: description.into() },
+            shared: shared.map(Path::to_owned),
             options: options.clone(),
             state: path::absolute(&state).unwrap_or(state),
         }
@@ -91,18 +104,26 @@ impl Trial {
         };
         let me = opening.view.rank_of(berth.welcome.id).context("a node is not in the view")?;
         let switchboard = berth.switchboard.clone();
+        let (arrival, loaded) = mpsc::unbounded_channel();
         let measuring = async {
             let patience = self.options.suspect_after;
             let tree = Tree::open(&switchboard, &opening.view, me, patience).await?;
-            let mut entrant = Entrant { opening, me, switchboard, tree };
+            let mut entrant = Entrant { opening, me, switchboard, tree, loaded };
             let results = measure(&mut entrant).await?;
             // The leader's word ends every host, so all others must first be past caring.
             entrant.tree.gather::<()>().await?;
             let _ = entrant.tree.ask_parent::<()>(&()).await;
             anyhow::Ok((me == Rank::LEADER).then_some(results))
         };
-        let stopped =
-            async { while !matches!(berth.from_host.recv().await, Some(ToNode::Stop) | None) {} };
+        let stopped = async {
+            loop {
+                match berth.from_host.recv().await {
+                    Some(ToNode::Loaded(loaded)) => drop(arrival.send(loaded)),
+                    Some(ToNode::Stop) | None => break,
+                    Some(_) => {}
+                }
+            }
+        };
         let results = tokio::select! {
             results = measuring => results?,
             () = stopped => bail!("the benchmark was stopped"),
@@ -133,7 +154,12 @@ impl Work for Trial {
 
     fn prepare(&self) -> Result<Launch> {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
-        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared: Vec::new() })
+        let share = |path: &PathBuf| {
+            let stamp = FileStamp::of(path)?;
+            Ok(SharedFile { name: SHARED_NAME.into(), path: path::absolute(path)?, stamp })
+        };
+        let shared = self.shared.iter().map(share).collect::<Result<_>>()?;
+        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared })
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

@@ -39,8 +39,7 @@ use crate::{
 #[derive(Debug)]
 pub struct SharedFiles {
     dir: PathBuf,
-    outcome: Option<oneshot::Receiver<Result<(Loaded, Tally)>>>,
-    tally: Tally,
+    outcome: Option<oneshot::Receiver<Result<Loaded>>>,
     /// Dropping it ends the thread.
     _alive: oneshot::Sender<()>,
 }
@@ -70,7 +69,7 @@ impl SharedFiles {
                 }
             });
         })?;
-        Ok(Self { dir, outcome: Some(outcome), tally: Tally::default(), _alive: alive })
+        Ok(Self { dir, outcome: Some(outcome), _alive: alive })
     }
 
     /// Returns once, when the files are in memory or cannot be. After that it waits for ever, and
@@ -79,14 +78,7 @@ impl SharedFiles {
         let Some(outcome) = &mut self.outcome else { return std::future::pending().await };
         let outcome = outcome.await;
         self.outcome = None;
-        let (loaded, tally) = outcome.context("the loader of shared files has died")??;
-        self.tally = tally;
-        Ok(loaded)
-    }
-
-    /// What loading took in. It is all zero until [`Self::loaded`] has returned.
-    pub fn tally(&self) -> Tally {
-        self.tally
+        outcome.context("the loader of shared files has died")?
     }
 }
 
@@ -101,14 +93,14 @@ async fn load_and_serve(
     files: Vec<SharedFile>,
     dir: PathBuf,
     peers: Peers,
-    report: oneshot::Sender<Result<(Loaded, Tally)>>,
+    report: oneshot::Sender<Result<Loaded>>,
 ) {
     let began = Instant::now();
     match load(files, &dir, peers).await {
         Ok((mut allgather, tally)) => {
             let loaded =
-                Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes };
-            _ = report.send(Ok((loaded, tally)));
+                Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes, tally };
+            _ = report.send(Ok(loaded));
             allgather.serve().await;
         }
         Err(error) => _ = report.send(Err(error)),

@@ -18,6 +18,7 @@ use logstep_collective::{
     swarm::{Action, Chunk, Notice, Request, Swarm},
     view::{Epoch, HostId, View},
 };
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
@@ -59,7 +60,7 @@ pub struct Peers {
 }
 
 /// What a host took in, until it had all chunks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// Bytes from storage.
     pub read_bytes: u64,

@@ -1,6 +1,6 @@
 //! `logstep bench`
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, value_parser};
@@ -38,6 +38,20 @@ enum Benchmark {
         #[command(flatten)]
         cluster: ClusterOptions,
     },
+
+    /// Time the loading of one file into every host's memory
+    #[command(after_help = "Example:\n  srun logstep bench allgather ref.fa.mbw")]
+    Allgather {
+        /// A file on shared storage
+        file: PathBuf,
+
+        /// For comparison, have every node read the whole file instead
+        #[arg(long)]
+        every_node_reads: bool,
+
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
 }
 
 impl Args {
@@ -45,6 +59,9 @@ impl Args {
         Ok(match self.benchmark {
             Benchmark::Shuffle { bytes_per_pair, skew, repeats, cluster } => {
                 bench::shuffle(&Exchanges { bytes_per_pair, skew, repeats }, &cluster)
+            }
+            Benchmark::Allgather { file, every_node_reads, cluster } => {
+                bench::allgather(&file, every_node_reads, &cluster)
             }
         })
     }

@@ -33,7 +33,7 @@ pub struct Exchanges {
 
 /// Runs the benchmark as a host or as one of its nodes. Host 0 prints the results.
 pub fn shuffle(exchanges: &Exchanges, options: &ClusterOptions) -> ExitCode {
-    super::run(&format!("{exchanges:?}"), options, async |entrant| {
+    super::run(&format!("{exchanges:?}"), None, options, async |entrant| {
         measure(entrant, exchanges, options).await
     })
 }
@@ -50,7 +50,7 @@ struct Outcome {
 }
 
 async fn measure(
-    Entrant { opening, me, switchboard, tree }: &mut Entrant,
+    Entrant { opening, me, switchboard, tree, .. }: &mut Entrant,
     exchanges: &Exchanges,
     options: &ClusterOptions,
 ) -> Result<String> {

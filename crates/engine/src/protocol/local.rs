@@ -58,6 +58,8 @@ pub struct Loaded {
     pub took: Duration,
     /// What this host read from storage. Only one of its nodes is told; the others get 0.
     pub storage_read_bytes: u64,
+    /// All that this host took in, for benchmarks.
+    pub tally: logstep_net::allgather::Tally,
 }
 
 /// From a node to its host.

@@ -142,3 +142,6 @@ fn digest(path: &Path) -> Result<String> {
         file.consume(bytes);
     }
 }
+
+#[cfg(test)]
+mod tests;

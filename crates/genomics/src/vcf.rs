@@ -1,6 +1,6 @@
 //! The cohort VCF: its header, and its parts, which reducers write side by side.
 
-mod bgzf;
+pub mod bgzf;
 pub mod tabix;
 
 use std::io::Write;

@@ -1,1 +1,153 @@
+use std::{fs, io::Write};
 
+use flate2::{Compression, write::GzEncoder};
+use logstep_engine::job::Node;
+use tempfile::TempDir;
+
+use super::*;
+use crate::vcf::{END_OF_FILE, bgzf};
+
+/// Reads files named `file0` and `file1`, and gives each read as a line.
+fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
+    let folder = TempDir::new().unwrap();
+    let write = |(number, bytes): (usize, &&[u8])| {
+        let name = PathBuf::from(format!("file{number}"));
+        fs::write(folder.path().join(&name), bytes).unwrap();
+        (name.clone(), FileStamp::of(&folder.path().join(name)).unwrap())
+    };
+    let files: Vec<_> = contents.iter().enumerate().map(write).collect();
+    let node = Node::new([], PathBuf::new(), 1, 32 << 20);
+    let cx = Context::new(node.clone());
+    let mut reader = Reader::open(folder.path(), &files, &cx)?;
+    let (mut batch, mut lines) = (Batch::default(), Vec::new());
+    loop {
+        reader.fill(&mut batch)?;
+        if batch.is_empty() {
+            assert_eq!(node.take_read_bytes() as usize, contents.concat().len());
+            return Ok(lines);
+        }
+        lines.extend((0..batch.len()).map(|index| batch.get(index)).map(|read| {
+            let [bases, qualities] = [read.bases, read.qualities].map(<[u8]>::escape_ascii);
+            format!("{} {bases} {qualities}", read.name.to_string_lossy())
+        }));
+    }
+}
+
+#[track_caller]
+fn assert_refused(contents: &[&[u8]], words: &[&str]) {
+    let error = format!("{:#}", read(contents).unwrap_err());
+    assert!(words.iter().all(|word| error.contains(word)), "{error}");
+}
+
+fn records(count: usize) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let record = |number| {
+        let length = rng.usize(..300);
+        let bases: String =
+            (0..length).filter_map(|_| rng.choice(['A', 'C', 'G', 'T', 'N'])).collect();
+        let qualities: String = (0..length).map(|_| rng.char('!'..='~')).collect();
+        format!("@r{number}\n{bases}\n+\n{qualities}\n")
+    };
+    (0..count).map(record).collect::<String>().into()
+}
+
+fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn bgzip(text: &[u8]) -> Vec<u8> {
+    let mut writer = bgzf::Writer::new(Vec::new());
+    writer.write_all(text).unwrap();
+    [writer.finish().unwrap(), END_OF_FILE.to_vec()].concat()
+}
+
+#[test]
+fn every_packaging_gives_the_same_reads() {
+    let text = records(5000);
+    let expected = read(&[&text]).unwrap();
+    assert_eq!(expected.len(), 5000);
+    let (head, tail) = text.split_at(700_001);
+    let packagings = [
+        gzip(&text),
+        bgzip(&text),
+        [gzip(head), gzip(b""), gzip(tail)].concat(),
+        [bgzip(head), gzip(tail)].concat(),
+        String::from_utf8_lossy(&text).replace('\n', "\r\n").into(),
+        text[..text.len() - 1].to_vec(),
+        [&text[..], b"\n\n\n\n\n"].concat(),
+    ];
+    for (number, bytes) in packagings.iter().enumerate() {
+        assert!(read(&[bytes]).unwrap() == expected, "packaging {number}");
+    }
+}
+
+#[test]
+fn a_file_may_be_empty() {
+    for empty in [Vec::new(), gzip(b""), bgzip(b"")] {
+        assert!(read(&[&empty, &empty]).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn mates_alternate_under_one_name() {
+    let lines = read(&[b"@a/1 x\nacgt\n+\nIIII\n", b"@a/2\ty\nTT\n+a\n@I\n"]).unwrap();
+    assert_eq!(lines, ["a ACGT IIII", "a TT @I"]);
+}
+
+#[test]
+fn a_compressed_file_cut_anywhere_is_refused() {
+    for whole in [gzip(&records(3)), bgzip(&records(3))] {
+        for length in 1..whole.len() {
+            assert_refused(&[&whole[..length]], &["file0"]);
+        }
+    }
+}
+
+#[test]
+fn a_file_cut_at_the_end_of_a_record_and_a_block_is_refused() {
+    let whole = bgzip(&records(100));
+    assert_refused(&[&whole[..whole.len() - END_OF_FILE.len()]], &["file0", "truncated"]);
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(&records(100)).and_then(|()| encoder.flush()).unwrap();
+    assert_refused(&[encoder.get_ref()], &["file0", "truncated"]);
+}
+
+#[test]
+fn a_flipped_bit_is_refused() {
+    for (mut bytes, trailer) in [(gzip(&records(50)), 0), (bgzip(&records(50)), END_OF_FILE.len())]
+    {
+        for at in [bytes.len() / 2, bytes.len() - trailer - 6] {
+            bytes[at] ^= 16;
+            assert_refused(&[&bytes], &["file0"]);
+            bytes[at] ^= 16;
+        }
+    }
+}
+
+#[test]
+fn a_malformed_record_is_refused_with_its_line() {
+    let endless = format!("@b\n{}", "A".repeat(1 << 20));
+    let cases = [
+        "b\nA\n+\nI\n",
+        "@b\nA\nI\n@c\n",
+        "@b\nAC\n+\nI\n",
+        "@b\n7\n+\nI\n",
+        "@b\nA\n+\n \n",
+        "@b\nA\n",
+    ];
+    for bad in cases.into_iter().chain([endless.as_str()]) {
+        let text = format!("@a\nA\n+\nI\n{bad}");
+        assert_refused(&[text.as_bytes()], &["file0: record 2, at line 5, is malformed"]);
+    }
+}
+
+#[test]
+fn mates_out_of_step_or_unequal_in_number_are_refused() {
+    let (short, long) = (records(600), records(601));
+    assert_refused(&[&short, &long], &["file0 ends after 600 reads", "file1"]);
+    assert_refused(&[&long, &short], &["file1 ends after 600 reads", "file0"]);
+    let other = String::from_utf8_lossy(&short).replace("@r300\n", "@r999\n");
+    assert_refused(&[&short, other.as_bytes()], &["out of step: record 301", "file0", "file1"]);
+}

@@ -1,0 +1,81 @@
+use std::time::{Duration, SystemTime};
+
+use logstep_minibwa::Genome;
+use tempfile::TempDir;
+
+use super::*;
+
+const FASTA: &str = ">one first\nACGTTGCANNacgtRGATTACA\nGGNN\nNN\n>two\nNNTTGACCATGA\n";
+
+fn reference(text: &str) -> (TempDir, PathBuf) {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("ref.fa");
+    fs::write(&path, text).unwrap();
+    (folder, path)
+}
+
+/// Writes the file anew, at a time that is surely not its old one.
+fn rewrite(path: &Path, text: &str) {
+    fs::write(path, text).unwrap();
+    let file = File::options().write(true).open(path).unwrap();
+    file.set_modified(SystemTime::now() + Duration::from_secs(60)).unwrap();
+}
+
+#[track_caller]
+fn assert_refused(result: Result<Manifest>, words: &str) {
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains(words) && error.contains("ref.fa"), "{error}");
+}
+
+#[test]
+fn the_index_gives_back_every_stretch_of_the_reference() {
+    let (_folder, path) = reference(FASTA);
+    build(&path).unwrap();
+    let genome = Genome::open(&path).unwrap();
+    let contigs: Vec<_> = genome.contigs().map(|contig| (contig.name, contig.span)).collect();
+    assert_eq!(contigs, [(&b"one"[..], 0..28), (&b"two"[..], 28..40)]);
+
+    let (expected, mut bases) = (b"ACGTTGCANNACGTNGATTACAGGNNNNNNTTGACCATGA", Vec::new());
+    for (start, end) in (0..=40).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+        genome.fetch(start..end, &mut bases);
+        assert_eq!(bases, expected[start as usize..end as usize]);
+    }
+}
+
+#[test]
+fn a_copy_of_the_reference_fits_and_an_edit_does_not() {
+    let (_folder, path) = reference(FASTA);
+    let digest = build(&path).unwrap().digest;
+    rewrite(&path, FASTA);
+    assert_eq!(check(&path).unwrap().digest, digest);
+    rewrite(&path, &FASTA.replace("GATTACA", "GATTAGA"));
+    assert_refused(check(&path), "stale");
+    assert_ne!(build(&path).unwrap().digest, digest);
+    check(&path).unwrap();
+}
+
+#[test]
+fn a_missing_or_short_file_is_refused_by_name() {
+    let (_folder, path) = reference(FASTA);
+    assert_refused(check(&path), "is missing");
+    build(&path).unwrap();
+    fs::write(with_suffix(&path, ".mbw"), "MBW").unwrap();
+    assert_refused(check(&path), "ref.fa.mbw has 3 bytes");
+    fs::remove_file(with_suffix(&path, ".l2b")).unwrap();
+    assert_refused(check(&path), "ref.fa.l2b is missing");
+}
+
+#[test]
+fn what_is_not_a_reference_is_refused() {
+    let cases = [
+        ("", "it is empty"),
+        ("@read\nACGT\n", "does not start with"),
+        (">a\nAC\n>a\nGT\n", "line 3: a second contig"),
+        (">a\n>b\nAC\n", "contig a is empty"),
+        (">a,b\nAC\n", "a VCF cannot name"),
+        (">a\nAC-GT\n", "line 2 is not all letters"),
+    ];
+    for (text, words) in cases {
+        assert_refused(build(&reference(text).1), words);
+    }
+}

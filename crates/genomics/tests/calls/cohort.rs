@@ -1,0 +1,135 @@
+//! Small cohorts whose reads are placed by hand, so that the right VCF is known.
+
+use std::{fmt::Write as _, fs, io::Read, ops::Range, path::PathBuf, sync::Arc};
+
+use clap::Parser;
+use logstep_engine::{Assignment, ClusterOptions, serial};
+use logstep_genomics::{Caller, Campaign, index};
+use tempfile::TempDir;
+
+pub const READ: usize = 100;
+
+/// A position, the number of bases there that go, and what takes their place.
+pub type Edit<'a> = (usize, usize, &'a str);
+
+pub struct Cohort {
+    folder: TempDir,
+    /// All contigs, end to end.
+    pub genome: String,
+    rows: String,
+    lanes: usize,
+}
+
+impl Cohort {
+    /// A random genome with these sequences written into it, and contigs that end at `ends`.
+    pub fn new(ends: &[usize], planted: &[(usize, &str)]) -> Self {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let bases = (0..ends[ends.len() - 1]).filter_map(|_| rng.choice(['A', 'C', 'G', 'T']));
+        let mut genome: String = bases.collect();
+        for &(position, bases) in planted {
+            genome.replace_range(position..position + bases.len(), bases);
+        }
+        let (mut fasta, mut start) = (String::new(), 0);
+        for (number, &end) in ends.iter().enumerate() {
+            writeln!(fasta, ">c{number}\n{}", &genome[start..end]).unwrap();
+            start = end;
+        }
+        let cohort =
+            Self { folder: TempDir::new().unwrap(), genome, rows: String::new(), lanes: 0 };
+        fs::write(cohort.path("ref.fa"), fasta).unwrap();
+        index::build(&cohort.path("ref.fa")).unwrap();
+        cohort
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// A base that is not the one at `position`.
+    pub fn other_base(&self, position: usize) -> &'static str {
+        if self.genome[position..].starts_with('A') { "C" } else { "A" }
+    }
+
+    /// The chromosome over `span` with these edits, which ascend.
+    pub fn chromosome(&self, span: Range<usize>, edits: &[Edit]) -> String {
+        let mut bases = self.genome[span.clone()].to_owned();
+        for &(position, removed, added) in edits.iter().rev() {
+            bases.replace_range(position - span.start..position - span.start + removed, added);
+        }
+        bases
+    }
+
+    /// Adds a lane of single reads, one from every fifth base of the chromosome, so 20 deep.
+    pub fn tile(&mut self, sample: &str, span: Range<usize>, edits: &[Edit]) {
+        let chromosome = self.chromosome(span, edits);
+        // Lanes start apart, or one chromosome's reads would be duplicates of the other's.
+        let starts = (self.lanes % 2 * 2..=chromosome.len() - READ).step_by(5);
+        let read = |start: usize| match &chromosome[start..start + READ] {
+            bases if start / 5 % 2 == 0 => bases.to_owned(),
+            bases => reverse_complement(bases),
+        };
+        self.add_lane(sample, &[starts.map(read).collect()]);
+    }
+
+    /// Adds a lane of pairs, read from both ends of each fragment.
+    pub fn sequence(&mut self, sample: &str, fragments: &[&str]) {
+        let first = fragments.iter().map(|bases| bases[..READ].to_owned());
+        let second = fragments.iter().map(|bases| reverse_complement(&bases[bases.len() - READ..]));
+        self.add_lane(sample, &[first.collect(), second.collect()]);
+    }
+
+    pub fn add_lane(&mut self, sample: &str, files: &[Vec<String>]) {
+        self.lanes += 1;
+        write!(self.rows, "{sample},{sample},{}", self.lanes).unwrap();
+        for (mate, reads) in files.iter().enumerate() {
+            let (name, mut text) = (format!("{}_{mate}.fq", self.lanes), String::new());
+            for (number, bases) in reads.iter().enumerate() {
+                writeln!(text, "@{}:{number}\n{bases}\n+\n{}", self.lanes, "F".repeat(bases.len()))
+                    .unwrap();
+            }
+            fs::write(self.path(&name), text).unwrap();
+            write!(self.rows, ",{name}").unwrap();
+        }
+        self.rows.push('\n');
+    }
+
+    /// Runs the campaign serially into `out`, and gives the records' fields.
+    pub fn call(&self, caller: Caller, options: &str) -> Vec<Vec<String>> {
+        #[derive(Parser)]
+        struct Command {
+            #[command(flatten)]
+            options: ClusterOptions,
+        }
+        let sheet = self.path("samples.csv");
+        fs::write(&sheet, format!("patient,sample,lane,fastq_1,fastq_2\n{}", self.rows)).unwrap();
+        let _ = fs::remove_dir_all(self.path("out"));
+        serial::run(&Assignment {
+            job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, caller)),
+            output: self.path("out"),
+            state: self.path("out.state"),
+            options: Command::parse_from(format!("test --serial {options}").split_whitespace())
+                .options,
+        })
+        .unwrap();
+
+        let (file, mut text) = (fs::File::open(self.path("out/cohort.vcf.gz")), String::new());
+        flate2::read::MultiGzDecoder::new(file.unwrap()).read_to_string(&mut text).unwrap();
+        let records = text.lines().filter(|line| !line.starts_with('#'));
+        records.map(|line| line.split('\t').map(str::to_owned).collect()).collect()
+    }
+
+    /// Each record as `CHROM POS REF ALT GT...`.
+    pub fn genotypes(&self, caller: Caller) -> Vec<String> {
+        let brief = |fields: Vec<String>| {
+            let site = [0, 1, 3, 4].map(|column| fields[column].as_str());
+            let genotypes = fields[9..].iter().map(|call| &call[..3]);
+            site.into_iter().chain(genotypes).collect::<Vec<_>>().join(" ")
+        };
+        self.call(caller, "").into_iter().map(brief).collect()
+    }
+}
+
+fn reverse_complement(bases: &str) -> String {
+    let complement = |base| char::from(b"TGCA"["ACGT".find(base).unwrap()]);
+    bases.chars().rev().map(complement).collect()
+}

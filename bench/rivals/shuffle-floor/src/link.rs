@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
 
-use self::transport::Stream;
 use crate::schedule::Duty;
 
 const CHUNK_BYTES: usize = 128 << 10;
@@ -17,7 +17,7 @@ const START_LIMIT: Duration = Duration::from_secs(300);
 static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 
 pub struct Rounds<'a> {
-    links: Vec<Vec<(&'a Duty, Stream)>>,
+    links: Vec<Vec<(&'a Duty, TcpStream)>>,
     /// Every read lands here, so that it stays in the cache.
     scratch: RefCell<Vec<u8>>,
 }
@@ -28,7 +28,10 @@ impl<'a> Rounds<'a> {
         schedule: &'a [Vec<Duty>],
         address: impl Fn(usize) -> (&'h str, u16),
     ) -> Result<Self> {
-        let listener = transport::listen(port).with_context(|| format!("port {port}"))?;
+        let listener = TcpSocket::new_v4()?;
+        listener.set_reuseaddr(true)?;
+        listener.bind(([0; 4], port).into()).with_context(|| format!("port {port}"))?;
+        let listener = listener.listen(4096)?;
 
         let open = async |duty: &Duty| -> io::Result<_> {
             if !duty.dials {
@@ -36,7 +39,7 @@ impl<'a> Rounds<'a> {
                 return Ok((([stream.read_u32().await?, stream.read_u32().await?], false), stream));
             }
             loop {
-                if let Ok(mut stream) = transport::connect(address(duty.peer)).await {
+                if let Ok(mut stream) = TcpStream::connect(address(duty.peer)).await {
                     stream.write_all(duty.name.map(u32::to_be_bytes).as_flattened()).await?;
                     return Ok(((duty.name, true), stream));
                 }
@@ -53,7 +56,6 @@ impl<'a> Rounds<'a> {
 
         let mut claim = |duty: &'a Duty| {
             let stream = streams.remove(&(duty.name, duty.dials)).context("the hosts differ")?;
-            #[cfg(not(feature = "unix"))]
             stream.set_nodelay(true)?;
             Ok((duty, stream))
         };
@@ -87,7 +89,7 @@ impl<'a> Rounds<'a> {
     }
 }
 
-async fn send(stream: &Stream, mut left: usize) -> io::Result<()> {
+async fn send(stream: &TcpStream, mut left: usize) -> io::Result<()> {
     while left > 0 {
         stream.writable().await?;
         left -= progress(stream.try_write(&ZEROS[..left.min(CHUNK_BYTES)]))?;
@@ -95,7 +97,7 @@ async fn send(stream: &Stream, mut left: usize) -> io::Result<()> {
     Ok(())
 }
 
-async fn receive(stream: &Stream, mut left: usize, to: &RefCell<Vec<u8>>) -> io::Result<()> {
+async fn receive(stream: &TcpStream, mut left: usize, to: &RefCell<Vec<u8>>) -> io::Result<()> {
     while left > 0 {
         stream.readable().await?;
         left -= progress(stream.try_read(&mut to.borrow_mut()[..left.min(CHUNK_BYTES)]))?;
@@ -108,34 +110,5 @@ fn progress(moved: io::Result<usize>) -> io::Result<usize> {
         Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
         moved => moved,
-    }
-}
-
-#[cfg(not(feature = "unix"))]
-mod transport {
-    pub use tokio::net::TcpStream as Stream;
-
-    pub fn listen(port: u16) -> std::io::Result<tokio::net::TcpListener> {
-        let listener = tokio::net::TcpSocket::new_v4()?;
-        listener.set_reuseaddr(true)?;
-        listener.bind(([0; 4], port).into())?;
-        listener.listen(4096)
-    }
-
-    pub async fn connect(address: (&str, u16)) -> std::io::Result<Stream> {
-        Stream::connect(address).await
-    }
-}
-
-#[cfg(feature = "unix")]
-mod transport {
-    pub use tokio::net::UnixStream as Stream;
-
-    pub fn listen(port: u16) -> std::io::Result<tokio::net::UnixListener> {
-        tokio::net::UnixListener::bind(format!("\0shuffle-floor-{port}"))
-    }
-
-    pub async fn connect((_, port): (&str, u16)) -> std::io::Result<Stream> {
-        Stream::connect(format!("\0shuffle-floor-{port}")).await
     }
 }

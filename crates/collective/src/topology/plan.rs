@@ -57,8 +57,7 @@ impl Plan {
         while stride < teams.count() {
             let asked = radices.get(digits.len()).or(radices.last()).map_or(2, |&radix| radix);
             let radix = asked.clamp(2, teams.count().div_ceil(stride));
-            let zero = if cfg!(feature = "forward-steps") { 0 } else { (radix - 1) / 2 };
-            digits.push(Digit { stride, radix, zero, bias: 0 });
+            digits.push(Digit { stride, radix, zero: (radix - 1) / 2, bias: 0 });
             stride *= radix;
         }
         let mut bias = 0;

@@ -1,6 +1,6 @@
 //! A node's sockets.
 
-use std::{cell::RefCell, collections::HashMap, io, time::Duration};
+use std::{cell::RefCell, collections::HashMap, io, net::Ipv4Addr, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -24,13 +24,15 @@ pub struct Rounds<'a> {
 
 impl<'a> Rounds<'a> {
     pub async fn connect<'h>(
-        port: u16,
+        (host, port): (&str, u16),
         schedule: &'a [Vec<Duty>],
         address: impl Fn(usize) -> (&'h str, u16),
     ) -> Result<Self> {
         let listener = TcpSocket::new_v4()?;
         listener.set_reuseaddr(true)?;
-        listener.bind(([0; 4], port).into()).with_context(|| format!("port {port}"))?;
+        // Hosts that share a machine are told apart by their loopback addresses.
+        let ip = host.parse().ok().filter(Ipv4Addr::is_loopback).unwrap_or(Ipv4Addr::UNSPECIFIED);
+        listener.bind((ip, port).into()).with_context(|| format!("port {port}"))?;
         let listener = listener.listen(4096)?;
 
         let open = async |duty: &Duty| -> io::Result<_> {

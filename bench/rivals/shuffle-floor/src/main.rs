@@ -79,7 +79,7 @@ async fn measure(options: &Options, slot: usize) -> Result<()> {
     let address = |rank: usize| {
         (hosts[rank / options.nodes].as_str(), options.port + (rank % options.nodes) as u16)
     };
-    let mut rounds = Rounds::connect(address(me).1, &schedule, address).await?;
+    let mut rounds = Rounds::connect(address(me), &schedule, address).await?;
 
     for &bytes in &options.bytes_per_pair {
         let mut times = Vec::new();

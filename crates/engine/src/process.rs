@@ -34,6 +34,13 @@ pub(crate) fn die_with_family() -> ! {
     std::process::abort()
 }
 
+/// The value that a process was given for an environment variable.
+pub(crate) fn variable(pid: u32, name: &str) -> Option<String> {
+    let all = fs::read(format!("/proc/{pid}/environ")).ok()?;
+    let value = |entry| str::from_utf8(entry).ok()?.strip_prefix(name)?.strip_prefix('=');
+    all.split(|&byte| byte == 0).find_map(value).map(str::to_owned)
+}
+
 /// Whether a process's main thread is waiting for a core or for a device.
 pub(crate) fn is_held_up(pid: u32) -> bool {
     matches!(status(pid), Some(('R' | 'D', _)))

@@ -51,13 +51,17 @@ pub(super) enum Chore {
 }
 
 struct Children {
-    nodes: HashMap<u32, Pid>,
+    nodes: HashMap<u32, Child>,
     /// Children that are not ours, such as the `tee` of a shell's `2> >(tee log)`.
     inherited: HashSet<u32>,
-    /// Whether a node has died since orphans were last looked for.
-    bereaved: bool,
     truce: Truce,
     events: Events,
+}
+
+struct Child {
+    pid: Pid,
+    /// Its [`NODE_VARIABLE`], which its commands inherit.
+    mark: String,
 }
 
 impl Janitor {
@@ -66,8 +70,7 @@ impl Janitor {
         rustix::process::set_child_subreaper(Some(getpid()))?;
         let (chores, queue) = mpsc::channel();
         let inherited = process::children();
-        let children =
-            Children { nodes: HashMap::new(), inherited, bereaved: false, truce, events };
+        let children = Children { nodes: HashMap::new(), inherited, truce, events };
         thread::Builder::new().name("janitor".into()).spawn(move || children.serve(&queue))?;
         Ok(Self(chores))
     }
@@ -104,9 +107,9 @@ impl Children {
 
     fn start(&mut self, serial: u32) {
         let _ = self.events.send(match spawn().context("cannot start a node process") {
-            Ok((pid, channel)) => {
-                self.nodes.insert(serial, pid);
-                let pid = pid.as_raw_pid() as u32;
+            Ok((child, channel)) => {
+                let pid = child.id();
+                self.nodes.insert(serial, child);
                 Event::Node(serial, NodeEvent::Started { pid, channel })
             }
             Err(error) => Event::Fatal(error),
@@ -119,17 +122,29 @@ impl Children {
         if truce.is_ok() {
             exits.extend(std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?));
         } else {
-            let exit = |&pid| waitpid(Some(pid), WaitOptions::NOHANG).ok()?;
+            let exit = |node: &Child| waitpid(Some(node.pid), WaitOptions::NOHANG).ok()?;
             exits.extend(self.nodes.values().filter_map(exit));
         }
         let exits: HashMap<_, _> = exits.into_iter().collect();
-        for (serial, pid) in self.nodes.extract_if(|_, pid| exits.contains_key(pid)) {
-            self.bereaved = true;
-            let _ = self.events.send(Event::Node(serial, NodeEvent::Exited(describe(exits[&pid]))));
+        let mut marks = HashSet::new();
+        for (serial, node) in self.nodes.extract_if(|_, node| exits.contains_key(&node.pid)) {
+            let exited = NodeEvent::Exited(describe(exits[&node.pid]));
+            let _ = self.events.send(Event::Node(serial, exited));
+            marks.insert(node.mark);
         }
-        if truce.is_ok() && std::mem::take(&mut self.bereaved) {
-            let nodes = self.nodes.values().map(|pid| pid.as_raw_pid() as u32);
-            process::kill_children_but(&nodes.chain(self.inherited.iter().copied()).collect());
+        if !marks.is_empty() {
+            self.kill_orphans(&marks);
+        }
+    }
+
+    /// Kills what dead nodes have left, and no more. A living node may still be reading from a
+    /// command's background child, and would take its death for the end of the output.
+    fn kill_orphans(&self, marks: &HashSet<String>) {
+        let nodes = self.nodes.values().map(Child::id).collect();
+        for &orphan in process::children().difference(&nodes) {
+            if process::variable(orphan, NODE_VARIABLE).is_some_and(|mark| marks.contains(&mark)) {
+                process::kill_tree(orphan);
+            }
         }
     }
 
@@ -138,7 +153,7 @@ impl Children {
         let deadline = Instant::now() + LAST_WAIT;
         loop {
             while let Ok(Some((dead, _))) = wait(WaitOptions::NOHANG) {
-                self.nodes.retain(|_, pid| *pid != dead);
+                self.nodes.retain(|_, node| node.pid != dead);
             }
             let is_late = Instant::now() >= deadline;
             if (self.nodes.is_empty() || is_late)
@@ -151,22 +166,29 @@ impl Children {
     }
 }
 
+impl Child {
+    fn id(&self) -> u32 {
+        self.pid.as_raw_pid() as u32
+    }
+}
+
 /// The same program with the same arguments, even if its file has been replaced since.
-fn spawn() -> io::Result<(Pid, UnixStream)> {
+fn spawn() -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
     ours.set_nonblocking(true)?;
+    let mark = rustix::fs::fstat(&theirs)?.st_ino.to_string();
     let mut arguments = env::args_os();
     let child = Command::new("/proc/self/exe")
         .arg0(arguments.next().unwrap_or_default())
         .args(arguments)
-        .env(NODE_VARIABLE, rustix::fs::fstat(&theirs)?.st_ino.to_string())
+        .env(NODE_VARIABLE, &mark)
         .stdin(Stdio::from(OwnedFd::from(theirs)))
         .spawn()?;
-    Ok((Pid::from_child(&child), ours))
+    Ok((Child { pid: Pid::from_child(&child), mark }, ours))
 }
 
-fn kill(pid: &Pid) {
-    let _ = kill_process(*pid, Signal::KILL);
+fn kill(node: &Child) {
+    let _ = kill_process(node.pid, Signal::KILL);
 }
 
 fn describe(status: WaitStatus) -> String {

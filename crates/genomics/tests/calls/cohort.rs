@@ -65,7 +65,7 @@ impl Cohort {
         // Lanes start apart, or one chromosome's reads would be duplicates of the other's.
         let starts = (self.lanes % 2 * 2..=chromosome.len() - READ).step_by(5);
         let read = |start: usize| match &chromosome[start..start + READ] {
-            bases if start / 5 % 2 == 0 => bases.to_owned(),
+            bases if (start / 5).is_multiple_of(2) => bases.to_owned(),
             bases => reverse_complement(bases),
         };
         self.add_lane(sample, &[starts.map(read).collect()]);

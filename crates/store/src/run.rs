@@ -64,8 +64,16 @@ pub enum Run {
 /// A run in memory, which is charged to a pool until its last reader lets go.
 pub struct MemoryRun {
     blocks: Vec<Bytes>,
+    bytes: u64,
     sketch: Sketch,
-    _lease: Lease,
+    _lease: Option<Lease>,
+}
+
+impl MemoryRun {
+    fn of(blocks: Vec<Bytes>, sketch: Sketch, lease: Option<Lease>) -> Run {
+        let bytes = blocks.iter().map(|block| block.len() as u64).sum();
+        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _lease: lease }))
+    }
 }
 
 impl Piece {
@@ -76,9 +84,10 @@ impl Piece {
 }
 
 impl Run {
-    /// Blocks that a [`BlockPacker`] made, here or on another node. They have no sketch.
-    pub fn from_blocks(blocks: Vec<Bytes>, lease: Lease) -> Self {
-        Self::Memory(Arc::new(MemoryRun { blocks, sketch: Sketch::default(), _lease: lease }))
+    /// Blocks that a [`BlockPacker`] made, here or on another node. They have no sketch, and are
+    /// the caller's to account for.
+    pub fn from_blocks(blocks: Vec<Bytes>) -> Self {
+        MemoryRun::of(blocks, Sketch::default(), None)
     }
 
     /// A run that a commit record names.
@@ -89,7 +98,7 @@ impl Run {
     /// The size of its records.
     pub fn bytes(&self) -> u64 {
         match self {
-            Self::Memory(run) => run.blocks.iter().map(|block| block.len() as u64).sum(),
+            Self::Memory(run) => run.bytes,
             Self::Stored { run, .. } => run.bytes,
         }
     }
@@ -97,6 +106,11 @@ impl Run {
     /// Whether it takes memory that a spill would free.
     pub fn in_memory(&self) -> bool {
         matches!(self, Self::Memory(_))
+    }
+
+    /// Whether both are handles on one run in memory.
+    pub fn shares_memory_with(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Memory(ours), Self::Memory(theirs)) if Arc::ptr_eq(ours, theirs))
     }
 
     /// A sample of its keys, by weight.

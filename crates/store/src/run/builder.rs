@@ -1,6 +1,6 @@
 //! Packing sorted records into blocks.
 
-use std::{mem, sync::Arc};
+use std::mem;
 
 use super::{Lease, MemoryRun, Resolution, Run, large::MAX_INLINE_BYTES, sketch::Sampler};
 
@@ -57,7 +57,6 @@ impl MemoryBuilder {
 
     pub fn finish(mut self, lease: Lease) -> Run {
         self.blocks.extend(self.packer.flush().map(Into::into));
-        let sketch = self.sampler.finish();
-        Run::Memory(Arc::new(MemoryRun { blocks: self.blocks, sketch, _lease: lease }))
+        MemoryRun::of(self.blocks, self.sampler.finish(), Some(lease))
     }
 }

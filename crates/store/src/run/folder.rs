@@ -107,10 +107,20 @@ impl Folder {
 
     /// Starts a file of this process's own.
     pub fn create(&self, name: String) -> Result<(Appender, Arc<OwnedFile>), Error> {
-        let end = AtomicU64::new(0);
-        let file =
-            self.join(name.clone(), Arc::new(move |bytes| Ok(end.fetch_add(bytes, Relaxed))))?;
+        let file = self.write_from(name.clone(), 0)?;
         Ok((file, Arc::new(OwnedFile { folder: self.clone(), name, kept: AtomicBool::new(false) })))
+    }
+
+    /// Starts or joins a file, to write a stretch of it that nobody else does.
+    pub fn write_from(&self, name: String, offset: u64) -> Result<Appender, Error> {
+        let end = AtomicU64::new(offset);
+        self.join(name, Arc::new(move |bytes| Ok(end.fetch_add(bytes, Relaxed))))
+    }
+
+    /// A folder within this one.
+    #[must_use]
+    pub fn child(&self, name: &str) -> Self {
+        Self::new(&self.path.join(name), self.traffic.clone())
     }
 
     /// Starts or joins a file that the nodes of one host write together. They share a page cache,
@@ -237,8 +247,10 @@ impl OwnedFile {
 impl Drop for OwnedFile {
     fn drop(&mut self) {
         if !*self.kept.get_mut() {
-            // What is left behind is swept up by a later epoch.
-            let _ = fs::remove_file(self.folder.path.join(&self.name));
+            // Storage may stall, and whoever lets go last may be an event loop. What is left
+            // behind is swept up by a later epoch.
+            let path = self.folder.path.join(&self.name);
+            let _ = std::thread::Builder::new().spawn(|| fs::remove_file(path));
         }
     }
 }

@@ -2,10 +2,7 @@
 
 use std::{cmp::Ordering, ops::Range};
 
-use super::{
-    Appender, Error, Lease, Record, Run, StoredRun, builder::MemoryBuilder, record::Prefix,
-    stored::RunWriter,
-};
+use super::{Lease, Record, Run, builder::MemoryBuilder, record::Prefix};
 
 /// A buffer of unsorted records, which its owner empties into a run when it is full.
 pub struct Sorter {
@@ -74,19 +71,11 @@ impl Sorter {
     }
 
     /// Empties it into memory, under a lease of [`run_bytes`](Self::run_bytes).
-    pub fn drain_to_memory(&mut self, lease: Lease) -> Run {
+    pub fn drain(&mut self, lease: Lease) -> Run {
         let mut run = MemoryBuilder::new(self.records.len() as u64, self.seed());
         self.sorted().for_each(|(key, record)| run.push(key, record));
         self.clear();
         run.finish(lease)
-    }
-
-    /// Empties it into a file.
-    pub fn drain_to_file(&mut self, file: &Appender) -> Result<StoredRun, Error> {
-        let mut run = RunWriter::new(file, self.records.len() as u64, self.seed());
-        self.sorted().try_for_each(|(key, record)| run.push(key, record))?;
-        self.clear();
-        run.finish()
     }
 
     fn seed(&self) -> u64 {

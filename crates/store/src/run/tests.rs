@@ -27,11 +27,14 @@ fn run_of(unit: u64, pairs: &[Pair], folder: &Folder) -> Run {
             sorter.push(&record);
         }
     }
+    let run = sorter.drain(Pool::new(0).charge(0));
     if unit.is_multiple_of(2) {
-        return sorter.drain_to_memory(Pool::new(0).charge(0));
+        return run;
     }
+    let bytes = run.bytes();
+    let merge = Merge::open(&[Piece::whole(run)], KeyRange::ALL, folder, LIMITS).unwrap();
     let (file, owner) = folder.create(format!("run-{unit}")).unwrap();
-    Run::Stored { run: sorter.drain_to_file(&file).unwrap(), index: None, owner: Some(owner) }
+    Run::Stored { run: merge.write_to(&file, bytes).unwrap(), index: None, owner: Some(owner) }
 }
 
 fn read(pieces: &[Piece], range: KeyRange, folder: &Folder) -> Result<Vec<Pair>, Error> {
@@ -125,7 +128,11 @@ fn sketches_weigh_a_hot_key_among_long_shared_prefixes() {
 #[test]
 fn a_spill_is_deleted_with_its_last_handle_unless_kept() {
     let (dir, folder) = folder();
-    drop(folder.create("dropped".into()).unwrap());
     folder.create("kept".into()).unwrap().1.keep();
-    assert!(!dir.path().join("dropped").exists() && dir.path().join("kept").exists());
+    drop(folder.create("dropped".into()).unwrap());
+    let gone = || {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        !dir.path().join("dropped").exists()
+    };
+    assert!((0..6000).any(|_| gone()) && dir.path().join("kept").exists());
 }

@@ -1,10 +1,78 @@
 //! What is checked and planned once, before a launch's first epoch.
 
-use std::{collections::BTreeMap, path::Path};
+pub(crate) mod plans;
+pub(crate) mod resume;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
+use plans::{Basis, Blueprint};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::job::Plan;
+use crate::{
+    Assignment,
+    files::Folders,
+    history::History,
+    host::unix_ms,
+    job::{FileStamp, Input, Plan, Setting},
+    output,
+    protocol::record::{Launch, Sealed, SharedFile},
+    shape::Shape,
+};
+
+/// Plans the job, holds the plan against the saved work, and writes it down for all hosts. An error
+/// is a refusal for the user, and leaves the log as it was.
+pub fn prepare(assignment: &Assignment) -> Result<Launch> {
+    let Assignment { output, state, .. } = assignment;
+    let unix_ms = unix_ms();
+    check_output_is_free(output)?;
+    let (plan, basis, mut shared) = plan(assignment)?;
+    let history = History::open(state, "planner")?;
+    resume::check(state, &history, history.count()?, &basis)?;
+
+    let out = out_folder(output, state)?;
+    Folders::new(state, &out, Arc::default()).create()?;
+    let id = fastrand::u64(..);
+    let blueprint =
+        Blueprint { shape: basis.shape.clone(), combine: plan.combine, layout: plan.layout, out };
+    shared.push(plans::write(state, id, &basis, &blueprint, &plan.data)?);
+    Ok(Launch { id, unix_ms, settings: settings(assignment), tasks: plan.tasks, shared })
+}
+
+/// Refuses a command that differs from the one that the state folder was made for.
+pub fn check_settings(assignment: &Assignment, launch: &Launch) -> Result<()> {
+    fn by_name(settings: &[Setting]) -> BTreeMap<&str, Vec<&str>> {
+        settings.iter().fold(BTreeMap::new(), |mut named, Setting { name, value }| {
+            named.entry(name).or_default().push(value);
+            named
+        })
+    }
+    let ours = settings(assignment);
+    let (was, is) = (by_name(&launch.settings), by_name(&ours));
+    let show = |values: Option<&Vec<&str>>| match values {
+        Some(values) => format!("`{}`", values.join("`, `")),
+        None => "not given".to_owned(),
+    };
+    let names = was.keys().chain(is.keys().filter(|name| !was.contains_key(*name)));
+    let differences = names.filter(|name| was.get(*name) != is.get(*name)).map(|name| {
+        format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
+    });
+    resume::refuse(&assignment.state, differences.collect())
+}
+
+/// Makes sure that a sealed job is the one asked for, and that its output is in place.
+pub fn check_finished(assignment: &Assignment, sealed: &Sealed) -> Result<()> {
+    let state = &assignment.state;
+    let history = History::open(state, "finisher")?;
+    resume::check(state, &history, history.count()?, &plan(assignment)?.1)?;
+    output::finish_for_leader(state, &history, sealed)
+}
 
 /// Refuses an output folder that is there already.
 pub fn check_output_is_free(output: &Path) -> Result<()> {
@@ -20,7 +88,10 @@ pub fn check_output_is_free(output: &Path) -> Result<()> {
 pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
     let mut named = BTreeMap::new();
     for file in &plan.shared {
-        let name = file.file_name().and_then(|name| name.to_str());
+        let name = file
+            .file_name()
+            .and_then(|name| name.to_str())
+            .filter(|&name| name != plans::SHARED_NAME);
         let name = name.with_context(|| format!("{} cannot be a shared file", file.display()))?;
         match named.insert(name, file.as_path()) {
             Some(twin) if twin != file => bail!(
@@ -32,4 +103,47 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
         }
     }
     Ok(named)
+}
+
+/// The job's plan, with what saved work would depend on, and its shared files.
+pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFile>)> {
+    let mut plan = assignment.job.plan()?;
+    let mut inputs = std::mem::take(&mut plan.inputs);
+    let mut shared = Vec::new();
+    for (name, file) in name_shared_files(&plan)? {
+        let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
+        let input = Input::file(&path, stamp, 0..plan.tasks);
+        if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
+            inputs.push(input);
+        }
+        shared.push(SharedFile { name: name.to_owned(), path, stamp });
+    }
+    let basis = Basis { shape: Shape::of(&plan)?, inputs };
+    Ok((plan, basis, shared))
+}
+
+fn settings(assignment: &Assignment) -> Vec<Setting> {
+    let output = Setting::new("--output", assignment.output.display());
+    assignment.job.settings().into_iter().chain([output]).collect()
+}
+
+/// Where the output is put together: in the state folder if a rename can get it out of there, and
+/// otherwise in a hidden folder beside its place.
+fn out_folder(output: &Path, state: &Path) -> Result<PathBuf> {
+    let parent = output.parent().unwrap_or(output);
+    let mount = |dir: &Path| {
+        let device = fs::create_dir_all(dir).and_then(|()| fs::metadata(dir));
+        let device = device.with_context(|| format!("cannot create {}", dir.display()))?.dev();
+        // Two mounts of one file system have the same device, and no renames between them.
+        anyhow::Ok((
+            device,
+            statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID).map(|x| x.stx_mnt_id).ok(),
+        ))
+    };
+    if mount(parent)? == mount(state)? {
+        return Ok(state.join("out"));
+    }
+    let job = xxhash_rust::xxh3::xxh3_64(state.as_os_str().as_encoded_bytes());
+    Ok(parent
+        .join(format!(".{}.logstep-{job:016x}", output.file_name().unwrap_or_default().display())))
 }

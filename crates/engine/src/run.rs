@@ -2,15 +2,60 @@
 
 use std::{path::Path, process::ExitCode, sync::Arc};
 
-use crate::{Assignment, ClusterOptions, Job, serial};
+use anyhow::Result;
+
+use crate::{
+    Assignment, ClusterOptions, Job,
+    host::{self, Work},
+    launch, node,
+    protocol::record::{Launch, Sealed},
+    serial,
+};
 
 /// Runs a job as the options say, and reports any failure on stderr.
+///
+/// The process starts its nodes by running its own command line again, so call this early, and do
+/// nothing before it that must happen only once.
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
-    match Assignment::new(Arc::new(job), output, options).and_then(|job| serial::run(&job)) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("logstep: {error:#}");
-            ExitCode::FAILURE
+    let status = Assignment::new(Arc::new(job), output, options).and_then(|assignment| {
+        if options.serial {
+            return serial::run(&assignment).map(|()| ExitCode::SUCCESS);
         }
+        Ok(host::run(assignment.clone(), async |berth| node::run(assignment, berth).await))
+    });
+    status.unwrap_or_else(|error| {
+        eprintln!("logstep: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+impl Work for Assignment {
+    fn options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    fn state(&self) -> &Path {
+        &self.state
+    }
+
+    fn is_benchmark(&self) -> bool {
+        false
+    }
+
+    fn shared_bytes(&self) -> u64 {
+        let sizes = self.job.shared_files().into_iter().flat_map(std::fs::metadata);
+        sizes.map(|metadata| metadata.len()).sum()
+    }
+
+    fn prepare(&self) -> Result<Launch> {
+        launch::prepare(self)
+    }
+
+    fn check_settings(&self, launch: &Launch) -> Result<()> {
+        launch::check_settings(self, launch)
+    }
+
+    fn check_finished(&self, sealed: &Sealed) -> Result<()> {
+        launch::check_finished(self, sealed)
     }
 }

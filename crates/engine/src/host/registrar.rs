@@ -54,7 +54,7 @@ pub enum Next {
 enum Last {
     Open,
     Halt(Halt),
-    Sealed(Sealed),
+    Sealed(Box<Sealed>),
 }
 
 impl<S: Storage> Registrar<S> {
@@ -190,7 +190,7 @@ impl<S: Storage> Registrar<S> {
             }
             Record::Phase(_) => Last::Open,
             Record::Halt(halt) => Last::Halt(halt),
-            Record::Sealed(sealed) => Last::Sealed(sealed),
+            Record::Sealed(sealed) => Last::Sealed(Box::new(sealed)),
         };
         self.len = position + 1;
     }

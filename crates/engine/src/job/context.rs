@@ -36,7 +36,7 @@ pub struct LargePair(Arc<Gate>);
 
 #[derive(Default)]
 struct Call {
-    cancelled: AtomicBool,
+    cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
 }
 
@@ -113,6 +113,12 @@ impl Context {
     /// What has been counted since this was last asked.
     pub fn take_counters(&self) -> Counters {
         std::mem::take(&mut self.call.counters.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// The context of another call, which is cancelled together with this one.
+    pub(crate) fn fork(&self) -> Self {
+        let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
+        Self { node: self.node.clone(), call: Arc::new(call) }
     }
 
     /// Waits until no other reducer on this node has a large pair before it.

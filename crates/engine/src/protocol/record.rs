@@ -5,8 +5,12 @@ use std::path::PathBuf;
 use logstep_collective::view::View;
 use serde::{Deserialize, Serialize};
 
-use super::progress::Progress;
-use crate::job::{FileStamp, Setting};
+use super::{
+    progress::Progress,
+    saved::{Change, Content},
+    usage::Usage,
+};
+use crate::job::{FileStamp, Setting, Table};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.
@@ -64,6 +68,10 @@ pub struct SharedFile {
 /// Work that is durable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedPhase {
+    /// What is saved.
+    pub change: Change,
+    /// What the nodes have used since the last record.
+    pub usage: Usage,
     /// Where the job stands with this phase, so that one record tells its status.
     pub progress: Progress,
     /// When it was saved, in milliseconds since 1970. For people only.
@@ -86,6 +94,14 @@ pub struct Sealed {
     pub staging: PathBuf,
     /// The folder that it becomes.
     pub output: PathBuf,
+    /// Every byte in it.
+    pub files: Vec<Content>,
     /// The job's last progress.
     pub progress: Progress,
+    /// What the nodes have used since the last record.
+    pub usage: Usage,
+    /// What the job has to say in the report.
+    pub tables: Vec<Table>,
+    /// When it was sealed, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
 }

@@ -1,0 +1,410 @@
+//! What the leader decides, as a state machine without I/O.
+//!
+//! Once a tick, its caller gives it the sum of all nodes' reports ([`handle_report`]) and sends its
+//! orders down the tree ([`poll_orders`]). What it wants done on storage it asks for one thing at a
+//! time ([`poll_effect`]), and it acts on nothing before it hears that that is durable
+//! ([`handle_outcome`]). It lives for one epoch, and all that it knows comes from the commit log
+//! and the reports, so any node can take over.
+//!
+//! [`handle_report`]: Director::handle_report
+//! [`poll_orders`]: Director::poll_orders
+//! [`poll_effect`]: Director::poll_effect
+//! [`handle_outcome`]: Director::handle_outcome
+
+mod crew;
+mod cuts;
+mod dealer;
+pub mod desk;
+mod wave;
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+pub use crew::Crew;
+use dealer::Dealer;
+use logstep_store::ranges::RangeSet;
+use wave::{Next, Wave};
+
+use crate::{
+    job::Stage,
+    ledger::Ledger,
+    protocol::{
+        orders::{Chore, Command, Orders, Phase, Step},
+        progress::Progress,
+        record::Halt,
+        report::{Answer, Report},
+        saved::{Change, Content, SavedPart},
+    },
+};
+
+/// After this many rounds of damage in one epoch, storage is not worth trusting with another.
+const MAX_REPAIRS: u32 = 20;
+
+/// A node this full of unsaved pairs, in percent, calls for a wave.
+const CROWDED: u8 = 40;
+
+/// The leader of one epoch.
+pub struct Director {
+    crew: Crew,
+    save_every: Duration,
+    /// Includes the change being committed, if any, which is why nothing new starts meanwhile.
+    ledger: Ledger,
+    /// What is durable.
+    announced: Progress,
+    dealer: Dealer,
+    /// The tasks being saved, and the answers so far.
+    save: Option<(RangeSet, Answer)>,
+    work: Work,
+    changes: VecDeque<Change>,
+    effect: Option<Effect>,
+    awaiting_outcome: bool,
+    commands: Vec<Command>,
+    phase: Phase,
+    /// When the last wave started.
+    last_wave: Duration,
+    /// The parts of the last wave, which are too fresh to need reading again.
+    fresh_parts: usize,
+    repairs: u32,
+    fullest: u8,
+    loading: u32,
+    ending: Option<Halt>,
+}
+
+/// Something to do on shared storage.
+#[derive(Debug)]
+pub enum Effect {
+    /// Append a phase to the log, then delete the files that it supersedes.
+    Commit {
+        /// The phase.
+        change: Change,
+        /// Where the job stands with it.
+        progress: Progress,
+        /// The files.
+        superseded: Vec<String>,
+    },
+    /// Make the folder that will become the output, and divide the work of filling it.
+    Stage {
+        /// Names the folder.
+        phase: Phase,
+        /// All parts, in key order.
+        parts: Vec<SavedPart>,
+        /// How many at the end were written just now.
+        fresh: usize,
+    },
+    /// Append the record that decides the output, and put it in place. This ends the job.
+    Seal {
+        /// What the nodes put in the folder.
+        files: Vec<Content>,
+        /// Where the job stands.
+        progress: Progress,
+    },
+    /// Append the record that ends the launch.
+    Halt(Halt),
+}
+
+/// What came of an [`Effect`] after which the epoch goes on.
+#[derive(Debug)]
+pub enum Outcome {
+    /// The phase is durable.
+    Committed,
+    /// The folder is ready for these chores.
+    Staged(Vec<Chore>),
+}
+
+/// What the nodes' steps are for.
+enum Work {
+    Nothing,
+    Wave(Box<Wave>),
+    /// A wave has reduced part of a group. The rest must see the same pairs, whatever fails, so it
+    /// is not committed before these tasks are.
+    AwaitingSave(Change, RangeSet),
+    Staging(Phase),
+    Assembling(Box<Answer>),
+    Over,
+}
+
+impl Director {
+    /// Starts an epoch from what the log holds. Times are counted from now.
+    pub fn new(crew: Crew, ledger: Ledger, save_every: Duration) -> Self {
+        let dealer = Dealer::new(ledger.shape().tasks(), ledger.saved_tasks(), &crew);
+        let mut director = Self {
+            crew,
+            save_every,
+            ledger,
+            announced: Progress::default(),
+            dealer,
+            save: None,
+            work: Work::Nothing,
+            changes: VecDeque::new(),
+            effect: None,
+            awaiting_outcome: false,
+            commands: Vec::new(),
+            phase: Phase::default(),
+            last_wave: Duration::ZERO,
+            fresh_parts: 0,
+            repairs: 0,
+            fullest: 0,
+            loading: 0,
+            ending: None,
+        };
+        director.settle();
+        director
+    }
+
+    /// Takes the sum of all nodes' reports.
+    pub fn handle_report(&mut self, report: Report, now: Duration) {
+        (self.fullest, self.loading) = (report.fullest, report.loading);
+        self.crew.set_slow(&report.claims.slow);
+        self.dealer.handle_claims(report.claims, now);
+        if report.stop {
+            // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
+            self.ending.get_or_insert(Halt::Stopped);
+        }
+        if let Some(failure) = report.failure {
+            self.ending.get_or_insert(Halt::Failed(failure));
+        }
+        self.handle_save(report.save);
+        self.handle_step(report.step, now);
+    }
+
+    /// Gives the orders that answer the last report.
+    pub fn poll_orders(&mut self, now: Duration) -> Orders {
+        // What nodes forget comes back in the next report, and nothing is planned without it.
+        let forgetting = self.commands.iter().any(|command| matches!(command, Command::Forget(_)));
+        if self.is_settled() && !forgetting {
+            self.start_work(now);
+            self.start_save(now);
+        }
+        let relief_due = matches!(&self.work, Work::Wave(wave) if wave.frees_memory());
+        let mut deal = self.dealer.poll_deal(self.ending.is_some());
+        (deal.pace.relief_due, deal.pace.slow_excused) = (relief_due, self.crew.has_slow());
+        Orders { deal, commands: mem::take(&mut self.commands) }
+    }
+
+    /// Gives the next thing to do on storage, unless the last one is still under way.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        if self.awaiting_outcome {
+            return None;
+        }
+        let effect = match self.changes.pop_front() {
+            Some(change) => {
+                let superseded = self.ledger.apply(change.clone());
+                Effect::Commit { change, progress: self.standing(), superseded }
+            }
+            None => self.effect.take()?,
+        };
+        self.awaiting_outcome = true;
+        Some(effect)
+    }
+
+    /// Takes what came of the last effect.
+    pub fn handle_outcome(&mut self, outcome: Outcome) {
+        self.awaiting_outcome = false;
+        match (outcome, &self.work) {
+            (Outcome::Committed, _) => self.settle(),
+            (Outcome::Staged(chores), &Work::Staging(phase)) => {
+                let chores = self.crew.spread(chores);
+                self.commands.push(Command::Step(Step::Assemble { phase, chores }));
+                self.work = Work::Assembling(Box::default());
+            }
+            (Outcome::Staged(_), _) => {}
+        }
+    }
+
+    /// Where the job stands. Only what is durable counts as saved.
+    pub fn progress(&self) -> Progress {
+        let activity = match &self.work {
+            _ if self.ending.is_some() => "saving before it stops".to_owned(),
+            _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
+            Work::Wave(wave) => wave.activity(self.crew.nodes()),
+            Work::Staging(_) | Work::Assembling(_) | Work::Over => "writing the output".to_owned(),
+            _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
+            _ => "mapping".to_owned(),
+        };
+        Progress { done_tasks: self.dealer.done().len(), activity, ..self.announced.clone() }
+    }
+
+    /// Whether a new epoch would throw away more than a save.
+    pub fn is_busy(&self) -> bool {
+        !matches!(self.work, Work::Nothing) || !self.is_settled()
+    }
+
+    /// Whether the ledger is just what is durable.
+    fn is_settled(&self) -> bool {
+        !self.awaiting_outcome && self.changes.is_empty()
+    }
+
+    fn standing(&self) -> Progress {
+        Progress {
+            saved_phases: self.ledger.phases(),
+            saved_tasks: self.ledger.saved_tasks().len(),
+            total_tasks: self.ledger.shape().tasks().len(),
+            ..self.progress()
+        }
+    }
+
+    /// Tells everyone what has become durable.
+    fn settle(&mut self) {
+        let saved = self.ledger.saved_tasks();
+        self.dealer.handle_saved(&saved);
+        self.announced = self.standing();
+        let consumed =
+            self.ledger.shape().stages().map(|stage| self.ledger.consumed(stage)).collect();
+        self.commands.push(Command::Settle { saved, consumed });
+    }
+
+    fn start_save(&mut self, now: Duration) {
+        if self.save.is_some() || matches!(self.work, Work::Over) {
+            return;
+        }
+        let held = self.dealer.held();
+        let needed = match &self.work {
+            Work::Wave(wave) => wave.is_partial() && held.meets(wave.unsaved()),
+            Work::AwaitingSave(..) => true,
+            _ => false,
+        };
+        let due = self.dealer.oldest_held().is_some_and(|since| now - since >= self.save_every);
+        if !held.is_empty() && (needed || due || self.ending.is_some()) {
+            self.save = Some((held.clone(), Answer::default()));
+            self.commands.push(Command::Save(self.phase.advance()));
+        } else if let Some(halt) = self.ending.clone() {
+            self.halt(halt);
+        }
+    }
+
+    fn handle_save(&mut self, answer: Answer) {
+        let Some((_, answers)) = &mut self.save else { return };
+        answers.add(answer, 0);
+        let nodes = self.crew.nodes();
+        let Some((tasks, answers)) = self.save.take_if(|(_, answers)| answers.nodes >= nodes)
+        else {
+            return;
+        };
+        if let Some(failure) = answers.failure {
+            let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
+            self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
+        } else if answers.used_exactly(&tasks) {
+            self.changes.push_back(Change::Mapped { tasks, deposit: answers.deposit });
+        } else {
+            self.halt(audit_failed("the tasks of a save"));
+        }
+    }
+
+    fn start_work(&mut self, now: Duration) {
+        match mem::replace(&mut self.work, Work::Nothing) {
+            Work::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
+                self.changes.push_back(change);
+            }
+            Work::Nothing if self.ledger.is_finished() => {
+                let (phase, parts) = (self.phase.advance(), self.ledger.parts().to_vec());
+                self.effect = Some(Effect::Stage { phase, parts, fresh: self.fresh_parts });
+                self.work = Work::Staging(phase);
+            }
+            Work::Nothing if self.ending.is_none() => {
+                if let Some((stage, groups)) = self.ripe_groups(now) {
+                    let (wave, step) = Wave::start(
+                        stage,
+                        groups,
+                        &self.ledger,
+                        self.dealer.held(),
+                        &self.crew,
+                        now,
+                    );
+                    self.commands.push(Command::Step(step));
+                    (self.work, self.last_wave) = (Work::Wave(Box::new(wave)), now);
+                }
+            }
+            unchanged => self.work = unchanged,
+        }
+    }
+
+    /// The groups to reduce now, if any.
+    fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
+        let (shape, done) = (self.ledger.shape(), self.dealer.done());
+        // Waves cost little but their files, and a group reduced in time need never be saved.
+        let time_for_one = done.covers(&shape.tasks())
+            || self.fullest >= CROWDED
+            || now - self.last_wave >= self.save_every / 4;
+        shape.stages().find_map(|stage| {
+            if let Some((group, _)) = self.ledger.open(stage) {
+                return Some((stage, group.into()));
+            }
+            let ready =
+                if stage == Stage::FIRST { done.clone() } else { self.ledger.covered(stage) };
+            let groups = shape.groups_within(stage, &ready).minus(&self.ledger.reduced(stage));
+            (time_for_one && !groups.is_empty()).then_some((stage, groups))
+        })
+    }
+
+    fn handle_step(&mut self, answer: Answer, now: Duration) {
+        if let Some(failure) = answer.failure {
+            // The step then never ends. What is finished is saved, and the launch halts.
+            self.ending.get_or_insert(Halt::Failed(failure));
+            return;
+        }
+        let answers = match &mut self.work {
+            Work::Wave(wave) => &mut wave.answers,
+            Work::Assembling(answers) => &mut **answers,
+            _ => return,
+        };
+        answers.add(answer, now.as_nanos() as u64);
+        if answers.nodes < self.crew.nodes() {
+            return;
+        }
+        let answers = mem::take(answers);
+        match mem::replace(&mut self.work, Work::Nothing) {
+            _ if !answers.damaged.is_empty() => self.repair(answers.damaged),
+            Work::Wave(mut wave) => {
+                match wave.advance(answers, &self.ledger, &self.crew, &mut self.phase, now) {
+                    Next::Step(step) => {
+                        self.commands.push(Command::Step(step));
+                        self.work = Work::Wave(wave);
+                    }
+                    Next::Commit(reduced) => {
+                        self.fresh_parts = reduced.parts.len();
+                        let change = Change::Reduced(reduced);
+                        if wave.is_partial() {
+                            self.work = Work::AwaitingSave(change, wave.unsaved().clone());
+                        } else {
+                            self.changes.push_back(change);
+                        }
+                    }
+                    Next::AuditFailed(what) => self.halt(audit_failed(what)),
+                }
+            }
+            _ => {
+                self.effect =
+                    Some(Effect::Seal { files: answers.assembled, progress: self.standing() });
+                self.work = Work::Over;
+            }
+        }
+    }
+
+    /// Has whatever lay in damaged files made again.
+    fn repair(&mut self, damaged: Vec<(String, String)>) {
+        self.repairs += 1;
+        if self.repairs > MAX_REPAIRS {
+            let problem = &damaged[0].1;
+            return self.halt(Halt::Failed(format!(
+                "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
+            )));
+        }
+        let mut files: Vec<_> = damaged.into_iter().map(|(file, _)| file).collect();
+        files.sort();
+        files.dedup();
+        self.commands.push(Command::Forget(files.clone()));
+        self.changes.push_back(Change::Discarded(files));
+    }
+
+    fn halt(&mut self, halt: Halt) {
+        if !matches!(self.work, Work::Over) {
+            self.ending = Some(halt.clone());
+            (self.effect, self.work) = (Some(Effect::Halt(halt)), Work::Over);
+        }
+    }
+}
+
+fn audit_failed(what: &str) -> Halt {
+    Halt::Failed(format!(
+        "the audit of {what} failed, so nothing of it was saved; run the same command again, and report this"
+    ))
+}

@@ -1,0 +1,87 @@
+//! The nodes of an epoch, as the leader shares work among them.
+
+use std::collections::{BTreeSet, HashMap};
+
+use logstep_collective::view::{NodeId, Rank, View};
+
+use crate::budget::Budget;
+
+/// The nodes of an epoch.
+pub struct Crew {
+    ranks: HashMap<NodeId, Rank>,
+    /// Worker threads, by rank.
+    threads: Vec<u16>,
+    /// The least that any one thread's share of a node can receive without spilling.
+    bytes_a_reducer: u64,
+    /// The least that any node has for sketches and plans.
+    plan_bytes: usize,
+    slow: BTreeSet<Rank>,
+}
+
+impl Crew {
+    /// The members of a view.
+    pub fn of(view: &View) -> Self {
+        let budgets = || view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
+        Self {
+            ranks: view.node_ids().zip((0..).map(Rank)).collect(),
+            threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
+            bytes_a_reducer: budgets()
+                .map(|budget| (budget.inbox / budget.threads) as u64)
+                .min()
+                .unwrap_or(0),
+            plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
+            slow: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn nodes(&self) -> u32 {
+        self.threads.len() as u32
+    }
+
+    pub(super) fn threads(&self) -> u64 {
+        self.threads.iter().copied().map(u64::from).sum()
+    }
+
+    pub(super) fn bytes_a_reducer(&self) -> u64 {
+        self.bytes_a_reducer
+    }
+
+    pub(super) fn plan_bytes(&self) -> usize {
+        self.plan_bytes
+    }
+
+    pub(super) fn rank_of(&self, node: NodeId) -> Option<Rank> {
+        self.ranks.get(&node).copied()
+    }
+
+    /// If many nodes seem slow, it is their tasks that differ.
+    pub(super) fn set_slow(&mut self, slow: &[Rank]) {
+        let few = slow.len() * 8 <= self.threads.len();
+        self.slow = slow.iter().copied().filter(|_| few).collect();
+    }
+
+    pub(super) fn has_slow(&self) -> bool {
+        !self.slow.is_empty()
+    }
+
+    /// A rank for each thread that is to reduce, ascending.
+    pub(super) fn reducers(&self) -> Vec<Rank> {
+        let threads = |rank: Rank| std::iter::repeat_n(rank, self.threads[rank.index()].into());
+        self.able().flat_map(threads).collect()
+    }
+
+    /// Gives out work evenly, in runs of consecutive items.
+    pub(super) fn spread<T>(&self, items: Vec<T>) -> Vec<(Rank, T)> {
+        let (able, count): (Vec<_>, _) = (self.able().collect(), items.len());
+        items
+            .into_iter()
+            .enumerate()
+            .map(|(at, item)| (able[at * able.len() / count], item))
+            .collect()
+    }
+
+    /// Everyone waits for the last reducer, so a slow node is left to map.
+    fn able(&self) -> impl Iterator<Item = Rank> {
+        (0..self.nodes()).map(Rank).filter(|rank| !self.slow.contains(rank))
+    }
+}

@@ -1,0 +1,201 @@
+//! One wave: as many keys as the cluster's memory holds, taken from survey to reduced.
+
+use std::{mem, time::Duration};
+
+use logstep_store::{ranges::RangeSet, run::Resolution};
+
+use super::{Crew, cuts};
+use crate::{
+    job::Stage,
+    ledger::Ledger,
+    protocol::{
+        orders::{Phase, Scope, Step},
+        report::Answer,
+        saved::{Reduced, SavedPiece, WaveMeasures},
+    },
+};
+
+/// Samples in the leader's sketch, about. Ranges are even to within one over the root of the
+/// samples that each gets.
+const SAMPLES: u64 = 1 << 18;
+
+/// Loads kept for the report.
+const LOADS: usize = 129;
+
+pub struct Wave {
+    /// To the step under way.
+    pub answers: Answer,
+    step: Kind,
+    scope: Scope,
+    /// Whether it covers only part of a group, to its end or not.
+    partial: bool,
+    /// Where the next wave goes on in that group.
+    until: Option<Vec<u8>>,
+    unsaved: RangeSet,
+    since: Duration,
+    measures: WaveMeasures,
+}
+
+/// What follows a step that every node has answered.
+pub enum Next {
+    Step(Step),
+    Commit(Box<Reduced>),
+    AuditFailed(&'static str),
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Survey,
+    Sample,
+    Shuffle,
+    Reduce,
+}
+
+impl Wave {
+    /// Starts on some complete groups, of which it may take only the first few or a part.
+    pub fn start(
+        stage: Stage,
+        groups: RangeSet,
+        ledger: &Ledger,
+        held: &RangeSet,
+        crew: &Crew,
+        now: Duration,
+    ) -> (Self, Step) {
+        let units = ledger.shape().units_of(stage, &groups);
+        let mut keys = ledger.shape().keys_of(stage, &groups);
+        if let Some((_, key)) = ledger.open(stage) {
+            keys.from = key.to_vec();
+        }
+        let scope = Scope { stage, groups, keys };
+        let unsaved = if stage == Stage::FIRST { held.within(&units) } else { RangeSet::default() };
+
+        let (mut saved, mut orphans) = (Vec::new(), Vec::new());
+        for piece in ledger.deposit(stage).pieces.iter().filter(|piece| piece.units.meets(&units)) {
+            let piece = SavedPiece { units: piece.units.within(&units), ..piece.clone() };
+            match crew.rank_of(piece.writer) {
+                Some(rank) => saved.push((rank, piece)),
+                None => orphans.push(piece),
+            }
+        }
+        saved.extend(crew.spread(orphans));
+
+        let step = Step::Survey { scope: scope.clone(), unsaved: unsaved.clone(), saved };
+        let measures = WaveMeasures { nodes: crew.nodes(), ..WaveMeasures::default() };
+        let answers = Answer::default();
+        (
+            Self {
+                answers,
+                step: Kind::Survey,
+                scope,
+                partial: false,
+                until: None,
+                unsaved,
+                since: now,
+                measures,
+            },
+            step,
+        )
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.partial
+    }
+
+    /// The tasks that it reads from nodes' hands.
+    pub fn unsaved(&self) -> &RangeSet {
+        &self.unsaved
+    }
+
+    pub fn frees_memory(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    pub fn activity(&self, nodes: u32) -> String {
+        let doing = match self.step {
+            Kind::Survey | Kind::Sample => "planning",
+            Kind::Shuffle => "shuffling",
+            Kind::Reduce => "reducing",
+        };
+        let (stage, waiting) =
+            (self.scope.stage.next().0, nodes.saturating_sub(self.answers.nodes));
+        format!("{doing} stage {stage} on {waiting} of {nodes} nodes")
+    }
+
+    pub fn advance(
+        &mut self,
+        answers: Answer,
+        ledger: &Ledger,
+        crew: &Crew,
+        phase: &mut Phase,
+        now: Duration,
+    ) -> Next {
+        let took = now - mem::replace(&mut self.since, now);
+        match self.step {
+            Kind::Survey if !answers.used_exactly(&self.unsaved) => {
+                Next::AuditFailed("the tasks of a wave")
+            }
+            Kind::Survey => {
+                (self.step, self.measures.planning) = (Kind::Sample, took);
+                Next::Step(self.narrow(&answers, ledger, crew))
+            }
+            Kind::Sample => {
+                self.step = Kind::Shuffle;
+                self.measures.planning += took;
+                let cuts = cuts::ranges(&answers.sketch, &self.scope.keys.from, &crew.reducers());
+                let bytes_per_pair = answers.sketch.weight() / u64::from(crew.nodes()).pow(2);
+                Next::Step(Step::Shuffle { cuts, bytes_per_pair })
+            }
+            Kind::Shuffle if answers.sent != answers.received => Next::AuditFailed("a shuffle"),
+            Kind::Shuffle => {
+                (self.step, self.measures.shuffling) = (Kind::Reduce, took);
+                self.measure(answers.loads);
+                // `wc -l` has something to say about nothing.
+                let even_if_empty =
+                    self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
+                Next::Step(Step::Reduce { phase: phase.advance(), even_if_empty })
+            }
+            Kind::Reduce => {
+                let Answer { deposit, mut parts, .. } = answers;
+                parts.sort_by_key(|part| part.place);
+                let measures = WaveMeasures { reducing: took, ..mem::take(&mut self.measures) };
+                let (stage, groups, until) =
+                    (self.scope.stage, self.scope.groups.clone(), self.until.take());
+                Next::Commit(Box::new(Reduced { stage, groups, until, deposit, parts, measures }))
+            }
+        }
+    }
+
+    /// Keeps to the keys that fit, and to whole groups if any does.
+    fn narrow(&mut self, survey: &Answer, ledger: &Ledger, crew: &Crew) -> Step {
+        let (shape, stage) = (ledger.shape(), self.scope.stage);
+        let reducers = crew.reducers().len() as u64;
+        // Ranges come out uneven, and a full inbox costs a trip through storage.
+        let share = crew.bytes_a_reducer() / 10 * 7;
+        if let Some(end) = cuts::wave_end(&survey.sketch, reducers * share, share) {
+            let cut_group = shape.group_of_key(stage, &end);
+            let whole = self.scope.groups.within(&(0..cut_group).into());
+            if whole.is_empty() {
+                (self.scope.groups, self.partial) = (cut_group.into(), true);
+                (self.scope.keys.to, self.until) = (Some(end.clone()), Some(end));
+            } else {
+                self.scope.keys.to = shape.keys_of(stage, &whole).to;
+                self.scope.groups = whole;
+            }
+            self.unsaved = self.unsaved.within(&shape.units_of(stage, &self.scope.groups));
+        }
+        let bytes = survey.sketch.filter(|key| self.scope.keys.contains(key)).weight();
+        let stride = bytes / (reducers * (SAMPLES / reducers).clamp(32, 512));
+        Step::Sample(
+            self.scope.clone(),
+            Resolution { stride, max_bytes: (crew.plan_bytes() / 2) as u32 },
+        )
+    }
+
+    fn measure(&mut self, mut loads: Vec<u64>) {
+        loads.sort_unstable();
+        self.measures.bytes = loads.iter().fold(0, |sum, &load| sum.saturating_add(load));
+        let kept = loads.len().min(LOADS);
+        self.measures.loads =
+            (0..kept).map(|at| loads[at * (loads.len() - 1) / (kept - 1).max(1)]).collect();
+    }
+}

@@ -1,0 +1,130 @@
+//! Where a job's files lie, what they are called, and when they may be deleted.
+//!
+//! Every name starts with the epoch in which its file was made, and is never used twice. So a node
+//! that wakes late can write only files that no record will name, and delete only those that were
+//! past use when it fell asleep.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use logstep_collective::view::{Epoch, HostId, NodeId, View};
+use logstep_store::{
+    run::{Folder, Traffic},
+    storage::sync_dir,
+};
+
+use crate::{parallel, protocol::orders::Phase};
+
+/// The two folders that a job writes in.
+#[derive(Clone)]
+pub struct Folders {
+    /// Runs, spills, and the parts of a joined file.
+    pub runs: Folder,
+    /// Parts that will be linked into the output, and the folder that will become it. It is on the
+    /// output's file system.
+    pub out: Folder,
+}
+
+/// What a file of one node's own holds.
+#[derive(Clone, Copy)]
+pub enum Own {
+    /// A run that did not fit in memory.
+    Spill,
+    /// Large pairs.
+    Large,
+    /// A part of the output.
+    Part,
+}
+
+impl Folders {
+    pub fn new(state: &Path, out: &Path, traffic: Arc<Traffic>) -> Self {
+        Self {
+            runs: Folder::new(&state.join("runs"), traffic.clone()),
+            out: Folder::new(out, traffic),
+        }
+    }
+
+    pub fn create(&self) -> Result<()> {
+        self.paths().into_iter().try_for_each(|path| {
+            let made =
+                fs::create_dir_all(path).and_then(|()| path.parent().map_or(Ok(()), sync_dir));
+            made.with_context(|| format!("cannot create {}", path.display()))
+        })
+    }
+
+    /// Makes the names of new files durable. Their writers have done so for their bytes.
+    pub fn sync(&self) -> Result<()> {
+        let sync =
+            |path: &Path| sync_dir(path).with_context(|| format!("cannot sync {}", path.display()));
+        self.paths().into_iter().try_for_each(sync)
+    }
+
+    /// Deletes files of pairs that a durable record has superseded.
+    pub fn delete(&self, runs: &[String]) {
+        parallel::map(runs, |name| _ = fs::remove_file(self.runs.path().join(name)));
+    }
+
+    /// Deletes what earlier epochs left that is not `saved` at the start of this one, and that none
+    /// of its members can still be holding.
+    pub fn sweep(&self, view: &View, saved: &BTreeSet<String>) {
+        let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
+        self.delete_if(|name| {
+            let mut fields = name.split('-');
+            let old = fields
+                .next()
+                .and_then(|epoch| epoch.parse().ok())
+                .is_some_and(|e| Epoch(e) < view.epoch);
+            let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
+            let held =
+                outlives_epochs && fields.next().is_some_and(|writer| members.contains(writer));
+            old && !held && !saved.contains(name)
+        });
+    }
+
+    /// Deletes both folders, once the output is in place.
+    pub fn remove(&self) {
+        self.delete_if(|_| true);
+        self.paths().into_iter().for_each(|path| _ = fs::remove_dir_all(path));
+    }
+
+    /// A failure here costs only space, and the next sweep tries again.
+    fn delete_if(&self, doomed: impl Fn(&str) -> bool) {
+        let entries = self.paths().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        let paths: Vec<PathBuf> = entries
+            .filter(|entry| entry.file_name().to_str().is_some_and(&doomed))
+            .map(|e| e.path())
+            .collect();
+        parallel::map(&paths, |path| {
+            _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path))
+        });
+    }
+
+    fn paths(&self) -> [&Path; 2] {
+        [self.runs.path(), self.out.path()]
+    }
+}
+
+/// The file that all nodes of a host write in one phase.
+pub fn pack_name(epoch: Epoch, phase: Phase, host: HostId) -> String {
+    format!("{epoch}-{phase}-{host}.pack")
+}
+
+/// The file that a node numbers `serial`.
+pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
+    let extension = match kind {
+        Own::Spill => "spill",
+        Own::Large => "large",
+        Own::Part => "part",
+    };
+    format!("{epoch}-{node}-{serial}.{extension}")
+}
+
+/// The folder that will become the output if this phase gets that far.
+pub fn staging_name(epoch: Epoch, phase: Phase) -> String {
+    format!("{epoch}-{phase}.staging")
+}

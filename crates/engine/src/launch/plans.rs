@@ -1,0 +1,113 @@
+//! The files that a launch's plan is kept in.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use logstep_store::storage::sync_dir;
+use memmap2::Mmap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    job::{FileStamp, Input, Layout},
+    protocol::record::SharedFile,
+    shape::Shape,
+};
+
+/// The blueprint's name among the shared files.
+pub const SHARED_NAME: &str = ".logstep-plan";
+
+/// What every node needs of the plan. It travels as a shared file, followed by the job's own data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Blueprint {
+    pub shape: Shape,
+    pub combine: bool,
+    pub layout: Layout,
+    /// See [`Folders::out`](crate::files::Folders::out).
+    pub out: PathBuf,
+}
+
+/// What the saved work of a launch depends on. Only a later launch reads it.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    pub shape: Shape,
+    pub inputs: Vec<Input>,
+}
+
+/// The job's own data, in the host's one copy.
+pub struct PlanData {
+    file: Mmap,
+    start: usize,
+}
+
+/// Makes both files of a launch durable, and gives the one to be shared.
+pub fn write(
+    state: &Path,
+    launch: u64,
+    basis: &Basis,
+    blueprint: &Blueprint,
+    data: &[u8],
+) -> Result<SharedFile> {
+    let (folder, path) = (state.join("plans"), path_of(state, launch, "blueprint"));
+    let write_both = || {
+        fs::create_dir_all(&folder)?;
+        write_checked(&path_of(state, launch, "basis"), basis, &[])?;
+        write_checked(&path, blueprint, data)?;
+        sync_dir(&folder)?;
+        anyhow::Ok(sync_dir(state)?)
+    };
+    write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp: FileStamp::of(&path)?, path })
+}
+
+pub fn read_basis(state: &Path, launch: u64) -> Result<Basis> {
+    let path = path_of(state, launch, "basis");
+    let read = || decode(&fs::read(&path)?).map(|(basis, _)| basis);
+    read().with_context(|| {
+        format!("cannot read {}: restore it, or remove the state folder", path.display())
+    })
+}
+
+/// Opens the blueprint in a host's folder of shared files.
+pub fn open_blueprint(shared_dir: &Path) -> Result<(Blueprint, PlanData)> {
+    let path = shared_dir.join(SHARED_NAME);
+    let open = || {
+        #[expect(unsafe_code)]
+        // SAFETY: the name leads to a sealed memfd, which can neither change nor shrink.
+        let file = unsafe { Mmap::map(&File::open(&path)?) }?;
+        let (blueprint, data) = decode(&file)?;
+        let start = file.len() - data.len();
+        anyhow::Ok((blueprint, PlanData { file, start }))
+    };
+    open().with_context(|| format!("cannot read the plan {}", path.display()))
+}
+
+impl AsRef<[u8]> for PlanData {
+    fn as_ref(&self) -> &[u8] {
+        &self.file[self.start..]
+    }
+}
+
+fn path_of(state: &Path, launch: u64, extension: &str) -> PathBuf {
+    state.join(format!("plans/{launch:016x}.{extension}"))
+}
+
+fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> {
+    let mut bytes = postcard::to_stdvec(head)?;
+    bytes.extend_from_slice(rest);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.rotate_right(8);
+    let mut file = File::create_new(path)?;
+    file.write_all(&bytes)?;
+    Ok(file.sync_all()?)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    let checked =
+        bytes.split_first_chunk().filter(|(sum, rest)| **sum == xxh3_64(rest).to_le_bytes());
+    Ok(postcard::take_from_bytes(checked.context("it is damaged")?.1)?)
+}

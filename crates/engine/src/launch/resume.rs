@@ -1,0 +1,129 @@
+//! Whether saved work is still good under a new plan.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Result, bail};
+use logstep_store::ranges::RangeSet;
+
+use super::plans::{self, Basis};
+use crate::{
+    history::History,
+    job::{Input, Stage},
+    ledger::Ledger,
+    protocol::record::Record,
+};
+
+/// Differences that a refusal spells out.
+const SHOWN: usize = 5;
+
+/// Refuses a plan under which anything saved in the log's first `records` would have come out
+/// differently. Inputs that no saved task has read may change, which is how a bad file is mended.
+pub fn check(state: &Path, history: &History, records: u64, new: &Basis) -> Result<()> {
+    let Some(launch) = last_launch_to_save(history, records)? else { return Ok(()) };
+    let old = plans::read_basis(state, launch)?;
+    if old == *new {
+        return Ok(());
+    }
+    let mut ledger = Ledger::new(old.shape.clone());
+    history.replay(0..records, |record| {
+        if let Record::Phase(phase) = record {
+            ledger.apply(phase.change);
+        }
+    })?;
+    let mut differences = changed_inputs(&old.inputs, &new.inputs, &ledger);
+    if differences.is_empty() && !is_numbered_alike(&ledger, new) {
+        differences.push("the input is cut into other tasks or groups than it was".to_owned());
+    }
+    refuse(state, differences)
+}
+
+/// Fails unless there are no differences.
+pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
+    if differences.is_empty() {
+        return Ok(());
+    }
+    if differences.len() > SHOWN {
+        let more = differences.split_off(SHOWN).len();
+        differences.push(format!("and {more} more"));
+    }
+    bail!(
+        "cannot resume from {}, because the job has changed:\n  {}\n\
+         Undo that, or start again with another --output and --state, or with that folder removed.",
+        state.display(),
+        differences.join("\n  ")
+    )
+}
+
+/// Each launch was checked against the one before, so the last that saved anything speaks for all.
+fn last_launch_to_save(history: &History, records: u64) -> Result<Option<u64>> {
+    let mut saved = false;
+    for position in (0..records).rev() {
+        match history.read(position)? {
+            Record::Phase(_) | Record::Sealed(_) => saved = true,
+            Record::Epoch(opening) if saved => return Ok(Some(opening.launch.id)),
+            Record::Epoch(_) | Record::Halt(_) => {}
+        }
+    }
+    Ok(None)
+}
+
+fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> {
+    fn by_name(inputs: &[Input]) -> HashMap<&str, (&str, RangeSet)> {
+        inputs.iter().fold(HashMap::new(), |mut named, input| {
+            let (_, tasks) =
+                named.entry(&input.name).or_insert((&input.version, RangeSet::default()));
+            tasks.add(&input.tasks.clone().into());
+            named
+        })
+    }
+    // Once keys of all groups have been reduced together, saved work depends on every input.
+    let last_started = ledger.is_finished() || !ledger.parts().is_empty();
+    let saved = if last_started { (0..u64::MAX).into() } else { ledger.saved_tasks() };
+    let (was, is) = (by_name(old), by_name(new));
+    let (mut changed, mut moved) = (Vec::new(), Vec::new());
+    for (name, (version, tasks)) in was.iter().filter(|(_, (_, tasks))| tasks.meets(&saved)) {
+        match is.get(name) {
+            None => changed.push(format!("{name} is no longer an input")),
+            Some((now, _)) if now != version => {
+                changed.push(format!("{name} was {version}, and is now {now}"))
+            }
+            Some((_, now)) if now.within(&saved) != tasks.within(&saved) => {
+                moved.push(format!("{name} has another place among the inputs"));
+            }
+            Some(_) => {}
+        }
+    }
+    for (name, (version, _)) in is.iter().filter(|(_, (_, tasks))| tasks.meets(&saved)) {
+        match was.get(name) {
+            None => changed.push(format!("{name} is a new input")),
+            Some((_, tasks)) if tasks.meets(&saved) => {}
+            Some((then, _)) if then != version => {
+                changed.push(format!("{name} was {then}, and is now {version}"))
+            }
+            Some(_) => moved.push(format!("{name} has another place among the inputs")),
+        }
+    }
+    changed.sort();
+    moved.sort();
+    // Inputs usually move because another has changed.
+    if changed.is_empty() { moved } else { changed }
+}
+
+/// Whether saved tasks are in the same groups, and groups that have been reduced have no others.
+fn is_numbered_alike(ledger: &Ledger, new: &Basis) -> bool {
+    let (old, new, first) = (ledger.shape(), &new.shape, Stage::FIRST);
+    let started = |stage| ledger.open(stage).is_some() || !ledger.reduced(stage).is_empty();
+    if old.stages().any(|stage| started(stage) && !old.has_prefix(stage)) {
+        return old == new;
+    }
+    let (saved, mut reduced) = (ledger.saved_tasks(), ledger.reduced(first));
+    reduced.add(&ledger.open(first).map(|(group, _)| group.into()).unwrap_or_default());
+    let alike = |group: u64| {
+        let (was, is) = (old.units_of(first, &group.into()), new.units_of(first, &group.into()));
+        if reduced.contains(group) { was == is } else { was.within(&saved) == is.within(&saved) }
+    };
+    old.stages().eq(new.stages())
+        && (saved.is_empty() && reduced.is_empty()
+            || old.has_prefix(first) == new.has_prefix(first))
+        && old.groups_fed_by(first, &saved).plus(&reduced).iter().all(alike)
+}

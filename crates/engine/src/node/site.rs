@@ -1,0 +1,176 @@
+//! What a node knows from its start, and its line to its host.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+};
+
+use logstep_collective::view::{Epoch, NodeId};
+use logstep_store::run::{Space, Traffic};
+use tokio::sync::{Notify, SetOnce, mpsc::UnboundedSender};
+
+use super::{holdings::Holdings, leader::Books, mapper::Mapper, workshop::Workshop};
+use crate::{
+    Assignment,
+    budget::Budget,
+    files::{self, Own},
+    protocol::{
+        local::{ToHost, Welcome},
+        usage::Usage,
+    },
+};
+
+/// The parts of a node that outlive epochs, shared by all its threads.
+pub struct Site {
+    pub assignment: Assignment,
+    pub id: NodeId,
+    pub memory_bytes: u64,
+    pub budget: Budget,
+    pub mapper: Mapper,
+    pub holdings: Holdings,
+    pub books: Mutex<Option<Books>>,
+    /// Set once the host has the shared files.
+    pub workshop: SetOnce<Arc<Workshop>>,
+    /// Tells the event loop that it may have something to report.
+    pub news: Notify,
+    pub traffic: Arc<Traffic>,
+    host_name: String,
+    to_host: UnboundedSender<ToHost>,
+    reservations: Mutex<VecDeque<mpsc::Sender<u64>>>,
+    epoch: AtomicU32,
+    files_made: AtomicU64,
+    stop: AtomicBool,
+    failure: Mutex<Option<String>>,
+    usage: Mutex<Usage>,
+}
+
+impl Site {
+    pub fn new(
+        assignment: Assignment,
+        welcome: &Welcome,
+        to_host: UnboundedSender<ToHost>,
+    ) -> Self {
+        let budget = Budget::new(welcome.memory_bytes, welcome.threads);
+        Self {
+            id: welcome.id,
+            memory_bytes: welcome.memory_bytes,
+            budget,
+            mapper: Mapper::new(budget.threads, assignment.options.suspect_after),
+            holdings: Holdings::new(budget.holdings),
+            books: Mutex::default(),
+            workshop: SetOnce::new(),
+            news: Notify::new(),
+            traffic: Arc::default(),
+            host_name: welcome.host_name.clone(),
+            to_host,
+            reservations: Mutex::default(),
+            epoch: AtomicU32::new(0),
+            files_made: AtomicU64::new(0),
+            stop: AtomicBool::new(false),
+            failure: Mutex::default(),
+            usage: Mutex::default(),
+            assignment,
+        }
+    }
+
+    pub fn tell_host(&self, message: ToHost) {
+        // With the host gone, this process is about to end.
+        let _ = self.to_host.send(message);
+    }
+
+    pub fn enter(&self, epoch: Epoch) {
+        self.epoch.store(epoch.0, Relaxed);
+        self.mapper.handle_epoch();
+    }
+
+    /// A name for a new file of this node's own.
+    pub fn file_name(&self, kind: Own) -> String {
+        let epoch = Epoch(self.epoch.load(Relaxed));
+        files::own_name(epoch, self.id, self.files_made.fetch_add(1, Relaxed), kind)
+    }
+
+    /// Room in a file that the host's nodes share, as the host hands it out.
+    pub fn space_in(self: &Arc<Self>, file: String) -> Space {
+        let site = self.clone();
+        Arc::new(move |bytes| {
+            let (answer, answered) = mpsc::channel();
+            // Held while asking, since answers come in the order of the questions.
+            let mut waiting = lock(&site.reservations);
+            waiting.push_back(answer);
+            site.tell_host(ToHost::Reserve { file: file.clone(), bytes });
+            drop(waiting);
+            answered.recv().map_err(io::Error::other)
+        })
+    }
+
+    pub fn handle_reserved(&self, offset: u64) {
+        if let Some(answer) = lock(&self.reservations).pop_front() {
+            let _ = answer.send(offset);
+        }
+    }
+
+    pub fn request_stop(&self) {
+        self.stop.store(true, Relaxed);
+        self.news.notify_one();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.load(Relaxed)
+    }
+
+    /// Notes that the job cannot go on. Every leader is told until one has halted it.
+    pub fn fail(&self, error: &anyhow::Error) {
+        lock(&self.failure).get_or_insert(self.describe(error));
+        self.news.notify_one();
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        lock(&self.failure).clone()
+    }
+
+    /// An error for the user, who needs to know where it happened.
+    pub fn describe(&self, error: &anyhow::Error) -> String {
+        format!("node {} on {}: {error:#}", self.id.serial, self.host_name)
+    }
+
+    /// What is to be added to the next report.
+    pub fn usage(&self) -> MutexGuard<'_, Usage> {
+        lock(&self.usage)
+    }
+
+    /// Notes the process's private resident memory, if it is the most so far.
+    pub fn measure_memory(&self) {
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let mut pages = statm.split(' ').skip(1).map(|pages| pages.parse::<u64>().unwrap_or(0));
+        let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+        let bytes = resident.saturating_sub(shared) * rustix::param::page_size() as u64;
+        self.usage().add(Usage { peak_node_memory_bytes: bytes, ..Usage::default() });
+    }
+
+    /// What the node has used since this was last asked.
+    pub fn take_usage(&self) -> Usage {
+        let by_job = self.workshop.get().map_or(0, |workshop| workshop.node.take_read_bytes());
+        let mut usage = std::mem::take(&mut *self.usage());
+        usage.storage_read_bytes += by_job + self.traffic.read.swap(0, Relaxed);
+        usage.storage_written_bytes += self.traffic.written.swap(0, Relaxed);
+        usage
+    }
+}
+
+/// A panic ends the process, so no lock stays poisoned for long.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs blocking work off the event loop. It starts at once, and goes on if the result is dropped.
+pub fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let thread = tokio::task::spawn_blocking(work);
+    async { thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+}

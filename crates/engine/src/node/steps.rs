@@ -1,0 +1,180 @@
+//! A node's part in waves and in assembling the output, one step after another.
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result};
+use logstep_collective::view::{Epoch, Rank};
+use logstep_net::{Mesh, MeshError};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{self, KeyList, Resolution},
+};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use super::{
+    inbox,
+    outbox::Outbox,
+    parcel::Parcel,
+    reducer::{Delivery, Reduction},
+    site::{Site, blocking},
+    workshop::Workshop,
+};
+use crate::{
+    files,
+    job::Context,
+    output::chores,
+    protocol::{
+        orders::{Chore, Phase, Step},
+        report::Answer,
+    },
+};
+
+/// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
+pub type Order = (Step, RangeSet, Parcel);
+
+/// Takes the steps of one epoch.
+pub struct Steps {
+    workshop: Arc<Workshop>,
+    epoch: Epoch,
+    me: Rank,
+    /// Of all calls into the job. They are cancelled when the epoch ends.
+    cx: Context,
+    outbox: Option<Outbox>,
+    delivery: Option<Delivery>,
+}
+
+impl Steps {
+    pub fn new(workshop: Arc<Workshop>, epoch: Epoch, me: Rank) -> Self {
+        Self { cx: workshop.context(), workshop, epoch, me, outbox: None, delivery: None }
+    }
+
+    /// Answers each order, until a link fails.
+    pub async fn serve(
+        mut self,
+        mesh: &mut Mesh,
+        mut orders: UnboundedReceiver<Order>,
+        answers: UnboundedSender<Answer>,
+    ) -> Result<(), MeshError> {
+        let workshop = self.workshop.clone();
+        while let Some((step, tasks, unsaved)) = orders.recv().await {
+            let answer = match step {
+                Step::Survey { scope, saved, .. } => {
+                    let saved = saved
+                        .into_iter()
+                        .flat_map(|(_, piece)| workshop.site.holdings.recall(piece));
+                    self.delivery = None;
+                    self.outbox = Some(Outbox::new(saved.chain(unsaved.pieces).collect(), scope));
+                    self.sketch(tasks, None).await
+                }
+                Step::Sample(scope, resolution) => {
+                    self.outbox
+                        .iter_mut()
+                        .for_each(|outbox| outbox.narrow(scope.clone(), &workshop));
+                    self.sketch(tasks, Some(resolution)).await
+                }
+                Step::Shuffle { cuts, bytes_per_pair } => {
+                    self.shuffle(mesh, cuts, bytes_per_pair).await?
+                }
+                Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty).await,
+                Step::Assemble { phase, chores } => self.assemble(phase, chores).await,
+            };
+            let _ = answers.send(answer.unwrap_or_else(|error| failed(&workshop.site, [error])));
+            workshop.site.news.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn sketch(&mut self, tasks: RangeSet, resolution: Option<Resolution>) -> Result<Answer> {
+        let (mut outbox, workshop) =
+            (self.outbox.take().context(OUT_OF_ORDER)?, self.workshop.clone());
+        let sketched = blocking(move || {
+            let damage = outbox.load_indexes(&workshop);
+            let answer = match damage.is_empty() {
+                true => outbox.sketch(resolution, &workshop).map(|sketch| Answer {
+                    sketch,
+                    resolution,
+                    ..Answer::using(tasks)
+                }),
+                false => Ok(failed(&workshop.site, damage.into_iter().map(Into::into))),
+            };
+            (outbox, answer)
+        });
+        let (outbox, answer) = sketched.await;
+        self.outbox = Some(outbox);
+        Ok(answer?)
+    }
+
+    /// A node whose own end fails still relays for the others, and says so afterwards.
+    async fn shuffle(
+        &mut self,
+        mesh: &mut Mesh,
+        cuts: KeyList,
+        bytes_per_pair: u64,
+    ) -> Result<Result<Answer>, MeshError> {
+        let Some(outbox) = self.outbox.take() else {
+            return Ok(Err(anyhow::anyhow!(OUT_OF_ORDER)));
+        };
+        let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
+        let (me, scope) = (self.me, outbox.scope().clone());
+        let (workshop, own_cuts) = (self.workshop.clone(), cuts.clone());
+        let sent = blocking(move || outbox.send(&own_cuts, me, to_router, &workshop));
+        let workshop = self.workshop.clone();
+        let received = blocking(move || inbox::receive(from_router, &workshop));
+        let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
+
+        let pieces = sent.await.and(received.await);
+        Ok(pieces.map_err(Into::into).map(|pieces| {
+            self.delivery = Some(Delivery::new(&scope, &cuts, me, pieces));
+            let (sent, received) = (tally.sent, tally.received);
+            Answer {
+                sent,
+                received,
+                loads: vec![received.bytes],
+                ..Answer::using(RangeSet::default())
+            }
+        }))
+    }
+
+    async fn reduce(&mut self, phase: Phase, even_if_empty: bool) -> Result<Answer> {
+        let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
+        let (workshop, cx, epoch) = (self.workshop.clone(), self.cx.clone(), self.epoch);
+        blocking(move || {
+            Reduction { workshop: &workshop, cx: &cx, epoch, phase, even_if_empty }.run(delivery)
+        })
+        .await
+    }
+
+    async fn assemble(&mut self, phase: Phase, chores: Vec<(Rank, Chore)>) -> Result<Answer> {
+        let folders = self.workshop.folders.clone();
+        let staging = folders.out.child(&files::staging_name(self.epoch, phase));
+        let run = move || {
+            chores.into_iter().map(|(_, chore)| chores::run(chore, &folders, &staging)).collect()
+        };
+        let assembled: Result<_, run::Error> = blocking(run).await;
+        Ok(Answer { assembled: assembled?, ..Answer::using(RangeSet::default()) })
+    }
+}
+
+impl Drop for Steps {
+    fn drop(&mut self) {
+        self.cx.cancel();
+    }
+}
+
+const OUT_OF_ORDER: &str = "the leader's steps came out of order";
+
+/// The answer of a node that could not do as it was told. Damage is for the leader to repair, and
+/// anything else halts the job.
+pub fn failed(site: &Site, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
+    let mut answer = Answer::using(RangeSet::default());
+    for error in errors {
+        match error.downcast_ref() {
+            Some(damage @ run::Error::Damaged { path, .. }) => {
+                let file = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+                answer.damaged.push((file, damage.to_string()));
+            }
+            _ => answer.failure = Some(site.describe(&error)),
+        }
+    }
+    answer
+}

@@ -1,0 +1,114 @@
+//! The nodes' share in assembling the output.
+
+use std::{fs, ops::Range};
+
+use logstep_store::run::{Error, Extent, Folder};
+
+use super::writer::ContentWriter;
+use crate::{
+    files::Folders,
+    parallel,
+    protocol::{orders::Chore, saved::Content},
+};
+
+/// Stretches of a joined file are whole multiples of this. Smaller ones would only have hosts
+/// queue for the file system's locks.
+const STRIPE_BYTES: u64 = 4 << 20;
+
+/// A name in the output for each part, of which the last `fresh` need not be read again.
+pub fn links(parts: Vec<Content>, fresh: usize) -> Vec<Chore> {
+    let (count, digits) = (parts.len(), parts.len().to_string().len().max(5));
+    let link = |(at, part)| Chore::Link {
+        part,
+        name: format!("part-{at:0digits$}"),
+        verify: at + fresh < count,
+    };
+    parts.into_iter().enumerate().map(link).collect()
+}
+
+/// At most one stretch of the joined file for each node.
+pub fn copies(name: &str, contents: &[Content], nodes: usize) -> Vec<Chore> {
+    let total: u64 = contents.iter().map(Content::bytes).sum();
+    let stretch = total.div_ceil(nodes as u64).next_multiple_of(STRIPE_BYTES).max(STRIPE_BYTES);
+    let mut stretches = vec![Vec::new(); total.div_ceil(stretch).max(1) as usize];
+    let mut offset = 0;
+    for Content { file, extents } in contents {
+        for &extent in extents {
+            let mut start = 0;
+            while start < extent.bytes {
+                let bytes = (extent.bytes - start).min(stretch - offset % stretch);
+                stretches[(offset / stretch) as usize].push((
+                    file.clone(),
+                    extent,
+                    start..start + bytes,
+                ));
+                (start, offset) = (start + bytes, offset + bytes);
+            }
+        }
+    }
+    let copy = |(sources, at): (_, u64)| Chore::Copy {
+        name: name.to_owned(),
+        offset: at * stretch,
+        sources,
+    };
+    stretches.into_iter().zip(0..).map(copy).collect()
+}
+
+/// Does a chore, and gives what it has put in the staging folder.
+pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
+    match chore {
+        Chore::Link { part, name, verify: read_again } => {
+            if read_again {
+                verify(&part, &folders.out)?;
+            }
+            if folders.out.open(&part.file)?.size()? != part.bytes() {
+                return Err(folders.out.damaged(&part.file, "its size is wrong"));
+            }
+            let path = staging.path().join(&name);
+            match fs::hard_link(folders.out.path().join(&part.file), &path) {
+                // Nobody else makes this name, so it is a repeated request that found it.
+                Err(cause) if cause.kind() != std::io::ErrorKind::AlreadyExists => {
+                    Err(Error::Io { action: "create", path, cause })
+                }
+                _ => Ok(Content { file: name, extents: part.extents }),
+            }
+        }
+        Chore::Copy { name, offset, sources } => {
+            let file = staging.write_from(name, offset)?;
+            let mut writer = ContentWriter::new(&file, 1 << 20);
+            for sources in batches(&sources) {
+                let read = |(file, extent, _): &Source| folders.runs.open(file)?.read(*extent);
+                for ((_, _, wanted), bytes) in sources.iter().zip(parallel::map(sources, read)) {
+                    let bytes = bytes?;
+                    writer.push(
+                        bytes
+                            .get(wanted.start as usize..wanted.end as usize)
+                            .ok_or(Error::Malformed)?,
+                    )?;
+                }
+            }
+            let content = writer.finish()?;
+            file.sync()?;
+            Ok(content)
+        }
+    }
+}
+
+/// Reads content again, and checks it.
+pub fn verify(content: &Content, folder: &Folder) -> Result<(), Error> {
+    let file = folder.open(&content.file)?;
+    content.extents.iter().try_for_each(|&extent| file.read(extent).map(drop))
+}
+
+type Source = (String, Extent, Range<u64>);
+
+/// A large cluster leaves thousands of small parts, which are read a few megabytes at a time.
+fn batches(sources: &[Source]) -> impl Iterator<Item = &[Source]> {
+    let mut bytes = 0;
+    sources.chunk_by(move |(_, extent, _), _| {
+        bytes += extent.bytes;
+        let full = bytes >= STRIPE_BYTES;
+        bytes = if full { 0 } else { bytes };
+        !full
+    })
+}

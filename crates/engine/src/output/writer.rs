@@ -1,0 +1,58 @@
+//! Writing bytes so that each can be checked later.
+
+use std::io::{self, Write};
+
+use logstep_store::run::{Appender, Error, Extent};
+
+use crate::protocol::saved::Content;
+
+/// Buffers bytes, and appends them to a file in checksummed extents.
+pub struct ContentWriter<'a> {
+    file: &'a Appender,
+    buffer: Vec<u8>,
+    extent_bytes: usize,
+    extents: Vec<Extent>,
+}
+
+impl<'a> ContentWriter<'a> {
+    pub fn new(file: &'a Appender, extent_bytes: usize) -> Self {
+        Self { file, buffer: Vec::new(), extent_bytes, extents: Vec::new() }
+    }
+
+    /// Writes the rest. It is for the caller to sync the file.
+    pub fn finish(mut self) -> Result<Content, Error> {
+        self.append()?;
+        Ok(Content { file: self.file.name().to_owned(), extents: self.extents })
+    }
+
+    pub fn push(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
+        while let Some(fitting) = bytes.split_off(..self.extent_bytes - self.buffer.len()) {
+            self.buffer.extend_from_slice(fitting);
+            self.append()?;
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn append(&mut self) -> Result<(), Error> {
+        if !self.buffer.is_empty() {
+            self.extents.push(Extent::of(&self.buffer, self.file.append(&self.buffer)?));
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Write for ContentWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.push(bytes).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.append().map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,33 @@
+//! Many small requests to storage at once, since each is mostly waiting.
+
+use std::{panic, thread};
+
+const THREADS: usize = 16;
+
+/// Calls `work` on each item, and gives the results in order.
+pub fn map<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    if items.len() < 4 {
+        return items.iter().map(work).collect();
+    }
+    let shares = items.chunks(items.len().div_ceil(THREADS));
+    each(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// Calls `work` on each item in a thread of its own, and gives the results in order.
+pub fn each<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    thread::scope(|scope| {
+        let work = &work;
+        let threads: Vec<_> =
+            items.into_iter().map(|item| scope.spawn(move || work(item))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|e| panic::resume_unwind(e)))
+            .collect()
+    })
+}

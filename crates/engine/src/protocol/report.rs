@@ -1,0 +1,191 @@
+//! The first half of a tick: reports, added up on their way to the leader.
+
+use std::{ops::Range, time::Duration};
+
+use logstep_collective::{router::Audit, view::Rank};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Resolution, Sketch},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    saved::{Content, Deposit, SavedPart},
+    usage::Usage,
+};
+
+/// What some nodes have to say since the last tick.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// About map tasks.
+    pub claims: Claims,
+    /// From nodes that have finished the current save.
+    pub save: Answer,
+    /// From nodes that have finished the current step of a wave or of the output.
+    pub step: Answer,
+    /// How full of unsaved pairs the fullest node is, in percent.
+    pub fullest: u8,
+    /// Nodes whose host is still loading the shared files.
+    pub loading: u32,
+    /// Whether the user wants the job to stop.
+    pub stop: bool,
+    /// Why the job cannot go on.
+    pub failure: Option<String>,
+    /// For the report.
+    pub usage: Usage,
+}
+
+/// What some nodes have done with their map tasks, and what they want.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    /// Finished tasks, whose pairs count only if the leader accepts them.
+    pub finished: RangeSet,
+    /// Tasks still running from an earlier epoch. Only an epoch's first report has any.
+    pub inherited: RangeSet,
+    /// Tasks that were dealt, and are given back.
+    pub returned: RangeSet,
+    /// Accepted tasks whose pairs were in a damaged spill.
+    pub lost: RangeSet,
+    /// Tasks that have been running for much longer than most.
+    pub overdue: RangeSet,
+    /// The tasks that they ask for.
+    pub demand: Demand,
+    /// Tasks run to their end, and the time that they took.
+    pub timed: (u64, Duration),
+    /// Nodes that take far longer over a task than the others do.
+    pub slow: Vec<Rank>,
+}
+
+/// A number of tasks asked for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Demand {
+    /// For threads that have nothing to do.
+    pub now: u64,
+    /// To keep the others busy until a later tick.
+    pub ahead: u64,
+}
+
+/// What some nodes have made of a command. Each command fills only its own few fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    /// How many nodes this speaks for.
+    pub nodes: u32,
+    /// The unsaved tasks whose pairs they used.
+    pub tasks: RangeSet,
+    /// The same, counted by each node and added up, which would show a task used twice.
+    pub task_count: u64,
+    /// Their keys.
+    pub sketch: Sketch,
+    /// How fine that is to be. Without one it keeps to about a thousand samples.
+    pub resolution: Option<Resolution>,
+    /// What they sent in a shuffle.
+    pub sent: Audit,
+    /// What they received.
+    pub received: Audit,
+    /// The bytes that each received.
+    pub loads: Vec<u64>,
+    /// The pairs that they made durable.
+    pub deposit: Deposit,
+    /// The parts that they made durable.
+    pub parts: Vec<SavedPart>,
+    /// What they put in the output folder.
+    pub assembled: Vec<Content>,
+    /// Files that they found damaged, with what is wrong. The answer is then worthless.
+    pub damaged: Vec<(String, String)>,
+    /// Why one of them could not do it.
+    pub failure: Option<String>,
+}
+
+/// What a node remembers of each report that it passed on, to split the orders that come back.
+#[derive(Clone, Debug)]
+pub struct Claimant {
+    /// The nodes that it spoke for.
+    pub ranks: Range<u32>,
+    /// See [`Claims::finished`].
+    pub finished: RangeSet,
+    /// See [`Claims::demand`].
+    pub demand: Demand,
+}
+
+impl Report {
+    /// Adds up a node's own report and its children's, and notes who claimed what, itself first.
+    pub fn combine(
+        me: Rank,
+        own: Self,
+        children: impl IntoIterator<Item = (Range<u32>, Self)>,
+    ) -> (Self, Vec<Claimant>) {
+        let mut claimants = vec![own.claimant(me.0..me.0 + 1)];
+        let mut sum = own;
+        for (ranks, report) in children {
+            let seed = ranks.start.into();
+            claimants.push(report.claimant(ranks));
+            sum.claims.add(report.claims);
+            sum.save.add(report.save, seed);
+            sum.step.add(report.step, seed);
+            sum.fullest = sum.fullest.max(report.fullest);
+            sum.loading = sum.loading.saturating_add(report.loading);
+            sum.stop |= report.stop;
+            sum.failure = sum.failure.or(report.failure);
+            sum.usage.add(report.usage);
+        }
+        (sum, claimants)
+    }
+
+    fn claimant(&self, ranks: Range<u32>) -> Claimant {
+        Claimant { ranks, finished: self.claims.finished.clone(), demand: self.claims.demand }
+    }
+}
+
+impl Claims {
+    fn add(&mut self, other: Self) {
+        self.finished.add(&other.finished);
+        self.inherited.add(&other.inherited);
+        self.returned.add(&other.returned);
+        self.lost.add(&other.lost);
+        self.overdue.add(&other.overdue);
+        self.demand.now = self.demand.now.saturating_add(other.demand.now);
+        self.demand.ahead = self.demand.ahead.saturating_add(other.demand.ahead);
+        self.timed.0 = self.timed.0.saturating_add(other.timed.0);
+        self.timed.1 = self.timed.1.saturating_add(other.timed.1);
+        self.slow.extend(other.slow);
+    }
+}
+
+impl Answer {
+    /// One node's answer, from the unsaved pairs of these tasks.
+    pub fn using(tasks: RangeSet) -> Self {
+        Self { nodes: 1, task_count: tasks.len(), tasks, ..Self::default() }
+    }
+
+    /// Whether the nodes used each of these tasks once, and no other.
+    pub fn used_exactly(&self, tasks: &RangeSet) -> bool {
+        self.tasks == *tasks && self.task_count == tasks.len()
+    }
+
+    /// Takes in the answer of other nodes.
+    pub fn add(&mut self, other: Self, seed: u64) {
+        if other.nodes == 0 {
+            return;
+        }
+        self.nodes = self.nodes.saturating_add(other.nodes);
+        self.tasks.add(&other.tasks);
+        self.task_count = self.task_count.saturating_add(other.task_count);
+        self.resolution = self.resolution.or(other.resolution);
+        self.sketch = add_sketches(&self.sketch, &other.sketch, self.resolution, seed);
+        self.sent += other.sent;
+        self.received += other.received;
+        self.loads.extend(other.loads);
+        self.deposit.append(other.deposit);
+        self.parts.extend(other.parts);
+        self.assembled.extend(other.assembled);
+        self.damaged.extend(other.damaged);
+        self.failure = self.failure.take().or(other.failure);
+    }
+}
+
+/// The sum of two sketches: at `resolution`, or else just fine enough to see where a wave may end.
+pub fn add_sketches(a: &Sketch, b: &Sketch, resolution: Option<Resolution>, seed: u64) -> Sketch {
+    let rough =
+        || Resolution { stride: a.weight().saturating_add(b.weight()) >> 10, max_bytes: 64 << 10 };
+    a.plus(b, resolution.unwrap_or_else(rough), seed)
+}

@@ -1,0 +1,133 @@
+//! What a phase leaves on shared storage.
+
+use std::time::Duration;
+
+use logstep_collective::view::NodeId;
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Extent, StoredRun},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::job::Stage;
+
+/// What one phase does to the saved work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// The pairs of these tasks are on storage.
+    Mapped {
+        /// The tasks, including any that emitted nothing.
+        tasks: RangeSet,
+        /// Their pairs.
+        deposit: Deposit,
+    },
+    /// A range of keys is reduced.
+    Reduced(Box<Reduced>),
+    /// These files are damaged, and what was in them is to be made again.
+    Discarded(Vec<String>),
+}
+
+/// The result of one wave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reduced {
+    /// The stage whose keys were reduced.
+    pub stage: Stage,
+    /// Their groups.
+    pub groups: RangeSet,
+    /// The key at which the next wave goes on, if this one covered only part of a single group.
+    pub until: Option<Vec<u8>>,
+    /// The pairs for the next stage.
+    pub deposit: Deposit,
+    /// Or, from the last stage, the parts of the output in key order.
+    pub parts: Vec<SavedPart>,
+    /// How it went.
+    pub measures: WaveMeasures,
+}
+
+/// Pairs on storage.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Their runs.
+    pub pieces: Vec<SavedPiece>,
+    /// The files of large pairs that those runs point to, and the units that made them.
+    pub large: Vec<(String, RangeSet)>,
+}
+
+/// The records of a stored run that count.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPiece {
+    /// The run.
+    pub run: StoredRun,
+    /// The units that count.
+    pub units: RangeSet,
+    /// While this node lives, it may still have the records in memory.
+    pub writer: NodeId,
+}
+
+/// What one call of the last reducer wrote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPart {
+    /// Its place among the parts of its wave.
+    pub place: u32,
+    /// Its bytes.
+    pub content: Content,
+    /// See [`Part::note`](crate::job::Part::note).
+    pub note: Vec<u8>,
+}
+
+/// Checksummed bytes in one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    /// The file's name.
+    pub file: String,
+    /// The bytes, in order.
+    pub extents: Vec<Extent>,
+}
+
+/// How a wave went, for the report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WaveMeasures {
+    /// Weighing keys and cutting ranges.
+    pub planning: Duration,
+    /// Moving the pairs.
+    pub shuffling: Duration,
+    /// Reducing them and writing the result.
+    pub reducing: Duration,
+    /// The bytes of all pairs.
+    pub bytes: u64,
+    /// The nodes that there were.
+    pub nodes: u32,
+    /// The bytes that nodes received, ascending: every node's, or an even choice with both ends.
+    pub loads: Vec<u64>,
+}
+
+impl Deposit {
+    /// Takes in another.
+    pub fn append(&mut self, other: Self) {
+        self.pieces.extend(other.pieces);
+        self.large.extend(other.large);
+    }
+
+    /// Leaves out what these units made.
+    pub fn remove(&mut self, units: &RangeSet) {
+        let survives = |own: &mut RangeSet| {
+            own.remove(units);
+            !own.is_empty()
+        };
+        self.pieces.retain_mut(|piece| survives(&mut piece.units));
+        self.large.retain_mut(|(_, own)| survives(own));
+    }
+
+    /// Each file, perhaps more than once, with units that depend on it.
+    pub fn files(&self) -> impl Iterator<Item = (&String, &RangeSet)> {
+        let runs = self.pieces.iter().map(|piece| (&piece.run.file, &piece.units));
+        runs.chain(self.large.iter().map(|(file, units)| (file, units)))
+    }
+}
+
+impl Content {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.bytes))
+    }
+}

@@ -1,0 +1,302 @@
+//! The account of a finished job, drawn from its commit log alone.
+
+use std::{fs, io::Write, path::Path, time::Duration};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::{
+    history::History,
+    job::{Counters, Input, Setting, Table},
+    launch::plans,
+    protocol::{
+        record::{Halt, Opening, Record, SavedPhase, Sealed},
+        saved::Change,
+        usage::Usage,
+    },
+};
+
+/// What `report.json` holds.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// What the last launch took, which is the whole job unless it was resumed.
+    #[serde(flatten)]
+    pub last_launch: Totals,
+    /// What all launches took together.
+    pub all_launches: Totals,
+    /// The job's map tasks.
+    pub total_tasks: u64,
+    /// Phases saved, in all launches.
+    pub phases: u64,
+    /// Epochs opened, in all launches.
+    pub epochs: u32,
+    /// Times that the job was started or resumed.
+    pub launches: u32,
+    /// The hosts of the last epoch.
+    pub hosts: usize,
+    /// Their nodes.
+    pub nodes: usize,
+    /// Their worker threads.
+    pub threads: u64,
+    /// The smallest budget of those nodes.
+    pub node_memory_bytes: u64,
+    /// The size of the inputs, apart from shared files.
+    pub input_bytes: u64,
+    /// The size of the shared files.
+    pub shared_bytes: u64,
+    /// The size of the output.
+    pub output_bytes: u64,
+    /// The engine's version.
+    pub version: &'static str,
+    /// The options that decided the answer.
+    pub settings: Vec<Setting>,
+    /// Every record of the log.
+    pub timeline: Vec<Event>,
+    /// What the job had to say.
+    pub tables: Vec<Table>,
+    /// What the job read. Too many for `report.json`.
+    #[serde(skip)]
+    pub inputs: Vec<Input>,
+}
+
+/// What some launches took.
+#[derive(Debug, Default, Serialize)]
+pub struct Totals {
+    /// From the start of the command to its last record.
+    pub wall_seconds: f64,
+    /// Until every host held the shared files.
+    pub shared_load_seconds: f64,
+    /// Weighing keys and cutting ranges.
+    pub plan_seconds: f64,
+    /// Moving pairs. The map may have gone on meanwhile.
+    pub shuffle_seconds: f64,
+    /// Reducing pairs and writing the result.
+    pub reduce_seconds: f64,
+    /// Time in map tasks, over all threads.
+    pub map_thread_seconds: f64,
+    /// Time in reducers, over all threads.
+    pub reduce_thread_seconds: f64,
+    /// Map tasks run to their end, whether they counted or not.
+    pub tasks_run: u64,
+    /// The pairs that were shuffled.
+    pub shuffled_bytes: u64,
+    /// Inputs, shared files and runs.
+    pub storage_read_bytes: u64,
+    /// Runs, spills and the output.
+    pub storage_written_bytes: u64,
+    /// The part of that which was written for lack of memory.
+    pub spilled_bytes: u64,
+    /// The most peers that a node sent to.
+    pub max_peers: u32,
+    /// The most private memory that a node was seen with.
+    pub peak_node_memory_bytes: u64,
+    /// The job's own sums.
+    pub counters: Counters,
+}
+
+/// One record of the log.
+#[derive(Debug, Serialize)]
+pub struct Event {
+    /// When it was written, in milliseconds since 1970.
+    pub unix_ms: u64,
+    /// Tasks saved with it.
+    pub saved_tasks: u64,
+    /// What it says.
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+/// What a record says.
+#[derive(Debug, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the fields say what they are")]
+pub enum EventKind {
+    /// The job was started or resumed. Its first epoch follows.
+    Launch,
+    /// An epoch opened, with so many nodes, of which so many were new and without so many old.
+    Epoch { epoch: u32, hosts: usize, nodes: usize, joined: usize, lost: usize },
+    /// The pairs of some tasks were saved.
+    Save { tasks: u64, bytes: u64 },
+    /// A wave ended. `loads` are the bytes that nodes received, ascending: every node's, or an even
+    /// choice with both ends.
+    Wave {
+        stage: u8,
+        groups: u64,
+        bytes: u64,
+        nodes: u32,
+        plan_seconds: f64,
+        shuffle_seconds: f64,
+        reduce_seconds: f64,
+        loads: Vec<u64>,
+    },
+    /// Damaged files were given up.
+    Repair { files: Vec<String> },
+    /// A launch was stopped, or failed for this reason.
+    Halt { failure: Option<String> },
+    /// The output was sealed.
+    Sealed,
+}
+
+/// Writes the report of a sealed job into its state folder.
+pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) -> Result<()> {
+    let report = Report::of(state, history, sealed)?;
+    replace(&state.join("report.json"), &serde_json::to_vec_pretty(&report)?)
+}
+
+/// Puts a whole file in place.
+fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let draft = path.with_added_extension(format!("{:x}", fastrand::u64(..)));
+    let write = || {
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write()
+        .inspect_err(|_| _ = fs::remove_file(&draft))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A report in the making.
+#[derive(Default)]
+struct Reader {
+    report: Report,
+    opening: Option<Opening>,
+    /// Of the latest record.
+    unix_ms: u64,
+    saved_tasks: u64,
+    saved_before_launch: u64,
+}
+
+impl Report {
+    fn of(state: &Path, history: &History, sealed: &Sealed) -> Result<Self> {
+        let mut reader = Reader::default();
+        history.replay(0..history.count()?, |record| match record {
+            Record::Epoch(opening) => reader.epoch(opening),
+            Record::Phase(phase) => reader.phase(phase),
+            Record::Halt(halt) => {
+                let failure = if let Halt::Failed(failure) = halt { Some(failure) } else { None };
+                reader.event(reader.unix_ms, EventKind::Halt { failure });
+            }
+            Record::Sealed(_) => {}
+        })?;
+        reader.add_usage(&sealed.usage);
+        reader.event(sealed.unix_ms, EventKind::Sealed);
+
+        let Reader { mut report, opening, saved_before_launch, .. } = reader;
+        let Opening { view, launch, .. } = opening.context("the log has no epoch")?;
+        // A leader that dies takes its last few counts with it.
+        let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
+        least(&mut report.last_launch, launch.tasks.saturating_sub(saved_before_launch));
+        least(&mut report.all_launches, launch.tasks);
+        let inputs = plans::read_basis(state, launch.id)?.inputs;
+        let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
+        let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
+        Ok(Self {
+            total_tasks: launch.tasks,
+            phases: sealed.progress.saved_phases,
+            epochs: view.epoch.0,
+            hosts: view.hosts.len(),
+            nodes: view.node_count(),
+            threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
+            node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
+            input_bytes: inputs
+                .iter()
+                .map(|input| input.bytes)
+                .sum::<u64>()
+                .saturating_sub(shared_bytes),
+            shared_bytes,
+            output_bytes: sealed.files.iter().map(|file| file.bytes()).sum(),
+            version: env!("CARGO_PKG_VERSION"),
+            settings: launch.settings,
+            tables: sealed.tables.clone(),
+            inputs,
+            ..report
+        })
+    }
+}
+
+impl Reader {
+    fn epoch(&mut self, opening: Opening) {
+        let before = self.opening.take().filter(|before| before.launch.id == opening.launch.id);
+        if before.is_none() {
+            self.report.launches += 1;
+            self.report.last_launch = Totals::default();
+            (self.unix_ms, self.saved_before_launch) = (opening.launch.unix_ms, self.saved_tasks);
+            self.event(self.unix_ms, EventKind::Launch);
+        }
+        let old: std::collections::HashSet<_> =
+            before.iter().flat_map(|old| old.view.node_ids()).collect();
+        let view = &opening.view;
+        let (nodes, stayed) =
+            (view.node_count(), view.node_ids().filter(|id| old.contains(id)).count());
+        let (epoch, hosts, joined, lost) =
+            (view.epoch.0, view.hosts.len(), nodes - stayed, old.len() - stayed);
+        self.event(opening.unix_ms, EventKind::Epoch { epoch, hosts, nodes, joined, lost });
+        self.opening = Some(opening);
+    }
+
+    fn phase(&mut self, phase: SavedPhase) {
+        self.add_usage(&phase.usage);
+        self.saved_tasks = phase.progress.saved_tasks;
+        let kind = match phase.change {
+            Change::Mapped { tasks, deposit } => EventKind::Save {
+                tasks: tasks.len(),
+                bytes: deposit.pieces.iter().map(|p| p.run.bytes).sum(),
+            },
+            Change::Discarded(files) => EventKind::Repair { files },
+            Change::Reduced(wave) => {
+                let measures = wave.measures;
+                let [plan_seconds, shuffle_seconds, reduce_seconds] =
+                    [measures.planning, measures.shuffling, measures.reducing]
+                        .map(|time| time.as_secs_f64());
+                for totals in self.totals() {
+                    totals.plan_seconds += plan_seconds;
+                    totals.shuffle_seconds += shuffle_seconds;
+                    totals.reduce_seconds += reduce_seconds;
+                    totals.shuffled_bytes += measures.bytes;
+                }
+                EventKind::Wave {
+                    stage: wave.stage.next().0,
+                    groups: wave.groups.len(),
+                    bytes: measures.bytes,
+                    nodes: measures.nodes,
+                    plan_seconds,
+                    shuffle_seconds,
+                    reduce_seconds,
+                    loads: measures.loads,
+                }
+            }
+        };
+        self.event(phase.unix_ms, kind);
+    }
+
+    fn event(&mut self, unix_ms: u64, kind: EventKind) {
+        // Hosts' clocks differ a little.
+        let unix_ms = unix_ms.max(self.unix_ms);
+        let passed = Duration::from_millis(unix_ms - std::mem::replace(&mut self.unix_ms, unix_ms));
+        self.totals().into_iter().for_each(|totals| totals.wall_seconds += passed.as_secs_f64());
+        self.report.timeline.push(Event { unix_ms, saved_tasks: self.saved_tasks, kind });
+    }
+
+    fn add_usage(&mut self, usage: &Usage) {
+        for totals in self.totals() {
+            totals.shared_load_seconds =
+                totals.shared_load_seconds.max(usage.shared_load.as_secs_f64());
+            totals.map_thread_seconds += usage.mapping.as_secs_f64();
+            totals.reduce_thread_seconds += usage.reducing.as_secs_f64();
+            totals.tasks_run += usage.tasks_run;
+            totals.storage_read_bytes += usage.storage_read_bytes;
+            totals.storage_written_bytes += usage.storage_written_bytes;
+            totals.spilled_bytes += usage.spilled_bytes;
+            totals.max_peers = totals.max_peers.max(usage.max_peers);
+            totals.peak_node_memory_bytes =
+                totals.peak_node_memory_bytes.max(usage.peak_node_memory_bytes);
+            crate::protocol::usage::add_counters(&mut totals.counters, usage.counters.clone());
+        }
+    }
+
+    fn totals(&mut self) -> [&mut Totals; 2] {
+        [&mut self.report.last_launch, &mut self.report.all_launches]
+    }
+}

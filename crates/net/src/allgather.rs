@@ -5,7 +5,6 @@
 
 mod reading;
 mod replica;
-pub mod schedule;
 mod subscription;
 mod supply;
 #[cfg(test)]

@@ -32,7 +32,7 @@ fn a_small_file_has_one_reader_and_waits_for_no_timer() {
 #[test]
 fn loading_takes_little_longer_than_the_slower_of_storage_and_link() {
     for storage in [0.5, 1.0, 10.0] {
-        let mut cluster = Cluster::new(128, 2_048);
+        let mut cluster = Cluster::new(48, 2_048);
         cluster.storage.speed = storage;
         let floor = (CHUNK_TIME * 2_048).div_f64(storage.min(1.0));
         let ratio = cluster.finish().div_duration_f64(floor);

@@ -24,9 +24,10 @@ impl Reading {
         let (leases, queue) = mpsc::channel::<(Vec<Chunk>, bool)>();
         let (replica, events) = (Arc::clone(&context.replica), context.events.clone());
         thread::Builder::new().name("allgather-read".into()).spawn(move || {
+            let mut buffer = Vec::new();
             for (lease, sequential) in queue {
                 let tell = |event| _ = events.send(event);
-                read_lease(&mut storage, &replica, &lease, sequential, tell)
+                read_lease(&mut storage, &replica, &lease, sequential, &mut buffer, tell)
                     .unwrap_or_else(|error| tell(Event::Failed(error)));
             }
         })?;
@@ -44,6 +45,7 @@ fn read_lease(
     replica: &Replica,
     lease: &[Chunk],
     sequential: bool,
+    buffer: &mut Vec<u8>,
     tell: impl Fn(Event),
 ) -> io::Result<()> {
     let placed = lease.iter().filter_map(|&chunk| Some((chunk, replica.place(chunk)?)));
@@ -52,8 +54,8 @@ fn read_lease(
         placed.chunk_by(|(a, before), (b, after)| a.0 + 1 == b.0 && before.file == after.file)
     {
         let (_, first) = run[0];
-        let mut buffer = vec![0; run.iter().map(|(_, place)| place.bytes).sum()];
-        storage.read(first.file, first.offset, &mut buffer, sequential)?;
+        buffer.resize(run.iter().map(|(_, place)| place.bytes).sum(), 0);
+        storage.read(first.file, first.offset, buffer, sequential)?;
         for (&(chunk, _), bytes) in run.iter().zip(buffer.chunks(CHUNK_BYTES)) {
             replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
             tell(Event::Read(chunk, bytes.len()));

@@ -7,7 +7,11 @@ use tempfile::TempDir;
 use super::*;
 use crate::{
     host::secret,
-    protocol::record::{Launch, SavedPhase},
+    protocol::{
+        record::{Launch, SavedPhase},
+        saved::Change,
+        usage::Usage,
+    },
 };
 
 /// A state folder with a secret and these records.
@@ -47,7 +51,12 @@ fn progress(saved_phases: u64, saved_tasks: u64) -> Progress {
 }
 
 fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
-    Record::Phase(SavedPhase { progress: progress(saved_phases, saved_tasks), unix_ms: 0 })
+    Record::Phase(SavedPhase {
+        change: Change::Discarded(Vec::new()),
+        usage: Usage::default(),
+        progress: progress(saved_phases, saved_tasks),
+        unix_ms: 0,
+    })
 }
 
 #[test]
@@ -109,7 +118,15 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
     let progress = progress(3, 100);
     append(
         &dir,
-        &[Record::Sealed(Sealed { staging: staging.clone(), output: output.clone(), progress })],
+        &[Record::Sealed(Sealed {
+            staging: staging.clone(),
+            output: output.clone(),
+            files: Vec::new(),
+            progress,
+            usage: Usage::default(),
+            tables: Vec::new(),
+            unix_ms: 0,
+        })],
     );
     assert_eq!(read(dir.path()).unwrap().state, State::Stopped);
     fs::rename(staging, &output).unwrap();

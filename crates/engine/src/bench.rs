@@ -8,11 +8,12 @@ use std::{
     path::{self, Path, PathBuf},
     process::ExitCode,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::view::Rank;
-use logstep_net::{Switchboard, Tree};
+use logstep_net::{LinkError, MeshError, Switchboard, Tree, TreeError};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +33,9 @@ use crate::{
 
 /// The name of a benchmark's shared file.
 const SHARED_NAME: &str = "file";
+
+/// How long a node keeps quiet about a closed link, so that whatever closed it is reported first.
+const ECHO_DELAY: Duration = Duration::from_secs(3);
 
 /// One node of a benchmark, once all are present.
 struct Entrant {
@@ -65,7 +69,12 @@ fn run(
         let ending = match trial.take_part(&mut berth, measure).await {
             Ok(None) => return,
             Ok(Some(results)) => Ending::Measured(results),
-            Err(error) => Ending::Halted(Halt::Failed(format!("{error:#}"))),
+            Err(error) => {
+                if is_echo(&error) {
+                    tokio::time::sleep(ECHO_DELAY).await;
+                }
+                Ending::Halted(Halt::Failed(format!("{error:#}")))
+            }
         };
         let _ = berth.to_host.send(ToHost::Ended(ending));
     });
@@ -167,4 +176,13 @@ impl Work for Trial {
         ensure!(agrees, "the hosts were given different benchmarks: run the same command on each");
         Ok(())
     }
+}
+
+/// Whether an error says only that some other node has gone.
+fn is_echo(error: &anyhow::Error) -> bool {
+    let of_mesh = error.downcast_ref().map(|MeshError { error, .. }| error);
+    let link = of_mesh.or(error.downcast_ref().map(|TreeError { error, .. }| error));
+    link.is_some_and(|link| {
+        matches!(link, LinkError::Closed | LinkError::Io(_)) && !link.timed_out()
+    })
 }

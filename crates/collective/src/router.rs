@@ -70,7 +70,7 @@ pub struct Router {
     me: Rank,
     /// The number of the next exchange to begin. No neighbour can be further on than that one,
     /// since it cannot end without us.
-    upcoming: u8,
+    upcoming: u32,
     current: Option<Exchange>,
     early: BTreeMap<Rank, Early>,
 }

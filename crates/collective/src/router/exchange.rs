@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(Debug)]
 pub(super) struct Exchange {
-    number: u8,
+    number: u32,
     plan: u8,
     source: Source,
     /// In the order of their links.
@@ -40,7 +40,7 @@ struct Source {
 }
 
 impl Exchange {
-    pub fn new(topology: &Topology, me: Rank, number: u8, bytes_per_pair: u64) -> Self {
+    pub fn new(topology: &Topology, me: Rank, number: u32, bytes_per_pair: u64) -> Self {
         let plan = topology.plan_for(bytes_per_pair);
         let (sources, targets) = (plan.sources(me), plan.targets(me));
         let pair_bytes = bytes_per_pair.min(u32::MAX.into()) as usize + BlockHead::BYTES;

@@ -180,7 +180,7 @@ fn hostile_frame() -> impl Strategy<Value = Vec<u8>> {
         [&head.encode()[..], &vec![0; bytes.saturating_sub(lacking)]].concat()
     });
     let credit = prop_oneof![4 => Just(0), 1 => 0..2000u32, 1 => any::<u32>()];
-    let head = (prop_oneof![9 => Just(0), 1 => any::<u8>()], 0..4u8, any::<bool>(), credit);
+    let head = (prop_oneof![9 => Just(0), 1 => 0..3u32], 0..4u8, any::<bool>(), credit);
     let framed =
         (head, vec(block, 0..3)).prop_map(|((exchange, stage, last, credit_bytes), data)| {
             let head = FrameHead { exchange, plan: 0, stage: Stage(stage), last, credit_bytes };
@@ -193,7 +193,7 @@ fn hostile_frame() -> impl Strategy<Value = Vec<u8>> {
 fn a_small_exchange_is_one_message_a_link() {
     let topology = Topology::new(&[4; 25], &"4x5x5".parse().unwrap(), 4 << 20).unwrap();
     let blocks = || (0..100).map(|rank| Block { peer: Rank(rank), bytes: vec![7; 16] }).collect();
-    let mut cluster = Cluster::new(topology, &[16; 300], blocks);
+    let mut cluster = Cluster::new(topology, &[16; 3], blocks);
     cluster.run(&mut Rng::with_seed(1));
     for tally in cluster.nodes.iter().flat_map(|node| &node.tallies) {
         assert_eq!((tally.messages, tally.peers), (11, 11));

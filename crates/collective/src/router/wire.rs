@@ -6,7 +6,8 @@ use crate::{topology::Stage, view::Rank};
 /// What precedes a frame's piece of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FrameHead {
-    pub exchange: u8,
+    /// Never wraps in practice. A stale credit may lie in an idle link for any number of exchanges.
+    pub exchange: u32,
     pub plan: u8,
     pub stage: Stage,
     /// The stream ends with this frame.
@@ -24,16 +25,18 @@ pub(super) struct BlockHead {
 }
 
 impl FrameHead {
-    pub const BYTES: usize = 8;
+    pub const BYTES: usize = 11;
 
     pub fn encode(self) -> [u8; Self::BYTES] {
-        let [a, b, c, d] = self.credit_bytes.to_le_bytes();
-        [self.exchange, self.plan, self.stage.0, self.last.into(), a, b, c, d]
+        let ([a, b, c, d], [e, f, g, h]) =
+            (self.exchange.to_le_bytes(), self.credit_bytes.to_le_bytes());
+        [a, b, c, d, self.plan, self.stage.0, self.last.into(), e, f, g, h]
     }
 
     pub fn decode(frame: &[u8]) -> Option<(Self, &[u8])> {
-        let (&[exchange, plan, stage, last, credit @ ..], data) =
+        let (&[a, b, c, d, plan, stage, last, credit @ ..], data) =
             frame.split_first_chunk::<{ Self::BYTES }>()?;
+        let exchange = u32::from_le_bytes([a, b, c, d]);
         let (last, credit_bytes) = (last.try_into().ok()?, u32::from_le_bytes(credit));
         Some((Self { exchange, plan, stage: Stage(stage), last, credit_bytes }, data))
     }

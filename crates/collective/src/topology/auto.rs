@@ -24,7 +24,9 @@ const MESSAGE_COST: u64 = 20_000;
 /// A further frame on a link that is busy anyway.
 const FRAME_COST: u64 = MESSAGE_COST / 3;
 const ROUND_COST: u64 = 2 * MESSAGE_COST;
-const BLOCK_COST: u64 = 32;
+/// Finding a block's way, which is no dearer across the network.
+const BLOCK_COST: u64 = 128;
+const BLOCK_HEAD_BYTES: u64 = 8;
 /// How many times dearer a hop is if it leaves the host.
 const NETWORK_FACTOR: u64 = 4;
 
@@ -62,13 +64,14 @@ pub(super) fn choose(nodes_per_host: &[u32], buffer_bytes: usize) -> Vec<Plan> {
 
 /// One node's work in an exchange.
 pub(super) fn cost(plan: &Plan, bytes_per_pair: u64) -> u64 {
-    let held = u64::from(plan.node_count()) * (bytes_per_pair.min(1 << 24) + BLOCK_COST);
+    let nodes = u64::from(plan.node_count());
     let frame_bytes = plan.window_bytes() as u64 / 2;
     let round = |(radix, remote): (u32, u64)| {
         let peers = u64::from(radix) - 1;
-        let moved = held - held / u64::from(radix);
+        let blocks = nodes - nodes / u64::from(radix);
+        let moved = blocks * (bytes_per_pair.min(1 << 24) + BLOCK_HEAD_BYTES);
         let work = moved + moved / frame_bytes * FRAME_COST + peers * MESSAGE_COST + ROUND_COST;
-        work + work / 1000 * remote * (NETWORK_FACTOR - 1)
+        work + work / 1000 * remote * (NETWORK_FACTOR - 1) + blocks * BLOCK_COST
     };
     plan.round_shapes().map(round).sum()
 }

@@ -83,6 +83,24 @@ async fn exchanges_in_a_row_deliver_every_block() {
 }
 
 #[tokio::test]
+async fn frames_survive_short_writes_and_short_reads() {
+    let mut nodes = JoinSet::new();
+    for (me, mut mesh) in (0..).zip(meshes(&[3], "2", 4 << 20, Duration::MAX)) {
+        nodes.spawn(async move {
+            while let Some((peer, link)) = mesh.dialer.next().await.unwrap() {
+                socket2::SockRef::from(&link.stream).set_send_buffer_size(4096).unwrap();
+                mesh.sockets.insert(peer, link);
+            }
+            for _ in 0..2 {
+                trade(&mut mesh, me, &[MAX_BLOCK_BYTES, 5, 70_000], Duration::ZERO).await;
+            }
+            mesh
+        });
+    }
+    nodes.join_all().await;
+}
+
+#[tokio::test]
 async fn a_late_node_and_a_slow_sink_outlast_the_patience() {
     const PATIENCE: Duration = Duration::from_millis(700);
     let mut nodes = JoinSet::new();

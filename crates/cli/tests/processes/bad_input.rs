@@ -1,0 +1,146 @@
+//! Bad input gets a clear error and no output, and leaves no process behind.
+
+use std::{fs, net::TcpListener};
+
+use crate::harness::{Job, MIB, data};
+
+const MODES: [&str; 2] = ["--serial", "--nodes 3"];
+
+fn small() -> Job {
+    Job::grouping(&data::skewed(100_000)).args(["--task-size", "10000"])
+}
+
+#[track_caller]
+fn assert_refused(job: &Job, words: &[&str]) {
+    for mode in MODES {
+        job.run(mode).assert_refused(words);
+        job.assert_no_output();
+    }
+}
+
+#[test]
+fn a_missing_file_is_named() {
+    assert_refused(&small().args(["--input", "absent.txt"]), &["absent.txt", "No such file"]);
+    assert_refused(&small().args(["--share", "absent.idx"]), &["absent.idx", "No such file"]);
+}
+
+#[test]
+fn a_folder_or_a_pipe_is_no_input() {
+    for make in ["mkdir odd", "mkfifo odd"] {
+        let job = small().args(["--input", "odd"]);
+        job.sh(make);
+        assert_refused(&job, &["odd is not a regular file"]);
+    }
+}
+
+#[test]
+fn an_unreadable_file_is_named() {
+    let job = small();
+    job.sh("chmod 000 in0");
+    // Root reads anything, unless it gives up the right.
+    let mortal = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"];
+    let wrapper = if rustix::process::geteuid().is_root() { &mortal[..] } else { &[] };
+    for mode in MODES {
+        job.start_under(wrapper, mode).wait().assert_refused(&["in0", "Permission denied"]);
+        job.assert_no_output();
+    }
+}
+
+#[test]
+fn two_shared_files_of_one_name_are_refused() {
+    let job = small().args(["--share", "a/table", "b/table"]);
+    job.sh("mkdir a b; echo a >a/table; echo b >b/table");
+    assert_refused(&job, &["table"]);
+}
+
+#[test]
+fn a_shared_file_too_big_for_the_host_is_refused() {
+    let job = small().args(["--share", "huge"]);
+    job.sh("truncate --size 8T huge");
+    job.run("--nodes 2").assert_refused(&["8 TiB", "memory"]);
+    job.assert_no_output();
+}
+
+#[test]
+fn an_output_that_belongs_to_something_else_is_left_alone() {
+    for (make, precious) in [("mkdir out; echo mine >out/a", "out/a"), ("echo mine >out", "out")] {
+        let job = small();
+        job.sh(make);
+        for mode in MODES {
+            job.run(mode).assert_refused(&[job.output().to_str().unwrap(), "exists"]);
+            assert_eq!(fs::read_to_string(job.path(precious)).unwrap(), "mine\n");
+        }
+    }
+}
+
+#[test]
+fn a_port_in_use_is_named() {
+    let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = squatter.local_addr().unwrap().port().to_string();
+    let job = small();
+    job.run(&format!("--nodes 2 --port {port}")).assert_refused(&[&port, "in use"]);
+    job.assert_no_output();
+}
+
+#[test]
+fn a_budget_too_small_is_refused() {
+    let job = small();
+    job.run("--nodes 2 --memory 1MiB").assert_refused(&["1 MiB", "at least"]);
+    job.assert_no_output();
+}
+
+#[test]
+fn a_mapper_that_keeps_failing_is_named_and_the_saved_work_is_kept() {
+    let mut job = Job::paced(&data::skewed(100_000), 10);
+    let map = r#"echo $LOGSTEP_TASK >>ran; cat; if [ $LOGSTEP_TASK = 7 ] && [ ! -e mended ]; then
+        until [ -e go ]; do sleep 0.1; done; sleep 600 & echo "disk on fire" >&2; exit 9; fi"#;
+    job.set("--map", map);
+    let words = ["task 7", "in0, bytes 70", "exit status: 9", "stderr:\ndisk on fire"];
+
+    let host = job.start("--nodes 3 --save-every 100ms");
+    job.await_saved_over(0);
+    job.write("go", "");
+    host.wait().assert_refused(&words);
+    job.assert_no_output();
+    assert_eq!(job.status()["state"], "failed");
+    assert!(job.attempts().iter().filter(|&&task| task == 7).count() > 1, "it was not tried again");
+
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.write("mended", "");
+    job.finish([job.start("--nodes 2")]);
+    assert!(saved > 0);
+    assert_eq!(job.tasks_since(attempts), 10 - saved);
+
+    job.reset();
+    job.sh("rm mended");
+    job.run("--serial").assert_refused(&words);
+    job.assert_no_output();
+}
+
+#[test]
+fn a_failing_combiner_or_reducer_is_named() {
+    for option in ["--combine", "--reduce"] {
+        let job = small().args([option, "cat; no-such-program"]);
+        assert_refused(&job, &[option, "exit status: 127", "no-such-program: not found"]);
+    }
+}
+
+#[test]
+fn nothing_from_a_failed_attempt_reaches_the_output() {
+    let map = "cat; if mkdir failed.$LOGSTEP_TASK; then echo poison; exit 1; fi";
+    let reduce = "cat; if mkdir failed.reduce; then echo poison; kill -9 $$; fi";
+    let job = Job::grouping(&data::skewed(8 * MIB)).args(["--map", map, "--reduce", reduce]);
+    job.check("--nodes 3");
+}
+
+#[test]
+fn every_command_explains_itself_with_an_example() {
+    let job = Job::new();
+    let help = job.sh("logstep --help");
+    let commands = help.split("Commands:\n").nth(1).unwrap().split("\n\n").next().unwrap();
+    let names = commands.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next());
+    for name in names.filter(|name| !["", "help"].contains(name)) {
+        assert!(job.sh(&format!("logstep {name} --help")).contains("Example"), "{name}");
+    }
+    job.sh("logstep completions bash >script && grep -q -e --task-lines script && bash -n script");
+}

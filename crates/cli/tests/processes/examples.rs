@@ -1,0 +1,83 @@
+//! The worked examples in `examples/` give the right answers.
+
+use std::collections::{BTreeMap, HashSet};
+
+use crate::harness::{Job, data, machine};
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+
+/// A job that runs a script whose arguments are its inputs, its output and the cluster options.
+fn script(name: &str, inputs: &str) -> Job {
+    let call = format!(r#"shift; exec '{EXAMPLES}/{name}/run.sh' {inputs} "$@""#);
+    Job::new().args(["sh", "-c", &call, "sh"])
+}
+
+/// Writes `ref.fa`, and `reads.fq`: interleaved pairs from a mutant of it.
+fn simulate_reads(job: &Job, depth: u32) {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut contig = |name| {
+        let bases: String =
+            (0..20_000).map(|_| rng.choice(['A', 'C', 'G', 'T']).unwrap()).collect();
+        format!(">{name}\n{bases}\n")
+    };
+    job.write("ref.fa", ["chr1", "chr2", "chr3"].map(&mut contig).concat());
+    job.sh(&format!(
+        r"dwgsim -z 1 -C {depth} -1 100 -2 100 -e 0.002 -E 0.002 -r 0.002 -R 0 -y 0 ref.fa sim
+        for mate in 1 2; do gzip -dc sim.bwa.read$mate.fastq.gz | paste - - - - >mate$mate; done
+        paste mate1 mate2 | tr '\t' '\n' >reads.fq"
+    ));
+}
+
+#[test]
+fn python_counts_kmers() {
+    let job = script("python", "reads.fq");
+    simulate_reads(&job, 5);
+    let mut counts = BTreeMap::<_, u32>::new();
+    let reads = job.sh("sed -n 2~4p reads.fq");
+    for read in reads.lines() {
+        (0..=read.len() - 11).for_each(|at| *counts.entry(&read[at..at + 11]).or_default() += 1);
+    }
+    job.write("expected", counts.iter().map(|(k, n)| format!("{k}\t{n}\n")).collect::<String>());
+    job.check("--nodes 3");
+}
+
+#[test]
+fn bwa_and_bcftools_find_the_planted_variants() {
+    let job = script("bwa", "ref.fa reads.fq");
+    simulate_reads(&job, 30);
+    job.sh("bwa index ref.fa && samtools faidx ref.fa");
+    job.run("--serial").assert_success();
+    job.sh("cat out/part-* >expected");
+    job.reset();
+    job.finish(job.start_hosts(&[2, 2], ""));
+
+    let sites = |file| job.sh(&format!("grep -v '^#' {file} | cut -f 1,2,4,5"));
+    let (planted, called) = (sites("sim.mutations.vcf"), sites("expected"));
+    let [planted, called] = [&planted, &called].map(|sites| sites.lines().collect::<HashSet<_>>());
+    let found = planted.intersection(&called).count();
+    assert!(planted.len() > 50 && found * 100 >= 95 * planted.len().max(called.len()), "{found}");
+}
+
+#[test]
+fn a_rust_job_counts_words() {
+    let job = Job::new().args(["word_count", "a", "b", "c"]);
+    for (name, bytes) in [("a", 100_000), ("b", 0), ("c", 300_000)] {
+        job.write(name, data::skewed(bytes));
+    }
+    job.sh(r#"cat a b c | tr '\t' '\n' | sort | uniq -c | awk '{ print $2 "\t" $1 }' >expected"#);
+    job.check("--serial");
+    job.check("--nodes 4");
+}
+
+#[test]
+fn ten_million_tasks_each_count_once_across_a_kill() {
+    let _turn = machine::take_turn(8);
+    let job = Job::new().args(["tiny_tasks"]);
+    job.sh(r#"seq 0 1000 9999999 | awk '{ print $1 "\t" $1 + 999 }' >expected"#);
+    let host = job.start("--nodes 4 --threads 1 --save-every 100ms");
+    job.await_saved_over(0);
+    host.kill();
+    job.finish([job.start("--nodes 16")]);
+    let files: usize = job.sh("find out out.state -type f | wc -l").trim().parse().unwrap();
+    assert!(files < 1000, "{files} files");
+}

@@ -1,0 +1,130 @@
+//! One running command, with all that it starts.
+
+use std::{
+    fs,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+};
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use super::{
+    procfs::{self, Process},
+    wait_until,
+};
+
+/// A command in a process group of its own. Dropping it kills the group.
+pub struct Host {
+    child: Child,
+    log: PathBuf,
+    /// Once nothing is left of the group, its number may be given to another.
+    gone: bool,
+}
+
+/// How a command ended.
+#[must_use]
+pub struct Exit {
+    pub status: ExitStatus,
+    pub stderr: String,
+}
+
+impl Host {
+    pub fn spawn(command: &mut Command, log: PathBuf) -> Self {
+        let stderr = fs::File::create(&log).unwrap();
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr).process_group(0);
+        Self { child: command.spawn().unwrap(), log, gone: false }
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        procfs::group(self.child.id())
+    }
+
+    /// Its node processes.
+    pub fn nodes(&self) -> Vec<Process> {
+        let mut processes = self.processes();
+        processes.retain(|process| process.parent == self.child.id() && process.name != "sh");
+        processes
+    }
+
+    /// Signals the command alone.
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Signals everything on the host, as a terminal, a scheduler or a power cut would.
+    pub fn signal_all(&self, signal: Signal) {
+        let _ = kill_process_group(Pid::from_child(&self.child), signal);
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
+    /// Waits for the command to exit, and checks that it leaves no process behind.
+    #[track_caller]
+    pub fn wait(self) -> Exit {
+        self.watch(|_| {})
+    }
+
+    /// Like `wait`, with a look at the host every few milliseconds.
+    #[track_caller]
+    pub fn watch(mut self, mut look: impl FnMut(&Self)) -> Exit {
+        wait_until("the command exits", || {
+            look(&self);
+            self.has_exited()
+        });
+        wait_until("its processes are gone", || self.processes().is_empty());
+        self.gone = true;
+        Exit { status: self.child.wait().unwrap(), stderr: self.stderr() }
+    }
+
+    /// `kill -9` of everything.
+    #[track_caller]
+    pub fn kill(self) {
+        self.signal_all(Signal::KILL);
+        let _ = self.wait();
+    }
+
+    fn stderr(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap()).into_owned()
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if self.gone {
+            return;
+        }
+        if thread::panicking() {
+            let stderr = self.stderr();
+            let last: Vec<_> = stderr.lines().rev().take(15).collect();
+            eprintln!("--- {}, with {:?}", self.log.display(), self.processes().first_chunk::<1>());
+            last.iter().rev().for_each(|line| eprintln!("{line}"));
+        }
+        self.signal_all(Signal::KILL);
+    }
+}
+
+impl Exit {
+    #[track_caller]
+    pub fn assert_code(&self, code: i32) {
+        assert_eq!(self.status.code(), Some(code), "{}:\n{}", self.status, self.stderr);
+    }
+
+    #[track_caller]
+    pub fn assert_success(&self) {
+        self.assert_code(0);
+    }
+
+    /// Checks for an orderly failure whose message has all these words.
+    #[track_caller]
+    pub fn assert_refused(&self, words: &[&str]) {
+        let Self { status, stderr } = self;
+        assert!(!matches!(status.code(), None | Some(0 | 75 | 101)), "{status}:\n{stderr}");
+        for word in words {
+            assert!(stderr.contains(word), "no `{word}` in:\n{stderr}");
+        }
+    }
+}

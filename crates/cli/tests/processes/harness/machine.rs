@@ -1,0 +1,49 @@
+//! What a test needs of the machine.
+
+use std::{
+    env,
+    io::{Write, stderr},
+    sync::{Condvar, Mutex},
+    thread,
+};
+
+/// The right to load the machine, until dropped.
+pub struct Turn(usize);
+
+/// Cores' worth of tests that are running.
+static LOAD: Mutex<usize> = Mutex::new(0);
+static LOAD_FELL: Condvar = Condvar::new();
+
+/// Waits until the machine has room for a test that keeps `cores` busy, or is idle. Without this,
+/// a machine with many cores would start all the large tests at once.
+pub fn take_turn(cores: usize) -> Turn {
+    let crowded = |load: &mut usize| *load > 0 && *load + cores > self::cores();
+    *LOAD_FELL.wait_while(LOAD.lock().unwrap(), crowded).unwrap() += cores;
+    Turn(cores)
+}
+
+pub fn cores() -> usize {
+    thread::available_parallelism().unwrap().get()
+}
+
+/// Whether a test that needs root can run. In CI it has to.
+pub fn have_root() -> bool {
+    let root = rustix::process::geteuid().is_root();
+    assert!(root || env::var_os("CI").is_none(), "CI must run the tests as root");
+    root || skip("it needs root")
+}
+
+/// Says that the test does not run, and returns false.
+pub fn skip(reason: &str) -> bool {
+    // `eprintln` would be captured, and never shown for a test that passes.
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    let _ = writeln!(stderr(), "\n*** SKIPPED {test}: {reason} ***");
+    false
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *LOAD.lock().unwrap() -= self.0;
+        LOAD_FELL.notify_all();
+    }
+}

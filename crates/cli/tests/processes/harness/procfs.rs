@@ -1,0 +1,63 @@
+//! Processes as the kernel sees them. Any of them may vanish while it is looked at.
+
+use std::{collections::HashSet, fs};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub pid: u32,
+    pub parent: u32,
+    pub name: String,
+}
+
+/// The living members of a process group.
+pub fn group(leader: u32) -> Vec<Process> {
+    let read = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
+        let (name, rest) = stat.split_once('(')?.1.rsplit_once(") ")?;
+        let mut fields = rest.split(' ');
+        let (state, parent, group) = (fields.next()?, fields.next()?, fields.next()?);
+        let process = Process { pid, parent: parent.parse().ok()?, name: name.to_owned() };
+        (state != "Z" && group.parse() == Ok(leader)).then_some(process)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
+}
+
+impl Process {
+    pub fn signal(&self, signal: Signal) {
+        let _ = kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal);
+    }
+
+    /// The most private memory that it has held, by the kernel's own high-water mark, which no peak
+    /// between two looks can escape.
+    pub fn peak_private_bytes(&self) -> Option<usize> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        let kib = |field: &str| -> Option<usize> {
+            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+            line.split_whitespace().next()?.parse().ok()
+        };
+        Some(kib("VmHWM:")?.saturating_sub(kib("RssFile:")? + kib("RssShmem:")?) << 10)
+    }
+
+    /// The inode of each socket that it has open.
+    pub fn sockets(&self) -> HashSet<String> {
+        let inode = |entry: fs::DirEntry| {
+            let target = fs::read_link(entry.path()).ok()?;
+            Some(target.to_str()?.strip_prefix("socket:[")?.trim_end_matches(']').to_owned())
+        };
+        let files = fs::read_dir(format!("/proc/{}/fd", self.pid));
+        files.into_iter().flatten().flatten().filter_map(inode).collect()
+    }
+
+    pub fn listening_ports(&self) -> Vec<u16> {
+        const LISTEN: &str = "0A";
+        let sockets = self.sockets();
+        let table = fs::read_to_string(format!("/proc/{}/net/tcp", self.pid)).unwrap();
+        let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+        rows.filter(|row| row[3] == LISTEN && sockets.contains(row[9]))
+            .map(|row| u16::from_str_radix(row[1].split_once(':').unwrap().1, 16).unwrap())
+            .collect()
+    }
+}

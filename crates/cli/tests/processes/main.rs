@@ -1,0 +1,18 @@
+//! Tests of `logstep` as its users meet it: real processes, sockets and files, watched from outside.
+//!
+//! Those that need root say so and pass without it, except in CI. A test that fails keeps its
+//! folder under `target/tmp`, with every host's stderr.
+
+// A test's helpers are part of the test.
+#![allow(clippy::unwrap_used)]
+
+mod answers;
+mod bad_input;
+mod examples;
+mod faults;
+mod harness;
+mod memory;
+mod resume;
+mod scale;
+mod schedules;
+mod strangers;

@@ -1,0 +1,243 @@
+//! Memory limits hold, as the kernel measures them, whatever the keys.
+
+use std::{collections::HashMap, fs, path::PathBuf};
+
+use crate::harness::{Job, MIB, Pipeline, data, machine, wait_until};
+
+const BUDGET: usize = 32 * MIB;
+/// The budget, and the fixed allowance for the program.
+const LIMIT: usize = BUDGET + 48 * MIB;
+
+/// Runs the job, and checks its answer and the memory of every process but the user's commands.
+#[track_caller]
+fn assert_fits(job: &Job, options: &str) {
+    let _turn = machine::take_turn(4);
+    let mut peak = 0;
+    let exit = job.start(&format!("--memory {BUDGET} {options}")).watch(|host| {
+        let ours = host.processes().into_iter().filter(|process| process.name == "logstep");
+        peak = ours.filter_map(|process| process.peak_private_bytes()).fold(peak, usize::max);
+    });
+    exit.assert_success();
+    job.assert_answer();
+    println!("with {options}, a process held {} MiB", peak / MIB);
+    assert!((1..=LIMIT).contains(&peak), "with {options}, a process held {} MiB", peak / MIB);
+}
+
+/// One key has 50 times the share of one node in 64, which is over twice a node's memory.
+fn giant_key() -> Job {
+    let key = |_, rng: &mut fastrand::Rng| match rng.u8(..64) {
+        ..50 => "giant".to_owned(),
+        _ => format!("{:x}", rng.u32(..)),
+    };
+    Job::stream(&[&data::keyed(128 * MIB, key)], Pipeline { map: "", reduce: "cat" })
+}
+
+#[test]
+fn one_key_of_50_times_the_mean_and_three_times_the_memory() {
+    assert_fits(&giant_key(), "--nodes 64");
+}
+
+#[test]
+fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
+    let Some(cgroups) = Cgroups::new() else { return };
+    let _turn = machine::take_turn(4);
+    let job = giant_key().args(["--map", "until [ -e go ]; do sleep 0.2; done; cat"]);
+    let host = job.start(&format!("--nodes 64 --threads 1 --memory {BUDGET}"));
+    wait_until("the nodes are live", || job.count("live_nodes") == 64);
+    let nodes = host.nodes();
+    nodes.iter().for_each(|node| cgroups.confine(node.pid));
+    job.write("go", "");
+    job.finish([host]);
+    assert_eq!(nodes.iter().map(|node| cgroups.kills(node.pid)).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_job_of_ten_times_the_clusters_memory() {
+    let job = Job::grouping(&data::skewed(10 * 2 * BUDGET));
+    assert_fits(&job, "--nodes 2");
+}
+
+#[test]
+fn one_task_of_five_times_the_memory_with_and_without_a_combiner() {
+    let job = Job::grouping(&data::skewed(5 * BUDGET)).args(["--task-size", "1GiB"]);
+    assert_fits(&job, "--nodes 2");
+    assert!(job.reported("spilled_bytes") > 0.0);
+    job.reset();
+    assert_fits(&job.args(["--combine", "cat"]), "--nodes 2");
+}
+
+#[test]
+fn millions_of_tiny_pairs() {
+    let input = data::lines(24 * MIB, |_, rng, line| line.push(rng.lowercase() as u8));
+    assert_fits(&Job::grouping(&input), "--nodes 2");
+}
+
+/// Small pairs, and among them twelve of a quarter of the budget, less the tab.
+fn with_large_pairs(large: impl Fn(u8) -> [Vec<u8>; 2]) -> Job {
+    let mut input = Vec::new();
+    for filler in *b"qazqwsxqedcr" {
+        input.extend(data::skewed(100_000));
+        input.extend(large(filler).join(&b'\t'));
+        input.push(b'\n');
+    }
+    Job::grouping(&input)
+}
+
+#[test]
+fn values_of_a_quarter_of_the_budget() {
+    let job = with_large_pairs(|filler| [b"key1".to_vec(), vec![filler; BUDGET / 4 - 4]]);
+    assert_fits(&job, "--nodes 3 --threads 4");
+    job.reset();
+    let job = job.args(["--map", "cat", "--combine", "cat", "--reduce", "cat"]);
+    assert_fits(&job, "--nodes 3 --threads 4");
+}
+
+#[test]
+fn keys_of_a_quarter_of_the_budget_that_differ_in_their_last_byte() {
+    let key = |filler| [vec![b'k'; BUDGET / 4 - 9], vec![filler]].concat();
+    let job = with_large_pairs(|filler| [key(filler), fastrand::u64(..).to_string()[..8].into()]);
+    assert_fits(&job, "--nodes 3 --threads 4");
+}
+
+#[test]
+fn a_pair_too_large_is_refused_with_the_need_and_the_limit() {
+    let job = Job::grouping(&vec![b'x'; 20_000_000]);
+    let exit = job.run(&format!("--nodes 2 --memory {BUDGET}"));
+    exit.assert_refused(&["20000000 bytes", "limit", "--memory 77MiB"]);
+    job.assert_no_output();
+}
+
+/// Checks the answer and the memory, and then that no node of 64 reduces much more than its share.
+#[track_caller]
+fn assert_balanced(input: &[u8]) {
+    let reduce = r#"tee "part.$$" && echo $PPID $(wc -c <"part.$$") >>loads"#;
+    let job = Job::grouping(input).args(["--reduce", reduce]);
+    assert_fits(&job, "--nodes 64 --suspect-after 60s");
+    let mut loads = HashMap::<_, usize>::new();
+    for line in fs::read_to_string(job.path("loads")).unwrap().lines() {
+        let (node, bytes) = line.split_once(' ').unwrap();
+        *loads.entry(node.to_owned()).or_default() += bytes.parse::<usize>().unwrap();
+    }
+    let busiest = *loads.values().max().unwrap() as f64 / (input.len() / 64) as f64;
+    println!("the busiest reducer got {busiest:.2} times the mean");
+    assert!(busiest <= 1.5, "the busiest reducer got {busiest:.2} times the mean");
+}
+
+#[test]
+fn keys_with_a_long_shared_prefix_are_spread_evenly() {
+    let prefix = "chromosome/".repeat(100);
+    assert_balanced(&data::keyed(96 * MIB, |_, rng| format!("{prefix}{:x}", rng.u32(..))));
+}
+
+#[test]
+fn sorted_keys_are_spread_evenly() {
+    assert_balanced(&data::keyed(96 * MIB, |number, _| format!("{number:012}")));
+}
+
+#[test]
+fn a_region_that_turns_hot_in_the_last_tasks_is_spread_evenly() {
+    assert_balanced(&data::keyed(96 * MIB, |number, rng| match number {
+        ..200_000 => format!("{:08x}", rng.u32(..)),
+        _ => format!("7777{:04x}", rng.u16(..)),
+    }));
+}
+
+#[test]
+fn the_tasks_of_a_node_that_crawls_are_taken_over() {
+    let map = r#"ln -s $PPID slow 2>/dev/null; [ "$(readlink slow)" != $PPID ] || sleep 3600; cat"#;
+    let job = Job::grouping(&data::skewed(8 * MIB)).args(["--task-size", "64KiB", "--map", map]);
+    job.check("--nodes 8 --threads 2");
+}
+
+#[test]
+fn a_slow_reducer_is_not_taken_for_dead() {
+    let job = Job::grouping(&data::skewed(64 * MIB));
+    let job = job.args(["--reduce", "if mkdir slow; then sleep 12; fi; cat"]);
+    assert_fits(&job, "--nodes 4 --suspect-after 5s");
+    assert_eq!(job.reported("epochs"), 1.0);
+}
+
+#[test]
+fn a_full_file_system_stops_the_job_and_it_resumes_once_there_is_room() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = Job::paced(&data::skewed(32 * MIB), 64);
+    job.store_in(&job.path("small"));
+    job.sh("mkdir small && mount -t tmpfs -o size=16m tmpfs small");
+    let _mounted = Mounted(&job);
+    job.allow(10);
+    let host = job.start("--nodes 3 --threads 1 --save-every 100ms");
+    job.await_saved_over(0);
+    let announced = job.count("saved_tasks");
+    job.allow_all();
+    host.wait().assert_refused(&["No space left"]);
+    job.assert_no_output();
+
+    job.sh("mount -o remount,size=256m small");
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    assert!(saved >= announced);
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.tasks_since(attempts), 64 - saved);
+}
+
+/// Unmounts a job's folder `small` when dropped.
+struct Mounted<'a>(&'a Job);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        self.0.sh("umount --lazy small");
+    }
+}
+
+/// Memory cgroups below the test's own, one for each confined process.
+struct Cgroups {
+    dir: PathBuf,
+    limit_file: &'static str,
+    events_file: &'static str,
+}
+
+impl Cgroups {
+    fn new() -> Option<Self> {
+        if !machine::have_root() {
+            return None;
+        }
+        let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+        let path = |key| own.lines().find_map(|line| Some(line.split_once(key)?.1));
+        let (dir, limit_file, events_file) = match path(":memory:") {
+            Some(v1) => (format!("memory{v1}"), "memory.limit_in_bytes", "memory.oom_control"),
+            None => (path("0::").unwrap_or_default().to_owned(), "memory.max", "memory.events"),
+        };
+        let dir = PathBuf::from(format!("/sys/fs/cgroup/{dir}/logstep-{}", std::process::id()));
+        let cgroups = Self { dir, limit_file, events_file };
+        let probe = cgroups.dir.join("probe");
+        let _ = fs::create_dir(&cgroups.dir);
+        let _ = fs::write(cgroups.dir.join("cgroup.subtree_control"), "+memory");
+        let usable = fs::create_dir(&probe).is_ok() && probe.join(limit_file).exists();
+        (usable || machine::skip("its cgroup may not have memory cgroups below it"))
+            .then_some(cgroups)
+    }
+
+    fn confine(&self, pid: u32) {
+        let dir = self.dir.join(pid.to_string());
+        fs::create_dir(&dir).unwrap();
+        fs::write(dir.join(self.limit_file), LIMIT.to_string()).unwrap();
+        fs::write(dir.join("cgroup.procs"), pid.to_string()).unwrap();
+    }
+
+    /// How often the kernel had to kill to keep a confined process within the limit.
+    fn kills(&self, pid: u32) -> u64 {
+        let events = fs::read_to_string(self.dir.join(pid.to_string()).join(self.events_file));
+        let events = events.unwrap();
+        events.lines().find_map(|line| line.strip_prefix("oom_kill ")).unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Cgroups {
+    fn drop(&mut self) {
+        for entry in fs::read_dir(&self.dir).into_iter().flatten().flatten() {
+            let _ = fs::remove_dir(entry.path());
+        }
+        let _ = fs::remove_dir(&self.dir);
+    }
+}

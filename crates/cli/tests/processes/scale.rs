@@ -1,0 +1,34 @@
+//! Nothing grows with the square of the nodes.
+
+use crate::harness::{Job, MIB, data, machine, wait_until};
+
+/// Runs a job, and counts every process's sockets while the shuffle's links are all open.
+fn assert_few_sockets(nodes: usize) {
+    let job = Job::paced(&data::skewed(16 * MIB), nodes);
+    job.write("hold", "");
+    let host = job.start(&format!("--nodes {nodes} --memory 32MiB --suspect-after 60s"));
+    wait_until("a reducer runs", || job.path("reducing").exists());
+    assert_eq!((host.nodes().len(), job.count("live_nodes")), (nodes, nodes));
+    let most = host.processes().iter().map(|process| process.sockets().len()).max().unwrap();
+    println!("at most {most} sockets in a process");
+    // A node sends to at most 150 peers, and as many send to it.
+    assert!((2..=300).contains(&most) && most < nodes / 2, "{most} sockets");
+
+    job.sh("rm hold");
+    job.finish([host]);
+    assert!(job.reported("max_peers") <= 150.0);
+}
+
+#[test]
+fn no_process_of_200_has_a_socket_for_each_of_the_others() {
+    let _turn = machine::take_turn(8);
+    assert_few_sockets(200);
+}
+
+#[test]
+fn no_process_of_1024_has_a_socket_for_each_of_the_others() {
+    if machine::cores() >= 16 || machine::skip("it needs 16 cores") {
+        let _turn = machine::take_turn(machine::cores());
+        assert_few_sockets(1024);
+    }
+}

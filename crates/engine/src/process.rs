@@ -14,6 +14,16 @@ pub fn kill_tree(pid: u32) {
     signal(pid, Signal::KILL);
 }
 
+/// Does some work, and then kills whatever its commands have left running.
+pub(crate) fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
+    // Orphans then become our children, where they can be found.
+    let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
+    let inherited = children();
+    let result = work();
+    kill_children_but(&inherited);
+    result
+}
+
 /// This process's children, dead or alive.
 pub(crate) fn children() -> HashSet<u32> {
     let me = std::process::id();

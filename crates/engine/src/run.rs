@@ -7,7 +7,7 @@ use anyhow::Result;
 use crate::{
     Assignment, ClusterOptions, Job,
     host::{self, Work},
-    launch, node,
+    launch, node, process,
     protocol::record::{Launch, Sealed},
     serial,
 };
@@ -19,7 +19,7 @@ use crate::{
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
     let status = Assignment::new(Arc::new(job), output, options).and_then(|assignment| {
         if options.serial {
-            return serial::run(&assignment).map(|()| ExitCode::SUCCESS);
+            return process::leaving_none(|| serial::run(&assignment)).map(|()| ExitCode::SUCCESS);
         }
         Ok(host::run(assignment.clone(), async |berth| node::run(assignment, berth).await))
     });

@@ -14,6 +14,9 @@ use logstep_engine::{
 /// Each waits for every host, checks every byte, and prints a JSON line on host 0. Several hosts
 /// need a folder that all can see, for their secret: --state, or else the current one.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:
+  logstep bench shuffle --nodes 64 --bytes-per-pair 64,1KiB,16KiB
+  srun logstep bench allgather ref.fa")]
 pub struct Args {
     #[command(subcommand)]
     benchmark: Benchmark,

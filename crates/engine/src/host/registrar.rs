@@ -81,7 +81,8 @@ impl<S: Storage> Registrar<S> {
         }
         let mut last = None;
         for position in (from..self.log.len(from).await?).rev() {
-            let Some(record) = self.read(position).await? else { continue };
+            // A stale look is harmless. One that skipped a record would not be.
+            let Some(record) = self.read(position).await? else { return Ok(()) };
             let Record::Epoch(opening) = record else {
                 last.get_or_insert((position, record));
                 continue;

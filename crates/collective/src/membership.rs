@@ -34,7 +34,7 @@ use self::{
     config::Timing,
     links::Links,
     member::Member,
-    message::{Body, Header},
+    message::{Author, Body, Header},
     outsider::Outsider,
     probe::Probe,
     roll::Roll,
@@ -338,6 +338,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if view.epoch <= self.epoch() || self.ended {
             return;
         }
+        // An applicant that missed an epoch may have been in it.
+        let may_have_served =
+            self.is_member() || (view.epoch > self.epoch().next() && self.site.has_applied());
         let site = &mut self.site;
         let before = self.opening.as_ref().map(AsRef::as_ref);
         let index = view.hosts.iter().position(|host| host.id == site.entry.id);
@@ -346,7 +349,6 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 Role::Member(member.carry_on(site, before, view, index))
             }
             (Role::Member(member), Some(before), None) => {
-                self.actions.push_back(Action::Leave);
                 Role::Outsider(Outsider::again(member.evict(site, before), site.now))
             }
             (Role::Outsider(outsider), _, Some(index)) => {
@@ -365,6 +367,10 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             if self.stopping {
                 site.roll.raise_stop();
             }
+        } else if may_have_served {
+            site.entry.nodes.clear();
+            site.settling = true;
+            self.actions.push_back(Action::Leave);
         }
         self.opening = Some(opening);
     }
@@ -395,6 +401,10 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
 }
 
 impl Site {
+    fn has_applied(&self) -> bool {
+        self.roll.statement(Author::Applicant(self.config.seat)).is_some()
+    }
+
     fn is_stalled(&self) -> bool {
         self.probe.is_stalled(self.now, self.timing.suspect_after)
     }

@@ -53,7 +53,9 @@ pub(super) struct Timing {
     pub idle: Duration,
     /// Once a roll call has brought no news for this long, every host within reach has answered.
     pub quiet: Duration,
-    /// Once it has brought none for this long, even a minority has had its turn.
+    /// From the first sign of a cut until all who suffer from it have said so.
+    pub inquiry: Duration,
+    /// Once a call has brought no news for this long, even a minority has had its turn.
     pub stale: Duration,
     /// How long the pulse must stand still before outsiders take over. It outlasts the
     /// replacement of a silent leader.
@@ -134,6 +136,7 @@ impl Timing {
             batch: ms(5 + hosts.min(1000) / 16).min(idle),
             idle,
             quiet,
+            inquiry: 2 * quiet + beat,
             stale: 3 * quiet + ms(1000),
             lease: 2 * suspect_after + 5 * quiet,
             brief: 3 * suspect_after + 10 * quiet,

@@ -23,7 +23,7 @@ pub enum Action<O, E> {
     Knock(Vec<Host>),
     /// This host is a member of a new epoch. Tell the nodes.
     Enter(O),
-    /// This host was left out. Replace the nodes that had entered an epoch.
+    /// This host was left out. Replace its nodes: one that has left a view never comes back.
     Leave,
     /// This epoch is under way without us. Load what joining it takes, then say [`Local::Loaded`].
     Approach(O),

@@ -184,7 +184,7 @@ impl Member {
         }
         for doubt in self.doubted.values() {
             if site.now > doubt.since + site.timing.quiet {
-                charges.insert(doubt.index, Charge::Silent);
+                charges.insert(doubt.index, Charge::Unreachable);
             }
         }
         for neighbour in &self.neighbours {

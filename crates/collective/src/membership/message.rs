@@ -84,7 +84,9 @@ pub(super) struct Statement {
 pub(super) enum Charge {
     /// Links between our nodes break epoch after epoch, though no node is lost.
     Flaky,
-    /// It does not answer.
+    /// A link between our nodes timed out, and then it did not answer a ping.
+    Unreachable,
+    /// Its heartbeats have stopped.
     Silent,
     /// Nothing listens at its address, or someone else does.
     Gone,

@@ -112,7 +112,7 @@ impl Outsider {
             self.reach_out(site, view, beat);
         }
         self.apply(site);
-        if site.roll.members().first().is_some() {
+        if site.roll.has_able_member() {
             return (!self.halted && !std::mem::replace(&mut self.approached, true))
                 .then_some(Wish::Approach);
         }
@@ -133,7 +133,7 @@ impl Outsider {
 
     /// One host of a side keeps a close watch, and the rest hear from it.
     pub fn look_every(&self, site: &Site) -> Duration {
-        let alone = site.roll.members().first().is_none();
+        let alone = !site.roll.has_able_member();
         if alone && self.is_first_applicant(site) {
             LOOK_OFTEN
         } else {
@@ -173,7 +173,7 @@ impl Outsider {
 
     fn apply(&self, site: &mut Site) {
         let author = Author::Applicant(site.config.seat);
-        if site.settling && site.roll.statement(author).is_none() {
+        if site.settling && !site.has_applied() {
             return;
         }
         let says = Statement {

@@ -6,7 +6,7 @@ use super::{
     Roster, Seat, Waiting,
     bits::Bits,
     config::Timing,
-    message::{Author, Gossip, Notice, Statement},
+    message::{Author, Charge, Gossip, Notice, Statement},
 };
 use crate::view::View;
 
@@ -41,6 +41,8 @@ pub(super) struct LastNews {
     pub application: Duration,
     /// A member's notice that storage has stopped answering it.
     pub stall: Duration,
+    /// An accusation of the kinds that come first after a cut, when no other stood.
+    pub first_sign: Duration,
 }
 
 impl Roll {
@@ -58,7 +60,13 @@ impl Roll {
             applications: Vec::new(),
             fresh: Vec::new(),
             changed: false,
-            last: LastNews { of_members: now, of_applicants: now, application: now, stall: now },
+            last: LastNews {
+                of_members: now,
+                of_applicants: now,
+                application: now,
+                stall: now,
+                first_sign: now,
+            },
         }
     }
 
@@ -144,6 +152,12 @@ impl Roll {
         &self.members
     }
 
+    /// Whether a member has answered that could write the next epoch's record.
+    pub fn has_able_member(&self) -> bool {
+        let stalled = self.member_statements().filter(|(_, says)| says.stalled);
+        self.members.count() > stalled.filter(|&(index, _)| self.members.contains(index)).count()
+    }
+
     pub fn applicants(&self) -> &Bits {
         &self.applicants
     }
@@ -208,6 +222,11 @@ impl Roll {
         }
         match notice.author {
             Author::Member(index) if index < self.view_size => {
+                let is_early =
+                    |says: &Statement| says.accused.iter().any(|a| a.1 >= Charge::Silent);
+                if is_early(&notice.says) && !self.member_statements().any(|(_, s)| is_early(s)) {
+                    self.last.first_sign = now;
+                }
                 let before = self.member_notices.insert(index, Arc::clone(&notice));
                 if notice.says.stalled && before.is_none_or(|before| !before.says.stalled) {
                     self.last.stall = now;

@@ -56,8 +56,12 @@ impl<'a> Tally<'a> {
             self.evict_worst(&mut stay, |charge| charge == Charge::Flaky);
         }
         if stay.len() < before {
-            // A host that has just woken is accused until its neighbours hear from it.
+            // A host that has just woken is accused until its neighbours hear from it. And the
+            // first accusations may show only a part of a cut, and point at the wrong host.
             wait = wait.max(timing.quiet);
+            if *now < roll.last.first_sign + timing.inquiry {
+                return None;
+            }
         }
         if stay.first() != Some(&me) || *now < roll.last.of_members + wait {
             return None;
@@ -98,7 +102,7 @@ impl<'a> Tally<'a> {
             }
             match charges.get(&absent) {
                 Some(Charge::Gone) => gone += 1,
-                Some(Charge::Silent) => {}
+                Some(Charge::Silent | Charge::Unreachable) => {}
                 Some(Charge::Flaky) | None => wait = timing.quiet,
             }
         }

@@ -201,9 +201,10 @@ impl Nodes {
         self.changed = true;
     }
 
-    /// Replaces every node that has been in an epoch.
+    /// Replaces every node that may have been in a view.
     pub fn retire(&mut self) {
-        for serial in self.serials(Process::is_working) {
+        self.changed = true;
+        for serial in self.serials(|process| process.port().is_some()) {
             self.kill(serial, Stage::Retired);
         }
     }

@@ -1,0 +1,223 @@
+//! Scripted faults: what follows each, and how soon in simulated time.
+
+use std::time::Duration;
+
+use logstep_engine::protocol::{local::Ending, record::Halt};
+use logstep_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
+
+const SUSPECT_AFTER: Duration = Duration::from_secs(10);
+const SOON: Duration = Duration::from_secs(3);
+const LONG: Duration = Duration::from_secs(300);
+
+#[test]
+fn work_goes_on_within_three_seconds_of_a_kill_in_one_epoch() {
+    for hosts in [2, 3, 8, 64] {
+        each_victim(hosts, |world, victim| {
+            world.inject(Fault::Kill(victim));
+            expect_work(world, hosts - 1, SOON);
+            assert_eq!(epochs(world), 2);
+        });
+    }
+}
+
+#[test]
+fn one_epoch_drops_a_crashed_node_and_takes_its_replacement() {
+    for hosts in [1, 2, 8] {
+        each_victim(hosts, |world, victim| {
+            world.inject(Fault::KillNode(victim));
+            expect_work(world, hosts, SOON);
+            world.run_for(SUSPECT_AFTER);
+            assert_eq!(epochs(world), 2);
+        });
+    }
+}
+
+#[test]
+fn a_silent_host_is_left_out_in_time_and_rejoins_as_the_junior() {
+    for hosts in [2, 3, 8] {
+        for kind in 0..4 {
+            each_victim(hosts, |world, victim| {
+                let (fault, remedy) = match kind {
+                    0 => (Fault::Pause(victim), Fault::Wake(victim)),
+                    1 => (Fault::PowerLoss(victim), Fault::Start(Command::new(0..hosts), victim)),
+                    2 => {
+                        (Fault::CutFromStorage(victim, true), Fault::CutFromStorage(victim, false))
+                    }
+                    _ => (Fault::Cut(vec![victim], (0..hosts).collect()), Fault::Heal),
+                };
+                world.inject(fault);
+                expect_work(world, hosts - 1, SUSPECT_AFTER + SOON);
+                let survivors = members(world);
+                assert!(!survivors.contains(&victim) || (hosts, kind) == (2, 3));
+                world.inject(remedy);
+                expect_work(world, hosts, 2 * SUSPECT_AFTER);
+                assert!(members(world).starts_with(&survivors));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_pause_shorter_than_the_limit_drops_nobody() {
+    each_victim(8, |world, victim| {
+        world.inject(Fault::Pause(victim));
+        world.run_for(SUSPECT_AFTER.mul_f64(0.9));
+        world.inject(Fault::Wake(victim));
+        world.run_for(3 * SUSPECT_AFTER);
+        assert_eq!(epochs(world), 1);
+    });
+}
+
+#[test]
+fn hosts_that_all_slept_accuse_nobody_on_waking() {
+    let mut world = working(8, 0);
+    (0..8).for_each(|machine| world.inject(Fault::Pause(machine)));
+    world.run_for(LONG);
+    for machine in 0..8 {
+        world.inject(Fault::Wake(machine));
+        world.run_for(Duration::from_millis(500));
+    }
+    world.run_for(LONG);
+    assert_eq!(epochs(&world), 1);
+}
+
+#[test]
+fn a_stall_of_the_whole_file_system_is_only_a_delay() {
+    for seconds in [1, 9, 10, 11, 12, 15, 900] {
+        each_victim(8, |world, _| {
+            world.inject(Fault::StallStorage(true));
+            world.run_for(Duration::from_secs(seconds));
+            world.inject(Fault::StallStorage(false));
+            expect_work(world, 8, SOON);
+            world.run_for(3 * SUSPECT_AFTER);
+            assert_eq!(epochs(world), 1);
+        });
+    }
+}
+
+#[test]
+fn the_larger_side_of_a_cut_goes_on_and_is_never_unseated() {
+    for small in [vec![0], vec![0, 1, 2], vec![1, 4, 6], vec![0, 3, 7]] {
+        for (seed, one_way, rejects) in (0..12).map(|seed| (seed, seed % 2 == 0, seed % 3 == 0)) {
+            let large: Vec<_> = (0..8).filter(|machine| !small.contains(machine)).collect();
+            let mut world = working(8, seed);
+            world.network.rejects = rejects;
+            let cut = if one_way { Fault::CutOneWay } else { Fault::Cut };
+            world.inject(cut(small.clone(), large.clone()));
+            expect_work(&mut world, large.len() as u32, SUSPECT_AFTER + SOON);
+            let settled = epochs(&world);
+            world.run_for(LONG);
+            assert_eq!((members(&world), epochs(&world)), (large, settled));
+        }
+    }
+}
+
+#[test]
+fn a_cut_between_two_hosts_costs_the_junior_until_it_heals() {
+    each_victim(8, |world, one| {
+        let other = (one + 1 + world.rng.u32(..7)) % 8;
+        world.inject(Fault::Cut(vec![one], vec![other]));
+        expect_work(world, 7, SUSPECT_AFTER + SOON);
+        let settled = epochs(world);
+        world.run_for(LONG);
+        assert!(!members(world).contains(&one.max(other)) && epochs(world) == settled);
+        world.inject(Fault::Heal);
+        expect_work(world, 8, 2 * SUSPECT_AFTER);
+    });
+}
+
+#[test]
+fn a_host_cut_from_several_is_the_one_to_go_even_if_it_leads() {
+    each_victim(8, |world, victim| {
+        world.inject(Fault::Cut(vec![victim], [1, 3, 4].map(|gap| (victim + gap) % 8).into()));
+        expect_work(world, 7, SUSPECT_AFTER + SOON);
+        assert!(!members(world).contains(&victim));
+    });
+}
+
+#[test]
+fn a_job_that_was_killed_resumes_at_once_even_on_other_machines() {
+    for machines in [0..8, 0..3, 20..25] {
+        let mut world = working(8, 0);
+        (0..8).for_each(|machine| world.inject(Fault::Kill(machine)));
+        world.launch(&Command::new(machines.clone()), Duration::ZERO);
+        expect_work(&mut world, machines.len() as u32, SOON);
+    }
+}
+
+#[test]
+fn a_job_started_twice_runs_once_and_both_commands_exit_as_it_does() {
+    let mut world = working(2, 0);
+    world.launch(&Command::new(10..18), Duration::ZERO);
+    world.run_for(LONG);
+    assert_eq!(epochs(&world), 1);
+    world.nodes.finish = true;
+    world.run_for(SOON);
+    assert!(world.hosts.iter().all(|host| host.ending() == Some(&Ending::Complete)));
+}
+
+#[test]
+fn a_host_that_never_starts_is_left_out_after_the_wait_and_joins_when_it_does() {
+    let (mut world, command) =
+        (World::new(Setup::default(), Clockwork::default()), Command::new(0..8));
+    (1..8).for_each(|machine| world.start(&command, machine));
+    let start_wait = world.setup.start_wait;
+    assert!(expect_work(&mut world, 7, start_wait + SOON) >= start_wait);
+    world.start(&command, 0);
+    expect_work(&mut world, 8, SOON);
+}
+
+#[test]
+fn a_signal_to_any_host_stops_them_all_and_does_not_stop_the_next_launch() {
+    each_victim(8, |world, victim| {
+        world.inject(Fault::Signal(victim));
+        world.run_for(SOON);
+        assert!(
+            world.hosts.iter().all(|host| host.ending() == Some(&Ending::Halted(Halt::Stopped)))
+        );
+        world.launch(&Command::new(0..8), Duration::ZERO);
+        expect_work(world, 8, SOON);
+    });
+}
+
+#[test]
+fn a_large_cluster_loses_seventy_hosts_at_once_and_no_healthy_one() {
+    let stretches = scale::run(300, 0, false).unwrap();
+    assert!(stretches.iter().all(|stretch| stretch.most_links <= 24), "{stretches:#?}");
+    assert!(stretches[3].time <= SUSPECT_AFTER + Duration::from_secs(15), "{stretches:#?}");
+}
+
+/// Runs a script on a fresh cluster, once for each of up to eight hosts.
+fn each_victim(hosts: u32, script: impl Fn(&mut World<Clockwork>, Machine)) {
+    for victim in 0..hosts.min(8) {
+        let mut world = working(hosts, victim.into());
+        script(&mut world, victim);
+        world.check_safety().expect("safety");
+    }
+}
+
+fn working(hosts: u32, seed: u64) -> World<Clockwork> {
+    let setup = Setup { seed, suspect_after: SUSPECT_AFTER, trace: true, ..Setup::default() };
+    let mut world = World::new(setup, Clockwork::default());
+    world.launch(&Command::new(0..hosts), Duration::from_secs(1));
+    expect_work(&mut world, hosts, SOON);
+    let phase_of_the_heartbeats = world.up_to(SUSPECT_AFTER);
+    world.run_for(phase_of_the_heartbeats);
+    world
+}
+
+#[track_caller]
+fn expect_work(world: &mut World<Clockwork>, hosts: u32, limit: Duration) -> Duration {
+    let time = world.time_until_working(hosts as usize, LONG).expect("work goes on");
+    assert!(time <= limit, "work went on after {time:?}, not within {limit:?}");
+    time
+}
+
+fn epochs(world: &World<Clockwork>) -> usize {
+    world.witness.openings().count()
+}
+
+fn members(world: &World<Clockwork>) -> Vec<Machine> {
+    let hosts = world.witness.openings().next_back().into_iter().flat_map(|last| &last.view.hosts);
+    hosts.map(|host| Network::machine(host.address)).collect()
+}

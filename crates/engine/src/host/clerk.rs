@@ -33,7 +33,7 @@ use crate::{
     protocol::{
         local::Ending,
         pulse::Pulse,
-        record::{Halt, Launch, Opening},
+        record::{Halt, Opening},
         waiting::Waiting,
     },
 };
@@ -63,6 +63,7 @@ pub(super) enum Sign {
 /// The log as one host uses it. Every call blocks.
 pub(super) struct Registry {
     work: Arc<dyn Work>,
+    me: HostId,
     registrar: Registrar<Folder>,
     truce: Truce,
     placement: Option<Placement>,
@@ -121,7 +122,7 @@ impl Clerk {
 impl Registry {
     pub fn new(work: Arc<dyn Work>, me: HostId, truce: Truce) -> Self {
         let log = Protocol::new(Folder::new(work.state().join("log")), &me.to_string(), 0);
-        Self { work, registrar: Registrar::new(log), truce, placement: None }
+        Self { work, me, registrar: Registrar::new(log), truce, placement: None }
     }
 
     /// So that the epochs that this host opens can name the hosts that they lack.
@@ -135,6 +136,11 @@ impl Registry {
         }
         let pulse = self.pulse()?;
         block_on(self.registrar.look(pulse.as_ref()))?;
+        let leader = self.registrar.opened().and_then(|opened| opened.as_ref().hosts.first());
+        if leader.is_some_and(|leader| leader.id == self.me) {
+            // Our own node tells of its ending, once it has put the output in place.
+            return Ok(Sighting { ending: None, ..self.registrar.sighting(pulse.as_ref()) });
+        }
         self.sighting(pulse.as_ref())
     }
 
@@ -162,7 +168,7 @@ impl Registry {
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),
-            Next::Launch => match self.prepare() {
+            Next::Launch => match self.call(|work| work.prepare()) {
                 Ok(launch) => Some(launch),
                 Err(refusal) => return Ok(Reply::Refused(failure(&refusal))),
             },
@@ -178,9 +184,10 @@ impl Registry {
         Ok(Reply::Looked(Some(self.sighting(pulse.as_ref())?)))
     }
 
-    fn prepare(&self) -> Result<Launch> {
+    /// Runs the job's own code.
+    fn call<T>(&self, call: impl FnOnce(&dyn Work) -> T) -> T {
         let _truce = self.truce.lock().unwrap_or_else(PoisonError::into_inner);
-        self.work.prepare()
+        call(&*self.work)
     }
 
     fn sighting(&self, pulse: Option<&Pulse>) -> Result<Sighting<Opened, Ending>> {
@@ -188,7 +195,7 @@ impl Registry {
             self.work.check_settings(&opened.opening.launch)?;
         }
         if let Some(sealed) = self.registrar.sealed() {
-            self.work.check_finished(sealed)?;
+            self.call(|work| work.check_finished(sealed))?;
         }
         Ok(self.registrar.sighting(pulse))
     }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use self::traffic::{Noise, Traffic};
 use super::Entrant;
-use crate::ClusterOptions;
+use crate::{ClusterOptions, budget::Budget};
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -55,8 +55,8 @@ async fn measure(
     options: &ClusterOptions,
 ) -> Result<String> {
     let (view, nodes) = (Arc::new(opening.view.clone()), opening.view.node_count() as u32);
-    let buffer_bytes =
-        view.hosts.iter().map(|host| host.memory_bytes / 8).min().unwrap_or(0) as usize;
+    let budgets = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
+    let buffer_bytes = budgets.map(|budget| budget.router).min().unwrap_or(0);
     let (radix, patience) = (options.radix.clone(), options.suspect_after);
     let mut mesh = Mesh::new(switchboard.clone(), view, *me, radix, buffer_bytes, patience)?;
     let noise = &Noise::new(opening.launch.id);

@@ -39,13 +39,14 @@ impl Pileup {
         let Kept { span, envelope, body } = read;
         let body = Body::parse(body)?;
         let (sure, mapping_quality) = (envelope.is_sure(), envelope.mapping_quality.max(2));
+        let ceiling = mapping_quality.min(BEST_BASE_QUALITY);
         let firsts = [self.mismatches.len(), self.gaps.len(), self.poor_matches.len()];
 
         findings.coverage.add(span.clone(), sure, 1);
         self.mismatches.extend(body.mismatches.map(|mark| Mismatch {
             offset: span.start + i32::from(mark.offset),
             base: mark.base,
-            quality: mark.quality.min(mapping_quality),
+            quality: mark.quality.min(ceiling),
             masked: false,
         }));
         for (anchor, allele) in body.gaps {
@@ -61,7 +62,7 @@ impl Pileup {
             sure,
             reverse: body.reverse,
             mapping_quality,
-            quality: body.quality.min(mapping_quality),
+            quality: body.quality.min(ceiling),
             mismatches: firsts[0] as u32..self.mismatches.len() as u32,
             gaps: firsts[1] as u32..self.gaps.len() as u32,
             poor_matches: firsts[2] as u32..self.poor_matches.len() as u32,
@@ -106,6 +107,9 @@ impl Pileup {
 }
 
 const REGION: Range<i32> = 0..REGIONS.size as i32;
+
+/// A sequencer's scores know nothing of the errors that were made in the library.
+const BEST_BASE_QUALITY: u8 = 33;
 
 struct Read {
     span: Range<i32>,

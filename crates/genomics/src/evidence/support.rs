@@ -61,8 +61,8 @@ impl AddAssign for Support {
     }
 }
 
-/// A sequencer's scores know nothing of the errors that were made in the library.
-const BEST_QUALITY: u8 = 33;
+/// No one read is believed more.
+const BEST_QUALITY: u8 = 40;
 
 static WEIGHTS: LazyLock<[[u32; 2]; BEST_QUALITY as usize + 1]> = LazyLock::new(|| {
     std::array::from_fn(|quality| {

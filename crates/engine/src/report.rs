@@ -1,5 +1,9 @@
 //! The account of a finished job, drawn from its commit log alone.
 
+mod html;
+mod multiqc;
+mod provenance;
+
 use std::{fs, io::Write, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
@@ -140,6 +144,10 @@ pub enum EventKind {
 /// Writes the report of a sealed job into its state folder.
 pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) -> Result<()> {
     let report = Report::of(state, history, sealed)?;
+    let provenance = provenance::Provenance::of(&report);
+    replace(&state.join(provenance::NAME), &serde_json::to_vec_pretty(&provenance)?)?;
+    replace(&state.join(multiqc::NAME), &serde_json::to_vec_pretty(&multiqc::content(&report))?)?;
+    replace(&state.join("report.html"), html::page(&report).as_bytes())?;
     replace(&state.join("report.json"), &serde_json::to_vec_pretty(&report)?)
 }
 

@@ -1,0 +1,42 @@
+//! The job's first table as MultiQC custom content, which `multiqc STATE_DIR` finds by its name.
+
+use serde_json::{Map, Value, json};
+
+use super::Report;
+use crate::job::Table;
+
+pub const NAME: &str = "logstep_mqc.json";
+
+pub fn content(report: &Report) -> Value {
+    let totals = totals(report);
+    let table = report.tables.first().unwrap_or(&totals);
+    let row = |(name, values): &(String, Vec<f64>)| {
+        let cells = table.columns.iter().cloned().zip(values.iter().map(|&value| json!(value)));
+        (name.clone(), Value::Object(cells.collect()))
+    };
+    // A JSON object has no order, so each column is given its place.
+    let header = |(place, name): (usize, &String)| (name.clone(), json!({ "placement": place }));
+    json!({
+        "id": "logstep",
+        "section_name": "logstep",
+        "description": table.title,
+        "plot_type": "table",
+        "pconfig": { "id": "logstep_table", "title": table.title, "col1_header": table.subject },
+        "headers": table.columns.iter().enumerate().map(header).collect::<Map<_, _>>(),
+        "data": table.rows.iter().map(row).collect::<Map<_, _>>(),
+    })
+}
+
+/// What there is to say of a job that has no table.
+fn totals(report: &Report) -> Table {
+    let figures = [
+        ("Seconds", report.all_launches.wall_seconds),
+        ("Nodes", report.nodes as f64),
+        ("Tasks", report.total_tasks as f64),
+        ("Input bytes", report.input_bytes as f64),
+        ("Output bytes", report.output_bytes as f64),
+    ];
+    let (columns, values) = figures.into_iter().map(|(name, value)| (name.into(), value)).unzip();
+    let rows = vec![("logstep".into(), values)];
+    Table { title: "The job".into(), subject: "Job".into(), columns, rows }
+}

@@ -11,6 +11,7 @@ mod bad_input;
 mod examples;
 mod faults;
 mod harness;
+mod launchers;
 mod memory;
 mod resume;
 mod scale;

@@ -11,6 +11,8 @@
 #   rig.sh stall DIR               freezes the file server
 #   rig.sh heal DIR                ends every cut and stall
 #   rig.sh throttle DIR MBIT       sets the server's link, each way; 800 Mbit/s at first
+#   rig.sh throttle DIR MBIT HOST  sets a host's link, which has no limit at first
+#   rig.sh served DIR              prints the bytes that the server has sent so far
 #   rig.sh down DIR                kills all that runs in the rig, and deletes DIR
 #
 # If RIG_OWNER is a process ID, the rig goes down by itself when that process ends. For example:
@@ -87,8 +89,12 @@ rig_heal() {
 
 rig_throttle() {
   local limit=(root tbf rate "$1mbit" burst 256kb latency 50ms)
-  on fs tc qdisc replace dev eth0 "${limit[@]}"
-  on switch tc qdisc replace dev port-fs "${limit[@]}"
+  on "${2:-fs}" tc qdisc replace dev eth0 "${limit[@]}"
+  on switch tc qdisc replace dev "port-${2:-fs}" "${limit[@]}"
+}
+
+rig_served() {
+  on fs awk '$1 == "eth0:" { print $10 }' /proc/net/dev
 }
 
 rig_down() {
@@ -160,7 +166,7 @@ address() { if [[ $1 == fs ]]; then echo 10.77.0.254; else echo "10.77.0.$(($1 +
 fail() { echo "rig: $*" >&2; exit 1; }
 
 case ${1:-}:$# in
-up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | stall:2 | heal:2 | throttle:3 | down:2) ;;
+up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | stall:2 | heal:2 | throttle:[34] | served:2 | down:2) ;;
 *) sed -n '2,/^[^#]/s/^# \?//p' "$self" >&2; exit 2 ;;
 esac
 ((EUID == 0)) || fail "namespaces and mounts need root"

@@ -162,7 +162,7 @@ signal_server() {
 
 on() { nsenter "--net=/run/netns/$name-$1" "${@:2}"; }
 members() { ip netns list 2>/dev/null | sed -n "s/^$name-\([^ ]*\).*/\1/p"; }
-address() { if [[ $1 == fs ]]; then echo 10.77.0.254; else echo "10.77.0.$(($1 + 1))"; fi; }
+address() { if [[ $1 == fs ]]; then echo 10.213.0.254; else echo "10.213.0.$(($1 + 1))"; fi; }
 fail() { echo "rig: $*" >&2; exit 1; }
 
 case ${1:-}:$# in

@@ -15,7 +15,8 @@ pub fn content(report: &Report) -> Value {
         (name.clone(), Value::Object(cells.collect()))
     };
     // A JSON object has no order, so each column is given its place.
-    let header = |(place, name): (usize, &String)| (name.clone(), json!({ "placement": place }));
+    let header =
+        |(place, name): (usize, &String)| (name.clone(), json!({ "placement": place + 1 }));
     json!({
         "id": "logstep",
         "section_name": "logstep",

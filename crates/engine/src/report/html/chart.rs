@@ -54,13 +54,33 @@ impl Chart {
         self.path(class, &stretches.collect::<String>());
     }
 
+    /// Like [`Self::spans`], but a pixel is filled only as high as the spans cover it. So many short
+    /// spans do not pass for one long one.
+    pub fn occupancy(&mut self, band: &Band, class: &str, spans: impl Iterator<Item = Range<f64>>) {
+        let mut covered = vec![0.0; PLOT.len()];
+        let width = covered.len() as f64;
+        for Range { start, end } in spans.map(|span| span.start * width..span.end * width) {
+            let pixels = covered.iter_mut().enumerate().take(end.ceil() as usize);
+            for (x, share) in pixels.skip(start as usize) {
+                *share += end.min(x as f64 + 1.0) - start.max(x as f64);
+            }
+        }
+        let one_pixel = 1.0 / band.len() as f64;
+        let visible = |share: f64| if share > 0.0 { share.max(one_pixel) } else { 0.0 };
+        let steps =
+            covered.iter().enumerate().map(|(x, &share)| (x as f64 / width, visible(share)));
+        self.steps(band, class, steps);
+    }
+
     /// The area under a value that changes in steps. Values are shares of the band's height.
     pub fn steps(&mut self, band: &Band, class: &str, steps: impl Iterator<Item = (f64, f64)>) {
         let mut corners: Vec<_> = steps.map(|(at, value)| (x_of(at), y_of(band, value))).collect();
         // Of the steps within one pixel, the last is the one that lasts.
         corners.reverse();
         corners.dedup_by_key(|&mut (x, _)| x);
-        let outline: String = corners.iter().rev().map(|(x, y)| format!("H{x}V{y}")).collect();
+        corners.reverse();
+        corners.dedup_by_key(|&mut (_, y)| y);
+        let outline: String = corners.iter().map(|(x, y)| format!("H{x}V{y}")).collect();
         let (Range { start, end }, floor) = (PLOT, band.end);
         self.path(class, &format!("M{start} {floor}{outline}H{end}V{floor}z"));
     }

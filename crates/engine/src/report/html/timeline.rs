@@ -4,21 +4,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use super::{
     chart::{Band, Chart},
-    markup::{count, duration, escape, figure, legend, time_unit},
+    markup::{count, duration, escape, figure, time_unit},
     plural,
 };
 use crate::report::{Event, EventKind, Report};
 
 /// The chart, and under it the list of whatever was not routine.
 pub fn draw(report: &Report) -> String {
-    let legend = legend([
-        ("plan", "cutting key ranges".into()),
-        ("shuffle", "shuffle".into()),
-        ("reduce", "reduce".into()),
-        ("save", "a phase saved".into()),
-        ("fault", "nodes lost, a repair or a stop".into()),
-    ]);
-    format!("{}{legend}{}", chart(report), incidents(report))
+    chart(report) + &incidents(report)
 }
 
 /// Each event with the running time before it. Time between launches is left out: it can be days.
@@ -50,8 +43,14 @@ pub fn nodes_lost(report: &Report) -> u64 {
 
 const TASKS: Band = 4..84;
 const NODES: Band = 90..126;
-const WAVES: Band = 132..152;
-const PHASES: Band = 158..170;
+const FAULTS: Band = 132..146;
+/// The parts of a wave, last first, each with its name and its class.
+const WAVES: [(Band, &str, &str); 3] = [
+    (186..200, "reducing", "reduce"),
+    (168..182, "shuffling", "shuffle"),
+    (150..164, "cutting ranges", "plan"),
+];
+const PHASES: Band = 204..218;
 const MOST_INCIDENTS: usize = 200;
 
 fn chart(report: &Report) -> String {
@@ -60,7 +59,7 @@ fn chart(report: &Report) -> String {
     let instants = |wanted: fn(&EventKind) -> bool| {
         places().filter(move |(_, event)| wanted(&event.kind)).map(|(at, _)| at..at)
     };
-    let mut chart = Chart::new(192);
+    let mut chart = Chart::new(240);
 
     chart.band(&TASKS, "tasks saved");
     let share = |event: &Event| event.saved_tasks as f64 / report.total_tasks.max(1) as f64;
@@ -73,10 +72,11 @@ fn chart(report: &Report) -> String {
     chart.steps(&NODES, "area", live);
     chart.caption(&NODES, &count(most as u64));
 
+    chart.band(&FAULTS, "faults and stops");
+    chart.spans(&FAULTS, "fault", instants(is_fault));
+
     // A wave's record is written at its end, so its parts are laid out backwards from there.
-    // The shortest go on top, so that they can still be seen.
-    chart.band(&WAVES, "waves");
-    for (part, class) in ["reduce", "shuffle", "plan"].into_iter().enumerate() {
+    for (part, (band, name, class)) in WAVES.iter().enumerate() {
         let spans = places().filter_map(|(at, event)| {
             let EventKind::Wave { plan_seconds, shuffle_seconds, reduce_seconds, .. } = event.kind
             else {
@@ -86,13 +86,13 @@ fn chart(report: &Report) -> String {
             let end = at - lengths[..part].iter().sum::<f64>();
             Some(end - lengths[part]..end)
         });
-        chart.spans(&WAVES, class, spans);
+        chart.band(band, name);
+        chart.occupancy(band, class, spans);
     }
 
-    chart.band(&PHASES, "phases");
+    chart.band(&PHASES, "phases saved");
     let saves = instants(|kind| matches!(kind, EventKind::Save { .. } | EventKind::Wave { .. }));
     chart.spans(&PHASES, "save", saves);
-    chart.spans(&(TASKS.start..NODES.end), "fault", instants(is_fault));
     add_axis(&mut chart, total);
     chart.finish("Saved tasks, live nodes, waves and failures over the running time")
 }

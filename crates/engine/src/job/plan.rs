@@ -5,6 +5,8 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context as _, Result, ensure};
@@ -104,7 +106,28 @@ impl Setting {
 
 impl FileStamp {
     /// Stamps a file, and makes sure that it is a regular one that can be read.
+    ///
+    /// Where times are whole seconds, a file that has just been written is waited for. It could
+    /// change unseen within its second, and MooseFS sets its last time a second after its close.
     pub fn of(path: &Path) -> Result<Self> {
+        const SETTLING: Duration = Duration::from_secs(3);
+        let stamp = Self::at_once(path)?;
+        let is_coarse = stamp.modified_ns % 1_000_000_000 == 0;
+        match (stamp.modified() + SETTLING).duration_since(SystemTime::now()) {
+            Ok(wait) if is_coarse && wait < 2 * SETTLING => {
+                thread::sleep(wait);
+                Self::at_once(path)
+            }
+            _ => Ok(stamp),
+        }
+    }
+
+    /// When the file was last written.
+    pub fn modified(self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_nanos(self.modified_ns.max(0) as u64)
+    }
+
+    fn at_once(path: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read {}", path.display());
         // Opening a pipe would wait for a writer, so look first.
         let regular = fs::metadata(path).with_context(unreadable)?.is_file();
@@ -137,8 +160,7 @@ impl From<&fs::Metadata> for FileStamp {
 
 impl fmt::Display for FileStamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let since_1970 = std::time::Duration::from_nanos(self.modified_ns.max(0) as u64);
-        let modified = humantime::format_rfc3339_nanos(std::time::UNIX_EPOCH + since_1970);
+        let modified = humantime::format_rfc3339_nanos(self.modified());
         write!(f, "{} bytes, modified {modified}", self.bytes)
     }
 }

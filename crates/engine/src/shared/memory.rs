@@ -9,7 +9,6 @@ use std::{
     },
     path::{Path, PathBuf},
     process,
-    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -34,7 +33,7 @@ pub(super) fn create(file: &SharedFile) -> Result<File> {
 /// Makes a whole copy unchangeable, so that one task's slip cannot change another's answer.
 pub(super) fn seal(memfd: &File, file: &SharedFile) -> io::Result<()> {
     // Tools compare the age of an index with that of its data.
-    memfd.set_modified(UNIX_EPOCH + Duration::from_nanos(file.stamp.modified_ns.max(0) as u64))?;
+    memfd.set_modified(file.stamp.modified())?;
     // A shared file may be a program.
     memfd.set_permissions(Permissions::from_mode(0o500))?;
     fcntl_add_seals(memfd, SealFlags::SHRINK | SealFlags::GROW)?;

@@ -8,19 +8,21 @@ const BUDGET: usize = 32 * MIB;
 /// The budget, and the fixed allowance for the program.
 const LIMIT: usize = BUDGET + 48 * MIB;
 
-/// Runs the job, and checks its answer and the memory of every process but the user's commands.
+/// Runs the job, and checks its answer and the memory of its largest process.
+///
+/// The figure is the kernel's high-water mark, which no brief peak escapes. It counts the program's
+/// own mapped code too, so it is a little stricter than the promise.
 #[track_caller]
 fn assert_fits(job: &Job, options: &str) {
     let _turn = machine::take_turn(4);
-    let mut peak = 0;
-    let exit = job.start(&format!("--memory {BUDGET} {options}")).watch(|host| {
-        let ours = host.processes().into_iter().filter(|process| process.name == "logstep");
-        peak = ours.filter_map(|process| process.peak_private_bytes()).fold(peak, usize::max);
-    });
-    exit.assert_success();
-    job.assert_answer();
-    println!("with {options}, a process held {} MiB", peak / MIB);
-    assert!((1..=LIMIT).contains(&peak), "with {options}, a process held {} MiB", peak / MIB);
+    let measured = ["time", "--format=%M", "--output=peak", "setpriv", "--pdeathsig=KILL"];
+    job.finish([job.start_under(&measured, &format!("--memory {BUDGET} {options}"))]);
+    let peak = job.sh("cat peak").trim().parse::<usize>().unwrap() << 10;
+    let finding = format!("with {options}, a process held {} MiB", peak / MIB);
+    println!("{finding}");
+    assert!(peak <= LIMIT, "{finding}");
+    // Otherwise the nodes were not measured.
+    assert!(peak as f64 >= job.reported("peak_node_memory_bytes") * 0.9, "{finding}");
 }
 
 /// One key has 50 times the share of one node in 64, which is over twice a node's memory.

@@ -1,6 +1,6 @@
 //! Nothing grows with the square of the nodes.
 
-use crate::harness::{Job, MIB, data, machine, wait_until};
+use crate::harness::{Job, MIB, data, machine, procfs::Process, wait_until};
 
 /// Runs a job, and counts every process's sockets while the shuffle's links are all open.
 fn assert_few_sockets(nodes: usize) {
@@ -9,7 +9,10 @@ fn assert_few_sockets(nodes: usize) {
     let host = job.start(&format!("--nodes {nodes} --memory 32MiB --suspect-after 60s"));
     wait_until("a reducer runs", || job.path("reducing").exists());
     assert_eq!((host.nodes().len(), job.count("live_nodes")), (nodes, nodes));
-    let most = host.processes().iter().map(|process| process.sockets().len()).max().unwrap();
+    // The command's pipe to each of its own children is a pair of sockets.
+    let pipes = |process: &Process| if process.parent == std::process::id() { nodes } else { 0 };
+    let links = |process: &Process| process.sockets().len() - pipes(process);
+    let most = host.processes().iter().map(links).max().unwrap();
     println!("at most {most} sockets in a process");
     // A node sends to at most 150 peers, and as many send to it.
     assert!((2..=300).contains(&most) && most < nodes / 2, "{most} sockets");

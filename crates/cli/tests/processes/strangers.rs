@@ -18,7 +18,6 @@ fn a_strangers_bytes_close_that_connection_and_nothing_else() {
     let secret = fs::metadata(job.state().join("secret")).unwrap();
     assert_eq!(secret.permissions().mode() & 0o077, 0);
 
-    let nodes = host.nodes();
     let epoch = job.count("epoch");
     let mut ports: Vec<_> = host
         .processes()
@@ -43,7 +42,6 @@ fn a_strangers_bytes_close_that_connection_and_nothing_else() {
             }
         }
     }
-    assert!(nodes.iter().all(|node| node.peak_private_bytes().is_some()), "a node died");
 
     job.allow_all();
     job.finish([host]);

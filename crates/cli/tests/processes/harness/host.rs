@@ -64,17 +64,8 @@ impl Host {
 
     /// Waits for the command to exit, and checks that it leaves no process behind.
     #[track_caller]
-    pub fn wait(self) -> Exit {
-        self.watch(|_| {})
-    }
-
-    /// Like `wait`, with a look at the host every few milliseconds.
-    #[track_caller]
-    pub fn watch(mut self, mut look: impl FnMut(&Self)) -> Exit {
-        wait_until("the command exits", || {
-            look(&self);
-            self.has_exited()
-        });
+    pub fn wait(mut self) -> Exit {
+        wait_until("the command exits", || self.has_exited());
         wait_until("its processes are gone", || self.processes().is_empty());
         self.gone = true;
         Exit { status: self.child.wait().unwrap(), stderr: self.stderr() }

@@ -30,17 +30,6 @@ impl Process {
         let _ = kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal);
     }
 
-    /// The most private memory that it has held, by the kernel's own high-water mark, which no peak
-    /// between two looks can escape.
-    pub fn peak_private_bytes(&self) -> Option<usize> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let kib = |field: &str| -> Option<usize> {
-            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
-            line.split_whitespace().next()?.parse().ok()
-        };
-        Some(kib("VmHWM:")?.saturating_sub(kib("RssFile:")? + kib("RssShmem:")?) << 10)
-    }
-
     /// The inode of each socket that it has open.
     pub fn sockets(&self) -> HashSet<String> {
         let inode = |entry: fs::DirEntry| {

@@ -14,6 +14,7 @@ use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
 };
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use writer::ContentWriter;
 
 use crate::{
@@ -45,6 +46,20 @@ pub struct Staging<'a> {
     pub layout: &'a Layout,
     pub folder: Folder,
     pub nodes: usize,
+}
+
+impl Staged {
+    /// Dates the job's own files after the parts, which were copied in since. One of them may be an
+    /// index, and readers distrust an index that is older than its data.
+    pub fn touch(&self, staging: &Path) -> Result<()> {
+        // This takes the time from the file server, as a write does.
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        self.files.iter().map(|content| staging.join(&content.file)).try_for_each(|path| {
+            utimensat(CWD, &path, &times, AtFlags::empty())
+                .with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
 }
 
 /// Lets the job finish its output, and gives the chores that remain. The last `fresh` parts were

@@ -170,6 +170,7 @@ impl Clerk {
         let (workshop, history) = (self.workshop()?, self.history()?);
         let staging =
             workshop.folders.out.path().join(files::staging_name(self.view().epoch, phase));
+        staged.touch(&staging)?;
         sync_dir(&staging).with_context(|| format!("cannot sync {}", staging.display()))?;
         workshop.folders.sync()?;
         files.extend(staged.files);

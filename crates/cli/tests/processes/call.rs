@@ -1,0 +1,174 @@
+//! The campaign: one VCF from any cluster, within its limits, and right about real reads.
+
+use std::{fs, path::Path};
+
+use tempfile::TempDir;
+
+use crate::harness::{Job, MIB, machine};
+
+/// Three patients in about 30 tasks, with a hot region.
+const COHORT: &str = "--patients 3 --genome-size 300k --depth 12 --skew 50 --task-pairs 2000";
+
+/// The folder of the cohort must outlive the job.
+fn campaign(cohort: &str) -> (Job, TempDir) {
+    let data = TempDir::new().unwrap();
+    (Job::call(data.path(), cohort), data)
+}
+
+fn have(tool: &str, sign: &str) -> bool {
+    let found = Path::new(sign).exists();
+    assert!(found || std::env::var_os("CI").is_none(), "CI must have {tool}");
+    found || machine::skip(&format!("it needs Debian's {tool}"))
+}
+
+fn assert_one_answer(job: &Job) {
+    for nodes in [1, 7, 64] {
+        job.check(&format!("--nodes {nodes} --threads 1"));
+    }
+    let host = job.start("--nodes 1 --threads 1 --save-every 100ms");
+    job.await_saved_over(0);
+    host.kill();
+    job.check("--nodes 5 --threads 2");
+}
+
+#[test]
+fn any_number_of_nodes_gives_the_serial_vcf_even_across_a_kill() {
+    let _turn = machine::take_turn(8);
+    assert_one_answer(&campaign(COHORT).0);
+}
+
+#[test]
+fn so_it_does_with_bcftools_as_the_caller() {
+    if have("bcftools", "/usr/bin/bcftools") {
+        let _turn = machine::take_turn(8);
+        let (job, _data) = campaign(COHORT);
+        let job = job.args(["--caller", "bcftools"]);
+        job.run("--serial").assert_success();
+        job.sh("gzip -dc out/cohort.vcf.gz >expected && grep -q 'caller bcftools' expected");
+        job.reset();
+        assert_one_answer(&job);
+    }
+}
+
+#[test]
+fn bcftools_and_tabix_read_a_vcf_of_many_parts_without_a_word() {
+    if have("bcftools", "/usr/bin/bcftools") && have("tabix", "/usr/bin/tabix") {
+        let (job, data) = campaign(COHORT);
+        job.finish([job.start("--nodes 7 --threads 1")]);
+        let complaints = job.sh(&format!(
+            "set -e; exec 2>&1; vcf=out/cohort.vcf.gz
+             test ! $vcf -nt $vcf.tbi
+             grep -v '^#' expected >records
+             test $(bcftools index --nrecords $vcf) = $(wc -l <records)
+             tabix $vcf $(tabix --list-chroms $vcf) | cmp - records
+             for region in chr1:1-9000 chr1:16000-50000 chr3:33000-999999; do
+                 bcftools view -H -t $region --targets-overlap record $vcf >scanned
+                 test -s scanned
+                 bcftools view -H -r $region $vcf | cmp - scanned
+             done
+             bcftools norm --check-ref e -f '{}/ref.fa' $vcf 2>/dev/null | grep -v '^#' | cmp - records",
+            data.path().display()
+        ));
+        assert_eq!(complaints, "");
+    }
+}
+
+#[test]
+fn a_mended_file_resumes_with_the_work_that_did_not_depend_on_it() {
+    let (mut job, data) = campaign(COHORT);
+    let row = |n| format!("p{n},P000{n},1,reads/P000{n}/*_R1.fq.gz,reads/P000{n}/*_R2.fq.gz\n");
+    let sheet = data.path().join("patterns.csv");
+    let rows = [1, 2, 3].map(row).concat();
+    fs::write(&sheet, format!("patient,sample,lane,fastq_1,fastq_2\n{rows}")).unwrap();
+    job.set("--samples", sheet.to_str().unwrap());
+
+    let path = data.path().join("reads/P0003/00005_R2.fq.gz");
+    let whole = fs::read(&path).unwrap();
+    fs::write(&path, &whole[..whole.len() - 8]).unwrap();
+    let exit = job.run("--nodes 1 --threads 1 --save-every 50ms");
+    exit.assert_refused(&["P0003/00005_R2.fq.gz", "truncated"]);
+    job.assert_no_output();
+    let (saved, total) = (job.count("saved_tasks"), job.count("total_tasks"));
+    assert!(saved > 0);
+
+    // A file that saved work does depend on may not change.
+    job.sh(&format!(
+        "cd '{}'/reads/P0001 && cp -p 00000_R1.fq.gz old && touch 00000_R1.fq.gz",
+        data.path().display()
+    ));
+    fs::write(&path, whole).unwrap();
+    job.run("--nodes 1").assert_refused(&["P0001/00000_R1.fq.gz"]);
+    job.sh(&format!("cd '{}'/reads/P0001 && mv old 00000_R1.fq.gz", data.path().display()));
+
+    job.finish([job.start("--nodes 1 --threads 2")]);
+    assert_eq!(job.reported("tasks_run") as usize, total - saved);
+}
+
+#[test]
+fn a_bad_sheet_a_stale_index_or_a_missing_caller_stops_the_job_before_it_starts() {
+    let (job, data) = campaign("--patients 1 --genome-size 20k");
+    let in_data = |script: &str| job.sh(&format!("cd '{}' && {script}", data.path().display()));
+    in_data("echo p,S,1,gone.fq, >>samples.csv");
+    job.run("--nodes 2").assert_refused(&["samples.csv", "line 3, column 4", "gone.fq"]);
+    in_data("sed -i '$d' samples.csv && mv ref.fa.mbw aside");
+    job.run("--nodes 2").assert_refused(&["ref.fa.mbw", "logstep index"]);
+    in_data("mv aside ref.fa.mbw && sed -i '9y/AC/CA/' ref.fa");
+    job.run("--nodes 2").assert_refused(&["ref.fa", "stale"]);
+    in_data("logstep index ref.fa");
+
+    job.sh("mkdir bare && ln -s $(command -v logstep) bare/");
+    let job = job.args(["--caller", "bcftools"]);
+    let exit = job.start_under(&["env", "PATH=bare"], "--nodes 2").wait();
+    exit.assert_refused(&["cannot run bcftools", "install"]);
+    job.assert_no_output();
+}
+
+#[test]
+fn storage_moves_little_more_than_the_input_even_at_6x() {
+    let (job, data) = campaign("--patients 4 --genome-size 1M --depth 6");
+    job.finish([job.start("--nodes 4 --threads 1")]);
+    let files = format!("out/* '{0}'/reads/*/* '{0}'/ref.fa.[klm]*", data.path().display());
+    let needed: f64 = job.sh(&format!("cat {files} | wc -c")).trim().parse().unwrap();
+    let moved = job.reported("storage_read_bytes") + job.reported("storage_written_bytes");
+    assert!(moved <= 1.25 * needed, "{moved} bytes moved for {needed}");
+}
+
+#[test]
+fn four_aligning_threads_and_a_hot_region_fit_in_32_mib() {
+    let _turn = machine::take_turn(8);
+    let (job, _data) = campaign("--patients 2 --genome-size 1M --skew 50 --task-pairs 60000");
+    let mut peak = 0;
+    let exit = job.start("--nodes 1 --threads 4 --memory 32MiB").watch(|host| {
+        peak =
+            host.nodes().iter().filter_map(|node| node.peak_private_bytes()).fold(peak, usize::max);
+    });
+    exit.assert_success();
+    job.assert_answer();
+    println!("the node held {} MiB", peak / MIB);
+    assert!((1..=(32 + 48) * MIB).contains(&peak), "the node held {} MiB", peak / MIB);
+}
+
+#[test]
+fn real_reads_give_all_14_true_snps_and_only_bcftools_two_deletions_besides() {
+    const TINY: &str = "/usr/share/doc/freebayes/examples/tiny";
+    if !have("freebayes", TINY) || !have("samtools", "/usr/bin/samtools") {
+        return;
+    }
+    let job = Job::new();
+    job.write("samples.csv", "patient,sample,lane,fastq_1,fastq_2\nNA12878,NA12878,1,1.fq,2.fq\n");
+    let truth = job.sh(&format!(
+        r"set -e; cp {TINY}/q.fa ref.fa; logstep index ref.fa
+          samtools collate -Ou {TINY}/NA12878.chr22.tiny.bam collate |
+              samtools fastq -1 1.fq -2 2.fq -s /dev/null -0 /dev/null
+          (grep -v '^#' {TINY}/NA12878.chr22.tiny.giab.vcf | cut -f 2,4,5
+           printf '5638\tCAT\tC\n9251\tGTTCT\tG\n') | sort -n"
+    ));
+    assert_eq!(truth.lines().count(), 16);
+    for caller in ["builtin", "bcftools"] {
+        let calls = job.sh(&format!(
+            "logstep call --reference ref.fa --samples samples.csv --output {caller} --nodes 2 \
+                 --caller {caller} && gzip -dc {caller}/cohort.vcf.gz | grep -v '^#' | cut -f 2,4,5"
+        ));
+        assert_eq!(calls, truth, "{caller}");
+    }
+}

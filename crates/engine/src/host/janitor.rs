@@ -151,18 +151,16 @@ impl Children {
     fn kill_all(&mut self) {
         self.nodes.values().for_each(kill);
         let deadline = Instant::now() + LAST_WAIT;
-        loop {
+        while Instant::now() < deadline {
             while let Ok(Some((dead, _))) = wait(WaitOptions::NOHANG) {
                 self.nodes.retain(|_, node| node.pid != dead);
             }
-            let is_late = Instant::now() >= deadline;
-            if (self.nodes.is_empty() || is_late)
-                && (!process::kill_children_but(&self.inherited) || is_late)
-            {
+            if self.nodes.is_empty() && !process::kill_children_but(&self.inherited) {
                 return;
             }
             thread::sleep(Duration::from_millis(1));
         }
+        process::kill_children_but(&self.inherited);
     }
 }
 

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -103,6 +104,8 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     bytes.rotate_right(8);
     let mut file = File::create_new(path)?;
     file.write_all(&bytes)?;
+    // A time that is set stays put, so stamping the file need not wait for it to settle.
+    file.set_modified(SystemTime::now() - Duration::from_secs(60))?;
     Ok(file.sync_all()?)
 }
 

@@ -14,6 +14,7 @@ mod merge;
 mod pool;
 mod record;
 mod sketch;
+mod slab;
 mod sorter;
 mod stored;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use merge::{Encoded, Merge, MergeLimits};
 pub use pool::{Lease, Pool};
 pub use record::Record;
 pub use sketch::{Resolution, Sketch};
+pub use slab::Slab;
 pub use sorter::Sorter;
 pub use stored::{Index, StoredRun};
 

@@ -1,11 +1,10 @@
 //! The receiving side of a wave. It never waits for memory: when it is full, it spills.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, ops::Range};
 
-use bytes::Bytes;
 use logstep_collective::view::Rank;
-use logstep_net::Block;
-use logstep_store::run::{Error, KeyRange, Piece, Run};
+use logstep_net::{Block, MAX_BLOCK_BYTES};
+use logstep_store::run::{Error, KeyRange, Piece, Run, Slab};
 use tokio::sync::mpsc::Receiver;
 
 use super::workshop::{Durability, Workshop};
@@ -17,24 +16,43 @@ const BLOCK_OVERHEAD: usize = 384;
 ///
 /// If it fails it drops the channel, and the router goes on without it, so that nobody stalls.
 pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<Vec<Piece>, Error> {
-    let (mut pieces, mut bytes) = (Vec::new(), 0);
-    // What one node sends is in order, so it is a run as it stands.
-    let mut by_origin: BTreeMap<Rank, Vec<Bytes>> = BTreeMap::new();
-    let as_pieces =
-        |runs: BTreeMap<_, _>| runs.into_values().map(Run::from_blocks).map(Piece::whole);
-    while let Some(blocks) = router.blocking_recv() {
-        for Block { peer, bytes: block } in blocks {
-            bytes += block.capacity() + BLOCK_OVERHEAD;
-            by_origin.entry(peer).or_default().push(block.into());
-        }
-        if bytes >= workshop.site.budget.inbox {
+    let limit = workshop.site.budget.inbox;
+    let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
+    for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
+        arrivals.push(&block);
+        if arrivals.bytes >= limit {
             workshop.site.measure_memory();
-            let full: Vec<_> = as_pieces(mem::take(&mut by_origin)).collect();
+            let full = mem::replace(&mut arrivals, Arrivals::new(limit)).into_pieces();
             pieces.push(workshop.spill(&full, &KeyRange::ALL, Durability::Passing)?);
-            bytes = 0;
         }
     }
     workshop.site.measure_memory();
-    pieces.extend(as_pieces(by_origin));
+    pieces.extend(arrivals.into_pieces());
     Ok(pieces)
+}
+
+/// Blocks in memory. They are copied, so that the router's buffers serve again while still cached.
+struct Arrivals {
+    slab: Slab,
+    /// What one node sends is in order, so it is a run as it stands.
+    by_origin: BTreeMap<Rank, Vec<Range<usize>>>,
+    bytes: usize,
+}
+
+impl Arrivals {
+    /// There is room for one block past the limit.
+    fn new(limit: usize) -> Self {
+        Self { slab: Slab::at_most(limit + MAX_BLOCK_BYTES), by_origin: BTreeMap::new(), bytes: 0 }
+    }
+
+    fn push(&mut self, Block { peer, bytes }: &Block) {
+        self.by_origin.entry(*peer).or_default().push(self.slab.push(bytes));
+        self.bytes += bytes.len() + BLOCK_OVERHEAD;
+    }
+
+    fn into_pieces(self) -> Vec<Piece> {
+        let all = self.slab.freeze();
+        let blocks = |spans: Vec<_>| spans.into_iter().map(|span| all.slice(span)).collect();
+        self.by_origin.into_values().map(blocks).map(Run::from_blocks).map(Piece::whole).collect()
+    }
 }

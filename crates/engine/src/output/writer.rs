@@ -6,6 +6,9 @@ use logstep_store::run::{Appender, Error, Extent};
 
 use crate::protocol::saved::Content;
 
+/// Extents this large go to the device while the next is made. Smaller ones are better gathered.
+const WRITEBACK_BYTES: usize = 1 << 20;
+
 /// Buffers bytes, and appends them to a file in checksummed extents.
 pub struct ContentWriter<'a> {
     file: &'a Appender,
@@ -36,7 +39,11 @@ impl<'a> ContentWriter<'a> {
 
     fn append(&mut self) -> Result<(), Error> {
         if !self.buffer.is_empty() {
-            self.extents.push(Extent::of(&self.buffer, self.file.append(&self.buffer)?));
+            let extent = Extent::of(&self.buffer, self.file.append(&self.buffer)?);
+            if self.buffer.len() >= WRITEBACK_BYTES {
+                self.file.start_writeback(extent);
+            }
+            self.extents.push(extent);
             self.buffer.clear();
         }
         Ok(())

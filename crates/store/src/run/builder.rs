@@ -1,8 +1,8 @@
 //! Packing sorted records into blocks.
 
-use std::mem;
+use std::{mem, ops::Range};
 
-use super::{Lease, MemoryRun, Resolution, Run, large::MAX_INLINE_BYTES, sketch::Sampler};
+use super::{Lease, MemoryRun, Resolution, Run, Slab, large::MAX_INLINE_BYTES, sketch::Sampler};
 
 /// A block is closed before it grows past this, unless its first record alone does.
 pub const BLOCK_BYTES: usize = 64 << 10;
@@ -18,8 +18,10 @@ pub struct BlockPacker {
 
 /// Builds a run in memory.
 pub(super) struct MemoryBuilder {
-    packer: BlockPacker,
-    blocks: Vec<bytes::Bytes>,
+    slab: Slab,
+    /// The blocks before the open one.
+    closed: Vec<Range<usize>>,
+    open_start: usize,
     sampler: Sampler,
 }
 
@@ -43,20 +45,26 @@ impl BlockPacker {
 }
 
 impl MemoryBuilder {
-    pub fn new(bytes: u64, seed: u64) -> Self {
-        let sampler = Sampler::new(Resolution::for_run(bytes), seed);
-        Self { packer: BlockPacker::default(), blocks: Vec::new(), sampler }
+    /// For records of just so many bytes.
+    pub fn new(bytes: usize, seed: u64) -> Self {
+        let sampler = Sampler::new(Resolution::for_run(bytes as u64), seed);
+        Self { slab: Slab::exactly(bytes), closed: Vec::new(), open_start: 0, sampler }
     }
 
     #[inline]
     pub fn push(&mut self, key: &[u8], record: &[u8]) {
         self.sampler.add(key, record.len() as u64);
-        // Boxing trims the block's spare room, which nobody has accounted for.
-        self.blocks.extend(self.packer.push(record).map(|block| block.into_boxed_slice().into()));
+        let span = self.slab.push(record);
+        if span.end - self.open_start > BLOCK_BYTES && span.start > self.open_start {
+            self.closed.push(mem::replace(&mut self.open_start, span.start)..span.start);
+        }
     }
 
     pub fn finish(mut self, lease: Lease) -> Run {
-        self.blocks.extend(self.packer.flush().map(Into::into));
-        MemoryRun::of(self.blocks, self.sampler.finish(), Some(lease))
+        self.closed
+            .extend(Some(self.open_start..self.slab.filled()).filter(|last| !last.is_empty()));
+        let records = self.slab.freeze();
+        let blocks = self.closed.into_iter().map(|span| records.slice(span)).collect();
+        MemoryRun::of(blocks, self.sampler.finish(), Some(lease))
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{
     Error, Folder, KeyRange, MemoryRun, OwnedFile, Piece, Record, Run, record::Prefix,
-    stored::BlockReader,
+    slab::prefetch, stored::BlockReader,
 };
 use crate::ranges::RangeSet;
 
@@ -91,6 +91,8 @@ impl Cursor {
             let Some(record) = Record::decode(&mut rest) else { return Err(Error::Malformed) };
             let Record { key, order, unit, sequence, large, value } = record;
             let end = self.block.len() - rest.len();
+            // Its turn comes again only after the other cursors', by when these have arrived.
+            [64, 128, 192].into_iter().for_each(|ahead| prefetch(&self.block, end + ahead));
             let key_end = end - value.len();
             let key_span = key_end - key.len()..key_end;
             self.head = Head { start, key: key_span, end, order, unit, sequence, large };

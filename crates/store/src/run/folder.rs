@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, OpenOptions},
     io,
+    num::NonZero,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -11,6 +12,7 @@ use std::{
     },
 };
 
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -185,6 +187,12 @@ impl Appender {
         self.file.write_all_at(bytes, offset).map_err(&failed)?;
         self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
         Ok(offset)
+    }
+
+    /// Has the kernel start to write out some bytes that will not be read here again, so that a
+    /// later sync finds little left to do.
+    pub fn start_writeback(&self, extent: Extent) {
+        let _ = fadvise(&self.file, extent.offset, NonZero::new(extent.bytes), Advice::DontNeed);
     }
 
     /// Makes what was written durable. After a failure the file must not be used, since the kernel

@@ -2,7 +2,10 @@
 
 use std::{cmp::Ordering, ops::Range};
 
-use super::{Lease, Record, Run, builder::MemoryBuilder, record::Prefix};
+use super::{Lease, Record, Run, builder::MemoryBuilder, record::Prefix, slab::prefetch};
+
+/// How many records ahead of the one being copied memory is asked for.
+const LOOK_AHEAD: usize = 12;
 
 /// A buffer of unsorted records, which its owner empties into a run when it is full.
 pub struct Sorter {
@@ -72,7 +75,7 @@ impl Sorter {
 
     /// Empties it into memory, under a lease of [`run_bytes`](Self::run_bytes).
     pub fn drain(&mut self, lease: Lease) -> Run {
-        let mut run = MemoryBuilder::new(self.records.len() as u64, self.seed());
+        let mut run = MemoryBuilder::new(self.records.len(), self.seed());
         self.sorted().for_each(|(key, record)| run.push(key, record));
         self.clear();
         run.finish(lease)
@@ -93,9 +96,14 @@ impl Sorter {
             Ordering::Equal => decode(a).cmp(&decode(b)),
             settled => settled,
         });
-        self.entries
-            .iter()
-            .filter_map(move |entry| Some((decode(entry)?.key, &records[entry.span()])))
+        let entries = &self.entries;
+        entries.iter().enumerate().filter_map(move |(at, entry)| {
+            if let Some(soon) = entries.get(at + LOOK_AHEAD) {
+                let Range { start, end } = soon.span();
+                [start, start + 64, end - 1].into_iter().for_each(|at| prefetch(records, at));
+            }
+            Some((decode(entry)?.key, &records[entry.span()]))
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Implement [`Job`], and hand it to `run` with the user's cluster options.
 
+mod allocator;
 mod assignment;
 mod attempt;
 pub mod bench;

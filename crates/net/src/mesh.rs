@@ -53,7 +53,6 @@ impl Mesh {
     ) -> Result<Self, TooSmall> {
         let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
         let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
-        keep_freed_memory();
         Ok(Self {
             router: Router::new(Arc::clone(&topology), me),
             dialer: Dialer::new(switchboard, view, me, &topology.neighbours(me), patience),
@@ -127,10 +126,4 @@ impl From<Violation> for MeshError {
     fn from(Violation { peer, what }: Violation) -> Self {
         Self { peer, error: LinkError::Protocol(what) }
     }
-}
-
-/// Frames and blocks come and go by the megabyte, and faulting their pages in afresh each time
-/// is a seventh of the work. glibc keeps twice the largest allocation that it has seen freed.
-fn keep_freed_memory() {
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
 }

@@ -27,7 +27,7 @@ use tokio::{
 
 use super::{failure, nodes::alive_period, pipe, signals::StopSignals, start::listen};
 use crate::{
-    ClusterOptions, process,
+    ClusterOptions, allocator, process,
     protocol::local::{Ending, ToHost, ToNode, Welcome},
 };
 
@@ -71,6 +71,7 @@ pub(super) async fn run(
     let (reader, writer) = UnixStream::from_std(channel)?.into_split();
     let mut reader = BufReader::new(reader);
     let Ok(welcome) = pipe::read::<Welcome>(&mut reader).await else { process::die_with_family() };
+    allocator::tune(welcome.memory_bytes);
 
     let (to_host, outbox) = unbounded_channel();
     let (inbox, from_host) = unbounded_channel();

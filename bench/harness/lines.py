@@ -10,13 +10,19 @@ from . import tools
 class Lines:
     """Files of 100-byte lines, whose keys are `even`, `zipf`, `hot-range` or `giant-key`."""
 
-    def __init__(self, folder, shape, megabytes, seed):
-        self.folder, self.sorted = tools.fresh(folder / "input"), folder / "sorted"
+    def __init__(self, folder, shape, megabytes, seed, files=128):
+        self.folder = tools.fresh(folder / "input")
         self._numpy = [tools.python_with("numpy"), Path(__file__).with_name("numpy_lines.py")]
-        tools.run(*self._numpy, "write", self.folder, shape, 128, megabytes, seed)
+        tools.run(*self._numpy, "write", self.folder, shape, files, megabytes, seed)
         self.files = sorted(self.folder.iterdir())
-        sort = """LC_ALL=C sort -s -t $'\\t' -k1,1 -S 25% -T "$1" -o "$2" "${@:3}" """
-        tools.shell(sort, folder, self.sorted, *self.files)
+
+    @cached_property
+    def sorted(self):
+        """A file of the lines after a stable sort."""
+        path = self.folder.parent / "sorted"
+        sort = """LC_ALL=C sort -s -t $'\\t' -k1,1 -S 25% --parallel "$(nproc)" -T "$1" -o "$2" "${@:3}" """
+        tools.shell(sort, path.parent, path, *self.files)
+        return path
 
     def check_sorted(self, output):
         """The parts, in name order, must be what a stable sort gives."""

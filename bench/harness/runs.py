@@ -79,7 +79,7 @@ def publish(options, results, plot, headlines):
     settings = {k: v for k, v in vars(options).items() if isinstance(v, (int, float, str))}
     record = {
         "headlines": list(map(str, headlines)),
-        "commit": tools.run("git", "describe", "--always", "--dirty", cwd=tools.ROOT).strip(),
+        "commit": tools.shell("git describe --always --dirty || true", cwd=tools.ROOT).strip(),
         "machine": {"cores": tools.CORES, "architecture": platform.machine()},
         "settings": settings,
         "results": results,

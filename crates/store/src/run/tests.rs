@@ -116,7 +116,8 @@ fn sketches_weigh_a_hot_key_among_long_shared_prefixes() {
     let resolution = Resolution { stride: 1000, max_bytes: 4000 };
     let mut sum = Sketch::default();
     for unit in 0..8u32 {
-        let pair = |n: u32| (key(if n % 4 == 0 { 77 } else { n * 8 + unit }), 0, Vec::new());
+        let pair =
+            |n: u32| (key(if n.is_multiple_of(4) { 77 } else { n * 8 + unit }), 0, Vec::new());
         let run = run_of(unit.into(), &(0..4000).map(pair).collect::<Vec<_>>(), &folder);
         sum = sum.plus(&run.sketch(&folder).unwrap(), resolution, unit.into());
     }

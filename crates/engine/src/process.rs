@@ -56,6 +56,20 @@ pub(crate) fn is_held_up(pid: u32) -> bool {
     matches!(status(pid), Some(('R' | 'D', _)))
 }
 
+/// Whether a process of this program has been killed, but has yet to close its files.
+pub(crate) fn has_dying_namesake() -> bool {
+    let name = fs::read_to_string("/proc/self/comm").unwrap_or_default();
+    let is_dying = |entry: fs::DirEntry| {
+        let status = fs::read_to_string(entry.path().join("status")).ok()?;
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        let pending = u64::from_str_radix(field("ShdPnd:")?, 16).ok()?;
+        let killed = pending & 1 << (Signal::KILL.as_raw() - 1) != 0;
+        let dead = field("State:")?.starts_with('Z') && field("Threads:")? == "1";
+        Some(field("Name:")? == name.trim() && killed && !dead)
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().any(|entry| is_dying(entry) == Some(true))
+}
+
 /// Thousands of nodes that all searched `/proc` at once would take a while.
 fn has_children() -> bool {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;

@@ -27,13 +27,15 @@ use super::{
 };
 use crate::{
     launcher::{self, Placement},
+    process,
     protocol::{
         local::{Ending, Welcome},
         record::Halt,
     },
 };
 
-/// The processes of a run that was just killed take a moment to let go of their ports.
+/// The processes of a run that was just killed take a moment to let go of their ports. One that is
+/// in a call to stalled storage takes as long as the stall, and is waited for.
 const PORT_WAIT: Duration = Duration::from_secs(2);
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
@@ -81,11 +83,17 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
 
 /// Opens the port of a host or a node.
 pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Switchboard> {
-    let deadline = Instant::now() + PORT_WAIT;
+    let mut next_look = Instant::now() + PORT_WAIT;
     loop {
+        // Looked at before the attempt, since the holder may let go at any moment.
+        let mut is_last_attempt = false;
+        if Instant::now() >= next_look {
+            is_last_attempt = !process::has_dying_namesake();
+            next_look = Instant::now() + PORT_WAIT;
+        }
         match Switchboard::bind(address, me, secret) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => ensure!(
-                Instant::now() < deadline,
+                !is_last_attempt,
                 "port {} is in use on {}: choose another --port, with a free one after it for \
                  each node",
                 address.port(),

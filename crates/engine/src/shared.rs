@@ -55,7 +55,8 @@ impl SharedFiles {
         views: watch::Receiver<Arc<View>>,
         suspect_after: Duration,
     ) -> Result<Self> {
-        let dir = state.join("hosts").join(me.to_string());
+        // This host's folder for an earlier launch may be in the course of being removed.
+        let dir = state.join(format!("hosts/{me}-{:016x}", launch.id));
         let peers = Peers { switchboard, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();

@@ -62,8 +62,5 @@ pub(super) fn name(dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
         fs::create_dir_all(dir)?;
         links.iter().try_for_each(|(name, target)| symlink(target, dir.join(name)))
     };
-    // This host may have had the folder for an earlier launch.
-    make()
-        .or_else(|_| fs::remove_dir_all(dir).and_then(|()| make()))
-        .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
+    make().with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
 }

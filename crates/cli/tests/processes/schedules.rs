@@ -58,7 +58,13 @@ fn for_each_seed(make_job: impl Fn(&Rig, &mut Rng) -> Job + Sync) {
             }
         }
     };
-    thread::scope(|scope| (0..machine::cores().div_ceil(4)).for_each(|_| drop(scope.spawn(work))));
+    // A job's folder is named after its thread.
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    thread::scope(|scope| {
+        for _ in 0..machine::cores().div_ceil(4) {
+            thread::Builder::new().name(test.clone()).spawn_scoped(scope, work).unwrap();
+        }
+    });
     assert_eq!(failed.into_inner().unwrap(), [0u64; 0], "these seeds failed");
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use logstep_collective::view::{Epoch, Rank};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, KeyList, KeyRange, MergeLimits, Piece, Sorter},
+    run::{Appender, KeyList, KeyRange, MergeLimits, Piece, Run, Sorter},
 };
 
 use super::{collector::Collector, feed::Feed, parcel::Parcel, workshop::Workshop};
@@ -55,8 +55,12 @@ impl Delivery {
         Self { stage: scope.stage, ranges, pieces }
     }
 
+    /// What the inbox does not hold is free for reading spills, which may save a pass over them.
     fn limits(&self, workshop: &Workshop) -> MergeLimits {
-        workshop.site.budget.merge_limits(self.ranges.len())
+        let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
+        let (budget, held) = (workshop.site.budget, runs.map(Run::bytes).sum::<u64>() as usize);
+        let bytes = budget.merge + budget.inbox.saturating_sub(held);
+        MergeLimits { bytes: bytes / self.ranges.len().max(1) }
     }
 }
 

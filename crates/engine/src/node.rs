@@ -15,6 +15,7 @@ mod mapper;
 mod member;
 mod outbox;
 mod parcel;
+mod parking;
 mod reducer;
 mod site;
 mod steps;

@@ -46,6 +46,11 @@ impl Crew {
         self.bytes_a_reducer
     }
 
+    /// The least that a whole node can receive without spilling, about.
+    pub(super) fn inbox_bytes(&self) -> u64 {
+        self.bytes_a_reducer * self.threads.iter().copied().min().map_or(1, u64::from)
+    }
+
     pub(super) fn plan_bytes(&self) -> usize {
         self.plan_bytes
     }

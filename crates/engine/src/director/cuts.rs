@@ -18,6 +18,15 @@ pub fn wave_end(sketch: &Sketch, capacity: u64, heavy: u64) -> Option<Vec<u8>> {
     None
 }
 
+/// The keys that weigh more than `bytes`.
+pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
+    let (mut samples, mut keys) = (sketch.reader(), Vec::new());
+    while let Some(weight) = samples.advance() {
+        keys.extend((weight > bytes).then(|| samples.key().to_vec()));
+    }
+    keys
+}
+
 /// The first key of each range from `from` on, with the rank that reduces it.
 ///
 /// A key is never split, so a heavy one gets a range to itself, and the heaviest of the other

@@ -143,7 +143,11 @@ impl Wave {
                 self.measures.planning += took;
                 let cuts = cuts::ranges(&answers.sketch, &self.scope.keys.from, &crew.reducers());
                 let bytes_per_pair = answers.sketch.weight() / u64::from(crew.nodes()).pow(2);
-                Next::Step(Step::Shuffle { cuts, bytes_per_pair })
+                let giants = match logstep_store::on_trial("parked") {
+                    true => cuts::heavier_than(&answers.sketch, crew.inbox_bytes()),
+                    false => Vec::new(),
+                };
+                Next::Step(Step::Shuffle { cuts, bytes_per_pair, giants })
             }
             Kind::Shuffle if answers.sent != answers.received => Next::AuditFailed("a shuffle"),
             Kind::Shuffle => {

@@ -19,7 +19,10 @@ pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<
     let limit = workshop.site.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
     for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
-        arrivals.push(&block);
+        match super::parking::redeem(&block.bytes) {
+            Some(parked) => pieces.push(parked),
+            None => arrivals.push(&block),
+        }
         if arrivals.bytes >= limit {
             workshop.site.measure_memory();
             let full = mem::replace(&mut arrivals, Arrivals::new(limit)).into_pieces();

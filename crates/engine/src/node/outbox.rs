@@ -9,7 +9,7 @@ use logstep_store::run::{
 };
 use tokio::sync::mpsc::Sender;
 
-use super::{parcel::Parcel, workshop::Workshop};
+use super::{parcel::Parcel, parking, workshop::Workshop};
 use crate::{
     parallel,
     protocol::{orders::Scope, report::add_sketches},
@@ -81,10 +81,11 @@ impl Outbox {
     pub fn send(
         mut self,
         cuts: &KeyList,
+        giants: &[Vec<u8>],
         me: Rank,
         router: Sender<Vec<Block>>,
         workshop: &Workshop,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<Piece>, Error> {
         let (keys, limits) = (self.scope.keys, workshop.site.budget.merge_limits(1));
         workshop.bound_fan_in(&mut self.pieces, &keys, limits)?;
         let mut ranges = cuts.reader();
@@ -96,12 +97,21 @@ impl Outbox {
         ];
 
         let mut batcher = Batcher { router, blocks: Vec::new(), bytes: 0 };
-        for half in halves.into_iter().filter(|half| half.contains(&half.from)) {
+        let mut parked = Vec::new();
+        for key in giants {
+            let (piece, ticket) = parking::park(&self.pieces, key, workshop)?;
+            let mut ranges = cuts.reader();
+            let before = || ranges.advance().filter(|_| ranges.key() <= key.as_slice());
+            batcher.push(std::iter::from_fn(before).last().unwrap_or_default(), Some(ticket));
+            parked.push(piece);
+        }
+        let halves = halves.into_iter().flat_map(|half| parking::around(half, giants));
+        for half in halves.filter(|half| half.contains(&half.from)) {
             batcher
                 .route(Merge::open(&self.pieces, half, &workshop.folders.runs, limits)?, cuts)?;
         }
         batcher.flush();
-        Ok(())
+        Ok(parked)
     }
 
     /// Adds up in pairs, so that no sample is copied more than a few times.

@@ -41,11 +41,21 @@ pub struct Steps {
     cx: Context,
     outbox: Option<Outbox>,
     delivery: Option<Delivery>,
+    /// Its share of the last wave's giant keys.
+    parked: Vec<run::Piece>,
 }
 
 impl Steps {
     pub fn new(workshop: Arc<Workshop>, epoch: Epoch, me: Rank) -> Self {
-        Self { cx: workshop.context(), workshop, epoch, me, outbox: None, delivery: None }
+        Self {
+            cx: workshop.context(),
+            workshop,
+            epoch,
+            me,
+            outbox: None,
+            delivery: None,
+            parked: Vec::new(),
+        }
     }
 
     /// Answers each order, until a link fails.
@@ -72,8 +82,8 @@ impl Steps {
                         .for_each(|outbox| outbox.narrow(scope.clone(), &workshop));
                     self.sketch(tasks, Some(resolution)).await
                 }
-                Step::Shuffle { cuts, bytes_per_pair } => {
-                    self.shuffle(mesh, cuts, bytes_per_pair).await?
+                Step::Shuffle { cuts, bytes_per_pair, giants } => {
+                    self.shuffle(mesh, cuts, giants, bytes_per_pair).await?
                 }
                 Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty).await,
                 Step::Assemble { phase, chores } => self.assemble(phase, chores).await,
@@ -109,6 +119,7 @@ impl Steps {
         &mut self,
         mesh: &mut Mesh,
         cuts: KeyList,
+        giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
     ) -> Result<Result<Answer>, MeshError> {
         let Some(outbox) = self.outbox.take() else {
@@ -117,12 +128,12 @@ impl Steps {
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
         let (me, scope) = (self.me, outbox.scope().clone());
         let (workshop, own_cuts) = (self.workshop.clone(), cuts.clone());
-        let sent = blocking(move || outbox.send(&own_cuts, me, to_router, &workshop));
+        let sent = blocking(move || outbox.send(&own_cuts, &giants, me, to_router, &workshop));
         let workshop = self.workshop.clone();
         let received = blocking(move || inbox::receive(from_router, &workshop));
         let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
 
-        let pieces = sent.await.and(received.await);
+        let pieces = sent.await.map(|parked| self.parked = parked).and(received.await);
         Ok(pieces.map_err(Into::into).map(|pieces| {
             self.delivery = Some(Delivery::new(&scope, &cuts, me, pieces));
             let (sent, received) = (tally.sent, tally.received);

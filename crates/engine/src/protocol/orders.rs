@@ -111,6 +111,8 @@ pub enum Step {
         cuts: KeyList,
         /// About how much each node sends each other.
         bytes_per_pair: u64,
+        /// Keys too heavy for any inbox, ascending. Senders leave their values on storage.
+        giants: Vec<Vec<u8>>,
     },
     /// Reduce what arrived, and make the result durable.
     Reduce {

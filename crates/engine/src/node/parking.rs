@@ -1,0 +1,39 @@
+//! Giant keys stay out of the shuffle. Each sender leaves its share of one in a file, and sends the
+//! key's reducer a ticket that says where.
+
+use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
+
+use super::workshop::{Durability, Workshop};
+
+/// No record starts so: the key's length would overflow.
+const TICKET: [u8; 10] = [0xff; 10];
+
+/// Writes the values of `key`. Gives the piece, which must be kept until they are reduced, and
+/// its ticket.
+pub fn park(pieces: &[Piece], key: &[u8], workshop: &Workshop) -> Result<(Piece, Vec<u8>), Error> {
+    let keys = KeyRange { from: key.to_vec(), to: Some([key, &[0]].concat()) };
+    // Only a sync makes them visible to other hosts.
+    let piece = workshop.spill(pieces, &keys, Durability::Synced)?;
+    let Run::Stored { run, .. } = &piece.run else { return Err(Error::Malformed) };
+    let ticket = postcard::to_extend(run, TICKET.to_vec()).map_err(|_| Error::Malformed)?;
+    Ok((piece, ticket))
+}
+
+/// The piece that a block stands for, if it is a ticket.
+pub fn redeem(block: &[u8]) -> Option<Piece> {
+    let run: StoredRun = postcard::from_bytes(block.strip_prefix(&TICKET)?).ok()?;
+    Some(Piece::whole(Run::saved(run)))
+}
+
+/// What is left of a range without some ascending keys.
+pub fn around(mut range: KeyRange, keys: &[Vec<u8>]) -> Vec<KeyRange> {
+    let mut ranges = Vec::new();
+    for key in keys {
+        if range.contains(key) {
+            let from = std::mem::replace(&mut range.from, [key, &[0][..]].concat());
+            ranges.push(KeyRange { from, to: Some(key.clone()) });
+        }
+    }
+    ranges.push(range);
+    ranges
+}

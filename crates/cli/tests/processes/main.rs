@@ -8,6 +8,7 @@
 
 mod answers;
 mod bad_input;
+mod bench;
 mod call;
 mod examples;
 mod faults;

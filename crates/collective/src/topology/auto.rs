@@ -20,7 +20,7 @@ const LARGE_PAIR_BYTES: u64 = 64 << 10;
 const SMALLER_PAIR_BYTES: [u64; 3] = [4 << 10, 256, 16];
 
 // Costs are in bytes: what could have been moved one hop in the same time.
-const MESSAGE_COST: u64 = 20_000;
+const MESSAGE_COST: u64 = 16_000;
 /// A further frame on a link that is busy anyway.
 const FRAME_COST: u64 = MESSAGE_COST / 3;
 const ROUND_COST: u64 = 2 * MESSAGE_COST;

@@ -152,14 +152,14 @@ struct History {
 impl History {
     fn read(state: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read the state folder {}", state.display());
-        fs::read_dir(state).with_context(unreadable)?;
         let beside = state.components().as_path().with_added_extension("state");
         ensure!(
             !beside.is_dir() || state.join("log").is_dir(),
-            "{} is an output: its state folder is {}",
+            "{} names an output: its state folder is {}",
             state.display(),
             beside.display()
         );
+        fs::read_dir(state).with_context(unreadable)?;
         let pulse = Pulse::read(state).with_context(unreadable)?;
         let mut registrar =
             Registrar::new(Protocol::new(Folder::new(state.join("log")), "status", 0));

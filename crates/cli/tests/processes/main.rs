@@ -14,6 +14,7 @@ mod examples;
 mod faults;
 mod harness;
 mod launchers;
+mod loading;
 mod memory;
 mod resume;
 mod scale;

@@ -1,6 +1,6 @@
 //! `logstep simulate`: a reference, a cohort's reads, and the variants that they really hold.
 //!
-//! Every random choice comes from a generator named by what it decides (see [`dice`]), so the
+//! Every random choice comes from a generator named by what it decides (see `dice`), so the
 //! files are the same whatever the number of threads.
 
 mod coverage;

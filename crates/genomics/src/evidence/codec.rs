@@ -1,4 +1,4 @@
-//! Evidence as bits: about one and a half bytes a read, and as much again for each mismatch.
+//! Evidence as bits: one to two bytes a read, and under two more for each mismatch.
 
 use anyhow::Result;
 

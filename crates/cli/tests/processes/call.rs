@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use tempfile::TempDir;
 
-use crate::harness::{Job, MIB, machine};
+use crate::harness::{Job, machine};
 
 /// Three patients in about 30 tasks, with a hot region.
 const COHORT: &str = "--patients 3 --genome-size 300k --depth 12 --skew 50 --task-pairs 2000";
@@ -135,17 +135,8 @@ fn storage_moves_little_more_than_the_input_even_at_6x() {
 
 #[test]
 fn four_aligning_threads_and_a_hot_region_fit_in_32_mib() {
-    let _turn = machine::take_turn(8);
     let (job, _data) = campaign("--patients 2 --genome-size 1M --skew 50 --task-pairs 60000");
-    let mut peak = 0;
-    let exit = job.start("--nodes 1 --threads 4 --memory 32MiB").watch(|host| {
-        peak =
-            host.nodes().iter().filter_map(|node| node.peak_private_bytes()).fold(peak, usize::max);
-    });
-    exit.assert_success();
-    job.assert_answer();
-    println!("the node held {} MiB", peak / MIB);
-    assert!((1..=(32 + 48) * MIB).contains(&peak), "the node held {} MiB", peak / MIB);
+    crate::memory::assert_fits(&job, "--nodes 1 --threads 4");
 }
 
 #[test]

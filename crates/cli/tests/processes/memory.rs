@@ -11,9 +11,9 @@ const LIMIT: usize = BUDGET + 48 * MIB;
 /// Runs the job, and checks its answer and the memory of its largest process.
 ///
 /// The figure is the kernel's high-water mark, which no brief peak escapes. It counts the program's
-/// own mapped code too, so it is a little stricter than the promise.
+/// mapped code and shared files too, so it is a little stricter than the promise.
 #[track_caller]
-fn assert_fits(job: &Job, options: &str) {
+pub fn assert_fits(job: &Job, options: &str) {
     let _turn = machine::take_turn(4);
     let measured = ["time", "--format=%M", "--output=peak", "setpriv", "--pdeathsig=KILL"];
     job.finish([job.start_under(&measured, &format!("--memory {BUDGET} {options}"))]);

@@ -232,7 +232,15 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Duration {
         let timing = &self.site.timing;
-        self.last_step + if self.stirred && !self.ended { timing.batch } else { timing.idle }
+        let in_doubt = matches!(&self.role, Role::Member(member) if member.is_in_doubt());
+        let pause = if self.stirred && !self.ended {
+            timing.batch
+        } else if in_doubt || self.site.roll.is_open(self.site.now, timing) {
+            timing.idle.min(8 * timing.batch)
+        } else {
+            timing.idle
+        };
+        self.last_step + pause
     }
 
     /// The next thing to do.

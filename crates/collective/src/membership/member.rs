@@ -134,6 +134,11 @@ impl Member {
         may_propose.then(verdict).flatten().map(Wish::Propose)
     }
 
+    /// Whether a ping awaits its answer.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.doubted.is_empty()
+    }
+
     /// The leader's host looks out for a takeover that it slept through.
     pub fn look_every(&self) -> Option<Duration> {
         (self.index == 0).then_some(Duration::from_secs(3))

@@ -192,7 +192,7 @@ impl Outsider {
     /// A failed return stalls the whole job, so each one doubles the wait before the next.
     fn has_made_peace(&self, site: &Site) -> bool {
         let Past { evicted_at, brief_stays, .. } = self.past;
-        let back_off = site.timing.suspect_after * ((1 << brief_stays.min(7)) / 4 * 2);
+        let back_off = site.timing.suspect_after * ((1 << brief_stays.min(7)) / 4);
         let answers = |&(seat, rival): &(Seat, HostId)| {
             site.links.heard(seat).is_some_and(|(id, at)| {
                 id == rival

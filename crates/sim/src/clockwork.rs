@@ -155,7 +155,7 @@ impl Shift {
         self.peers.iter().find_map(|&index| {
             let host = &view.hosts[index];
             let (timed_out, serial) =
-                if world.network.connects(here, Network::machine(host.address)) {
+                if world.network.connects_nodes(here, Network::machine(host.address)) {
                     self.cut_since.remove(&index);
                     (false, lost_node(world, host)?)
                 } else {
@@ -175,7 +175,7 @@ impl Shift {
             let pid = world.witness.pids[&host.id];
             // The leader's peers are also every host's distances to its own.
             let reaches =
-                |gap: &usize| world.network.connects(machine(index), machine(index + gap));
+                |gap: &usize| world.network.connects_nodes(machine(index), machine(index + gap));
             world.hosts[pid].is_running()
                 && self.is_current(world, pid)
                 && lost_node(world, host).is_none()

@@ -25,6 +25,10 @@ pub enum Fault {
     Cut(Vec<Machine>, Vec<Machine>),
     /// Packets from the first group to the second are lost.
     CutOneWay(Vec<Machine>, Vec<Machine>),
+    /// The nodes of two machines lose each other, though their hosts do not.
+    CutNodes(Machine, Machine),
+    /// From now on every host freezes again and again, for up to so long, as if short of a core.
+    Starve(Duration),
     /// Every cut between machines ends.
     Heal,
     /// A machine's file calls hang, or go on.
@@ -80,6 +84,8 @@ impl<N: NodeSide> World<N> {
                 self.network.cut(&other, &one);
             }
             Fault::CutOneWay(from, to) => self.network.cut(&from, &to),
+            Fault::CutNodes(one, other) => self.network.cut_nodes(one, other),
+            Fault::Starve(most) => self.starvation = most,
             Fault::Heal => self.network.heal(),
             Fault::CutFromStorage(machine, true) => {
                 _ = self.server.borrow_mut().cut_off.insert(machine)

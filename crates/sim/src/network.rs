@@ -15,6 +15,8 @@ pub struct Network {
     pub rejects: bool,
     /// Packets from the first group to the second are lost.
     cuts: Vec<(BTreeSet<Machine>, BTreeSet<Machine>)>,
+    /// Between these, the hosts' ports are open and the nodes' are not.
+    node_cuts: BTreeSet<(Machine, Machine)>,
     pub(crate) powered_off: BTreeSet<Machine>,
     /// The pairs that have exchanged a packet.
     pub(crate) acquainted: BTreeSet<(Machine, Machine)>,
@@ -32,12 +34,22 @@ impl Network {
         self.carries(a, b) && self.carries(b, a)
     }
 
+    /// Whether the nodes of two machines can talk.
+    pub fn connects_nodes(&self, a: Machine, b: Machine) -> bool {
+        self.connects(a, b) && !self.node_cuts.contains(&(a, b))
+    }
+
+    pub(crate) fn cut_nodes(&mut self, a: Machine, b: Machine) {
+        self.node_cuts.extend([(a, b), (b, a)]);
+    }
+
     pub(crate) fn cut(&mut self, from: &[Machine], to: &[Machine]) {
         self.cuts.push((from.iter().copied().collect(), to.iter().copied().collect()));
     }
 
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
+        self.node_cuts.clear();
     }
 
     /// Where a machine's host listens.

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use crate::{Clockwork, Command, Fault, Machine, Setup, World};
 
 const LIMIT: Duration = Duration::from_secs(300);
+const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// One stretch of the run, and what it cost a host.
 #[derive(Clone, Debug)]
@@ -46,7 +47,7 @@ pub fn run(hosts: u32, seed: u64, trace: bool) -> Result<Vec<Stretch>> {
             world.time_until_working(all, LIMIT)
         })?,
         measure(&mut world, "a minute without faults", |world| {
-            world.run_for(Duration::from_secs(60));
+            world.run_for(Duration::from_secs(60) - AFTERMATH);
             Some(Duration::from_secs(60))
         })?,
         measure(&mut world, "one node killed", |world| {
@@ -80,6 +81,8 @@ fn measure(
     world.hosts.iter_mut().for_each(|host| host.traffic = <_>::default());
     let (epochs, requests) = (world.witness.openings().count(), world.server.borrow().requests);
     let time = happen(world).with_context(|| format!("{name}: work did not go on"))?;
+    // Gossip that is still on its way belongs to this stretch.
+    world.run_for(AFTERMATH);
     let traffic = || world.hosts.iter().map(|host| host.traffic);
     let links = world.hosts.iter().map(|host| host.links.len().max(host.traffic.most_links));
     Ok(Stretch {

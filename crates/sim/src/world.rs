@@ -50,6 +50,7 @@ pub struct World<N> {
     pub nodes: N,
     /// What the checkers have seen.
     pub witness: Witness,
+    pub(crate) starvation: Duration,
     now: Duration,
     queue: BTreeMap<(Duration, u64), Deed<N>>,
     scheduled: u64,
@@ -82,6 +83,7 @@ impl<N: NodeSide> World<N> {
             hosts: Vec::new(),
             nodes,
             witness: Witness::default(),
+            starvation: Duration::ZERO,
             now: Duration::ZERO,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -130,6 +132,7 @@ impl<N: NodeSide> World<N> {
     /// Schedules something for a host or its nodes to do. It waits while they are paused, and is
     /// forgotten if they die.
     pub fn after_on(&mut self, pid: Pid, delay: Duration, deed: impl FnOnce(&mut Self) + 'static) {
+        let delay = delay + self.wait_for_core(pid, self.now + delay);
         self.after(delay, move |world| match &mut world.hosts[pid].life {
             Life::Running => deed(world),
             Life::Paused(backlog) => backlog.push(Box::new(deed)),
@@ -162,6 +165,18 @@ impl<N: NodeSide> World<N> {
         if self.setup.trace {
             println!("{:9.3} {line}", self.now.as_secs_f64());
         }
+    }
+
+    /// Each host loses the start of every period, by a share of its own that keeps changing.
+    fn wait_for_core(&self, pid: Pid, at: Duration) -> Duration {
+        let period = 2 * self.starvation.as_nanos() as u64;
+        if period == 0 {
+            return Duration::ZERO;
+        }
+        let id = self.hosts[pid].id.0;
+        let time = at.as_nanos() as u64 + id % period;
+        let frozen = fastrand::Rng::with_seed(id ^ (time / period)).u64(..period / 2);
+        Duration::from_nanos(frozen.saturating_sub(time % period))
     }
 
     fn resume<T: 'static>(

@@ -136,6 +136,33 @@ fn a_host_cut_from_several_is_the_one_to_go_even_if_it_leads() {
 }
 
 #[test]
+fn a_cut_that_only_nodes_meet_costs_one_host_and_ever_less_time() {
+    each_victim(8, |world, one| {
+        world.inject(Fault::CutNodes(one, (one + 3) % 8));
+        expect_work(world, 7, 2 * (SUSPECT_AFTER + SOON));
+        world.run_for(6 * LONG);
+        let settled = epochs(world);
+        world.run_for(LONG);
+        assert!(epochs(world) <= settled + 3, "at most one more try to come back");
+        assert!(world.witness.openings().all(|opening| opening.view.hosts.len() >= 7));
+    });
+}
+
+#[test]
+fn hosts_that_are_short_of_a_core_are_not_dropped_when_another_dies() {
+    for hosts in [8, 64, 200] {
+        each_victim(hosts, |world, victim| {
+            world.inject(Fault::Starve(Duration::from_secs(2)));
+            world.run_for(3 * SUSPECT_AFTER);
+            world.inject(Fault::Kill(victim));
+            world.inject(Fault::Pause((victim + 2) % hosts));
+            expect_work(world, hosts - 2, 3 * SUSPECT_AFTER);
+            assert!(world.witness.openings().all(|it| it.view.hosts.len() >= hosts as usize - 2));
+        });
+    }
+}
+
+#[test]
 fn a_job_that_was_killed_resumes_at_once_even_on_other_machines() {
     for machines in [0..8, 0..3, 20..25] {
         let mut world = working(8, 0);

@@ -95,7 +95,7 @@ impl Clerk {
             let _ = events.send(match registry.run(errand) {
                 Ok(None) => return,
                 Ok(Some(reply)) => Event::Reply(reply),
-                Err(error) if error.downcast_ref().is_some_and(LogError::may_pass) => {
+                Err(error) if may_pass(&error) => {
                     console.warn(format!("{error:#}; trying again"));
                     Event::Reply(Reply::Looked(None))
                 }
@@ -205,6 +205,10 @@ impl Registry {
         let state = self.work.state();
         Pulse::read(state).map_err(|cause| LogError::Io { path: Pulse::path(state), cause })
     }
+}
+
+pub(super) fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(LogError::may_pass)
 }
 
 /// Opening a file goes to the server, where looking at its attributes may not.

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Work,
-    clerk::{Registry, detached},
+    clerk::{Registry, detached, may_pass},
     event_loop::{EventLoop, Parts},
     janitor::Truce,
     registrar::Opened,
@@ -37,6 +37,8 @@ use crate::{
 /// The processes of a run that was just killed take a moment to let go of their ports. One that is
 /// in a call to stalled storage takes as long as the stall, and is waited for.
 const PORT_WAIT: Duration = Duration::from_secs(2);
+/// For how long storage may fail, as opposed to hang, before a starting host gives up.
+const STORAGE_WAIT: Duration = Duration::from_secs(30);
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
 
@@ -110,7 +112,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 
 /// `None` if the job is finished already.
 fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Findings>> {
-    let sighting = registry.look()?;
+    let sighting = first_look(&mut registry)?;
     if sighting.ending == Some(Ending::Complete) {
         return Ok(None);
     }
@@ -122,6 +124,18 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
         secret::obtain(work.state())?
     };
     Ok(Some(Findings { registry, sighting, placement, secret }))
+}
+
+/// A host may be started while its file server is coming back.
+fn first_look(registry: &mut Registry) -> Result<Sighting<Opened, Ending>> {
+    let deadline = Instant::now() + STORAGE_WAIT;
+    loop {
+        match registry.look() {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {}
+            result => return result,
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
 }
 
 /// Makes sure of a port and a descriptor for each node. The nodes inherit the raised limit.

@@ -156,6 +156,7 @@ impl LogError {
                     | ReadOnlyFilesystem
                     | NotADirectory
                     | IsADirectory
+                    | InvalidFilename
                     | Unsupported
                     | StorageFull
                     | QuotaExceeded

@@ -20,7 +20,7 @@ are for 4 dwgsim patients at 6x and QUAL 20, unless they name other data.
 | --- | --- | --- | --- | --- | --- |
 | SNP precision | One erring read made a carrier of another sample's private allele | A lone read counts only if two other samples show the allele well | 96.2% | 99.9% | 97.5% |
 | Indel concordance | Reads that barely crossed, or whose gap an error had moved, counted as reference; Hardy-Weinberg made two reads a heterozygote | Three bases of flank; a few moved gaps are ignored; an inbreeding term of 0.2 | 93.3% | 96.3% | 96.3% |
-| Extra calls in NA12878 | Eight reads of one strand at 5080; a two-base slip in 17 A's taken for a dinucleotide's | One strand's word is capped at 70 dB if the other disagrees; slips go by the repeat | 4 | 2 | 2 |
+| Extra calls in NA12878, with no cut | Eight reads of one strand at 5080; a two-base slip in 17 A's taken for a dinucleotide's | One strand's word is capped at 70 dB if the other disagrees; slips go by the repeat | 4 | 2 | 2 |
 | Indel recall, 3 patients with good reads | Gaps shared the bases' ceiling of Q33, so two reads fell short of QUAL 20 | A ceiling of 40 for gaps | 68.6% | 78.0% | 73.5% |
 
 One cure overshot. Ignoring every read with a moved gap left nothing to speak against the moved gap

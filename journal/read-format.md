@@ -38,8 +38,8 @@ Shares of a serial campaign, by `perf`:
 | Parsing | 0.7% | 0.6% |
 | Orienting, fetching the reference, packing, routing | 2.2% | 1.4% |
 
-No function of the pileup or of the genotyper reached 0.1%. The first reducer, timed alone, took 0.24
-to 0.44 µs a read. Plain gzip goes through zlib-rs, which streams, and BGZF through libdeflate.
+The first reducer, timed alone on a simulated sample, took 0.24 to 0.44 µs a read.
+Plain gzip goes through zlib-rs, which streams, and BGZF through libdeflate.
 
 ## The aligner's own memory
 minibwa's loader maps the index, then builds a private table of 10-mers: 32 MiB of the 48 that a node

@@ -22,7 +22,7 @@ use crate::{parallel, protocol::orders::Phase};
 
 /// The two folders that a job writes in.
 #[derive(Clone)]
-pub struct Folders {
+pub(crate) struct Folders {
     /// Runs, spills, and the parts of a joined file.
     pub runs: Folder,
     /// Parts that will be linked into the output, and the folder that will become it. It is on the
@@ -69,21 +69,9 @@ impl Folders {
         parallel::map(runs, |name| _ = fs::remove_file(self.runs.path().join(name)));
     }
 
-    /// Deletes what earlier epochs left that is not `saved` at the start of this one, and that none
-    /// of its members can still be holding.
+    /// Deletes the [`litter`] of earlier epochs.
     pub fn sweep(&self, view: &View, saved: &BTreeSet<String>) {
-        let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
-        self.delete_if(|name| {
-            let mut fields = name.split('-');
-            let old = fields
-                .next()
-                .and_then(|epoch| epoch.parse().ok())
-                .is_some_and(|e| Epoch(e) < view.epoch);
-            let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
-            let held =
-                outlives_epochs && fields.next().is_some_and(|writer| members.contains(writer));
-            old && !held && !saved.contains(name)
-        });
+        self.delete_if(litter(view, saved));
     }
 
     /// Deletes both folders, once the output is in place.
@@ -106,6 +94,20 @@ impl Folders {
 
     fn paths(&self) -> [&Path; 2] {
         [self.runs.path(), self.out.path()]
+    }
+}
+
+/// Tells the names that earlier epochs left, that are not `saved` at the start of this one, and that
+/// none of its members can still be holding. No record will ever name such a file.
+pub fn litter(view: &View, saved: &BTreeSet<String>) -> impl Fn(&str) -> bool {
+    let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
+    move |name| {
+        let mut fields = name.split('-');
+        let epoch = fields.next().and_then(|epoch| epoch.parse().ok());
+        let old = epoch.is_some_and(|epoch| Epoch(epoch) < view.epoch);
+        let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
+        let held = outlives_epochs && fields.next().is_some_and(|writer| members.contains(writer));
+        old && !held && !saved.contains(name)
     }
 }
 

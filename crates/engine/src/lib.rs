@@ -8,7 +8,7 @@ mod attempt;
 pub mod bench;
 pub mod budget;
 pub mod director;
-mod files;
+pub mod files;
 mod history;
 pub mod host;
 pub mod job;

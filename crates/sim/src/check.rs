@@ -20,7 +20,10 @@ use logstep_engine::{
 };
 use logstep_store::log::Protocol;
 
-use crate::{Machine, NodeSide, Pid, World, storage::Mount};
+use crate::{
+    Machine, NodeSide, Pid, World,
+    storage::{Mount, Server},
+};
 
 /// What the world's processes were told, noted as it happened.
 #[derive(Debug, Default)]
@@ -36,6 +39,11 @@ pub struct Witness {
 }
 
 impl Witness {
+    /// Whether a promise is known to be broken already.
+    pub fn saw_violation(&self) -> bool {
+        self.violation.is_some()
+    }
+
     /// The epochs that hosts have entered, in order.
     pub fn openings(&self) -> impl DoubleEndedIterator<Item = &Opening> {
         self.openings.values().map(|opening| &**opening)
@@ -98,23 +106,15 @@ impl<N: NodeSide> World<N> {
         Ok(())
     }
 
+    /// The record at a position, if a crash of the file server would leave it.
+    pub(crate) fn durable_record(&self, position: u64) -> Option<Record> {
+        let server = self.server.borrow().durable_copy_of(&format!("{position:010}"))?;
+        read_from(server, position).ok()?.pop()
+    }
+
     /// The records that a crash of the file server would leave.
     fn durable_log(&self) -> Result<Vec<Record>> {
-        let server = Rc::new(RefCell::new(self.server.borrow().durable_copy()));
-        let log = Protocol::new(Mount::new(server, 0), "checker", 0);
-        let mut reading = pin!(async {
-            let mut records = Vec::new();
-            while let Some(bytes) = log.read(records.len() as u64).await? {
-                records.push(postcard::from_bytes(&bytes)?);
-            }
-            Ok(records)
-        });
-        loop {
-            if let Poll::Ready(log) = reading.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-            {
-                return log;
-            }
-        }
+        read_from(self.server.borrow().durable_copy(), 0)
     }
 
     fn expect_durable(&mut self, position: u64) {
@@ -123,9 +123,25 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn violate(&mut self, violation: String) {
+    pub(crate) fn violate(&mut self, violation: String) {
         self.trace(format_args!("VIOLATION: {violation}"));
         self.witness.violation.get_or_insert(violation);
+    }
+}
+
+fn read_from(server: Server, first: u64) -> Result<Vec<Record>> {
+    let log = Protocol::new(Mount::new(Rc::new(RefCell::new(server)), 0), "checker", 0);
+    let mut reading = pin!(async {
+        let mut records = Vec::new();
+        while let Some(bytes) = log.read(first + records.len() as u64).await? {
+            records.push(postcard::from_bytes(&bytes)?);
+        }
+        Ok(records)
+    });
+    loop {
+        if let Poll::Ready(log) = reading.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return log;
+        }
     }
 }
 

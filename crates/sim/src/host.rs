@@ -18,7 +18,7 @@ use logstep_engine::{
 use logstep_store::{log::Protocol, storage::Storage};
 
 use crate::{
-    Machine, Network, World,
+    Machine, Network, Setup, World,
     links::{Link, Traffic},
     storage::Mount,
     world::Deed,
@@ -326,7 +326,8 @@ impl<N: NodeSide> World<N> {
             }
             let (now, setup, process) = (world.now(), world.setup, &mut world.hosts[pid]);
             let address = Network::address(process.machine);
-            let host = Host { id: process.id, address, threads: 1, memory_bytes: 0, nodes: vec![] };
+            let Setup { threads, memory_bytes, .. } = setup;
+            let host = Host { id: process.id, address, threads, memory_bytes, nodes: vec![] };
             let config = Config {
                 seat: process.roster.seat_of(&host).expect("a command runs on its own machines"),
                 roster: Arc::clone(&process.roster),

@@ -1,14 +1,11 @@
 //! Runs many seeds, replays one, or measures a large cluster.
 
-use std::{
-    process::ExitCode,
-    sync::atomic::{AtomicU64, Ordering},
-    thread,
-};
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use logstep_sim::{
+    campaign::{self, Campaign, Counts},
     scale::{self, Stretch},
     trial::{self, Summary},
 };
@@ -35,6 +32,22 @@ enum Cli {
         #[arg(long)]
         trace: bool,
     },
+    /// Run whole jobs under the faults of many seeds, on all cores
+    Campaigns {
+        /// How many
+        count: u64,
+        /// The first
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Run one seed's job, and print what happens
+    ReplayCampaign { seed: u64 },
+    /// Measure a job on many hosts of eight nodes
+    ScaleCampaign {
+        hosts: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -45,6 +58,9 @@ fn main() -> ExitCode {
             println!("{}", Stretch::HEADING);
             stretches.iter().for_each(|stretch| println!("{stretch}"));
         }),
+        Cli::Campaigns { count, first } => campaigns(first, count),
+        Cli::ReplayCampaign { seed } => Campaign::new(seed, true).run().map(print_table),
+        Cli::ScaleCampaign { hosts, seed } => campaign::scale::run(hosts, seed).map(print_table),
     };
     outcome.map_or_else(
         |error| {
@@ -56,27 +72,36 @@ fn main() -> ExitCode {
 }
 
 fn seeds(first: u64, count: u64) -> Result<()> {
-    let next = AtomicU64::new(first);
-    let work = || {
-        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let run = |seed| {
-            trial::run(seed, None, false)
-                .inspect_err(|error| println!("seed {seed}: {error:#}"))
-                .ok()
-        };
-        seeds.take_while(|&seed| seed < first + count).filter_map(run).collect::<Vec<_>>()
-    };
-    let cores = thread::available_parallelism()?.get();
-    let passed: Vec<Summary> = thread::scope(|scope| {
-        let workers: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().flat_map(|worker| worker.join().unwrap_or_default()).collect()
+    let passed = logstep_sim::on_all_cores(first..first + count, |seed| {
+        trial::run(seed, None, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
     });
     let sum = |part: fn(&Summary) -> u64| passed.iter().map(part).sum::<u64>();
     let (faults, epochs, hours) =
         (sum(|s| s.faults), sum(|s| s.epochs), sum(|s| s.time.as_secs()) / 3600);
     println!("{faults} faults and {epochs} epochs in {hours} simulated hours");
-    let failed = count - passed.len() as u64;
-    println!("{} passed, {failed} failed", passed.len());
-    ensure!(failed == 0, "see what happened with `replay SEED`");
+    conclude(passed.len(), count, "replay")
+}
+
+fn campaigns(first: u64, count: u64) -> Result<()> {
+    let passed = logstep_sim::on_all_cores(first..first + count, |seed| {
+        Campaign::new(seed, false)
+            .run()
+            .inspect_err(|error| println!("seed {seed}: {error:#}"))
+            .ok()
+    });
+    let mut totals = Counts::new();
+    passed.iter().flatten().for_each(|(what, count)| *totals.entry(what).or_default() += count);
+    print_table(totals);
+    conclude(passed.len(), count, "replay-campaign")
+}
+
+fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
+    let failed = count - passed as u64;
+    println!("{passed} passed, {failed} failed");
+    ensure!(failed == 0, "see what happened with `{replay} SEED`");
     Ok(())
+}
+
+fn print_table(figures: impl IntoIterator<Item = (&'static str, u64)>) {
+    figures.into_iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
 }

@@ -24,6 +24,10 @@ pub struct Setup {
     pub seed: u64,
     /// The nodes that each host starts.
     pub nodes_per_host: u32,
+    /// The worker threads of each.
+    pub threads: u16,
+    /// The memory budget of each.
+    pub memory_bytes: u64,
     /// As on the command line.
     pub suspect_after: Duration,
     /// As on the command line.
@@ -63,6 +67,8 @@ impl Default for Setup {
         Self {
             seed: 0,
             nodes_per_host: 8,
+            threads: 1,
+            memory_bytes: 1 << 30,
             suspect_after: Duration::from_secs(10),
             start_wait: Duration::from_secs(30),
             first_contact: Duration::ZERO,

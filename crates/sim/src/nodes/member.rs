@@ -1,0 +1,217 @@
+//! A node's part in one epoch: tick after tick, a report up the tree and orders down.
+
+use std::{collections::BTreeMap, mem, rc::Rc, time::Duration};
+
+use logstep_collective::{router::Router, tree::Place, view::Rank};
+use logstep_engine::{
+    budget::Budget,
+    files,
+    protocol::{
+        orders::{Command, Orders, Phase},
+        report::{Answer, Claimant, Report},
+    },
+};
+use logstep_store::ranges::RangeSet;
+
+use super::{
+    Actor, Plant, holdings,
+    leader::Leader,
+    steps::{self, Wave},
+    wires::{Message, Wires},
+};
+
+/// A node this full, in percent, takes no task while a wave is about to free some memory.
+const FULL: u8 = 60;
+
+/// What a new epoch drops.
+pub(super) struct Member {
+    pub wires: Rc<Wires>,
+    pub me: Rank,
+    pub leader: Option<Box<Leader>>,
+    pub router: Router,
+    pub wave: Wave,
+    pub step: Awaited,
+    /// After a link has failed, the node only waits for the next epoch.
+    pub is_broken: bool,
+    save: Awaited,
+    place: Place,
+    reports: BTreeMap<Rank, Report>,
+    /// Set while it waits for orders.
+    claimants: Option<Vec<Claimant>>,
+    due: Duration,
+}
+
+/// One kind of command, of which one at a time is under way.
+#[derive(Default)]
+pub(super) enum Awaited {
+    #[default]
+    Nothing,
+    UnderWay,
+    Answered(Box<Answer>),
+}
+
+impl Member {
+    pub fn new(wires: Rc<Wires>, me: Rank) -> Self {
+        Self {
+            me,
+            leader: None,
+            router: Router::new(wires.topology.clone(), me),
+            wave: Wave::default(),
+            step: Awaited::Nothing,
+            is_broken: false,
+            save: Awaited::Nothing,
+            place: Place::of(me, wires.nodes()),
+            reports: BTreeMap::new(),
+            claimants: None,
+            due: Duration::ZERO,
+            wires,
+        }
+    }
+}
+
+impl Actor<'_> {
+    pub fn begin_epoch(&mut self) {
+        self.node().desk.handle_epoch();
+        self.node().traffic.peers.clear();
+        if self.member().me == Rank::LEADER {
+            self.catch_up();
+        }
+        self.read_mail();
+    }
+
+    pub fn read_mail(&mut self) {
+        let Member { wires, me, is_broken: false, .. } = self.member() else { return };
+        for (from, message) in wires.take_mail(*me) {
+            match message {
+                Message::Report(report) => _ = self.member().reports.insert(from, *report),
+                Message::Orders(orders) => {
+                    self.node().traffic.count_received(&orders);
+                    self.pass_on(*orders);
+                }
+                Message::Frame(frame) => self.handle_frame(from, &frame),
+            }
+        }
+        self.tick();
+    }
+
+    /// Reports, if it is time to or if nothing more can happen before the next orders.
+    pub fn tick(&mut self) {
+        let (now, node) = (self.world.now(), self.node());
+        let member = &node.member;
+        let commands = [&member.step, &member.save];
+        let at_work = commands.iter().any(|command| matches!(command, Awaited::UnderWay))
+            || member.leader.as_ref().is_some_and(|leader| leader.is_waiting());
+        let answered = commands.iter().any(|command| matches!(command, Awaited::Answered(_)));
+        let is_time = now >= member.due || !at_work && (answered || node.desk.is_idle());
+        let is_ready = member.claimants.is_none()
+            && member.reports.len() == member.place.children.len()
+            && (member.me != Rank::LEADER || member.leader.is_some());
+        if !is_time || !is_ready || member.is_broken {
+            return;
+        }
+        node.traffic.ticks += 1;
+        let (own, member) = (self.report(), self.member());
+        let reports = mem::take(&mut member.reports).into_values();
+        let children = member.place.children.iter().cloned().zip(reports);
+        let (report, claimants) = Report::combine(member.me, own, children);
+        member.claimants = Some(claimants);
+        match member.place.parent {
+            Some(parent) => self.send(parent, Message::Report(Box::new(report))),
+            None => {
+                let orders = self.decide(report);
+                self.pass_on(orders);
+            }
+        }
+    }
+
+    pub fn budget(&self) -> Budget {
+        Budget::new(self.world.setup.memory_bytes, self.world.setup.threads)
+    }
+
+    fn report(&mut self) -> Report {
+        let (now, budget, node) = (self.world.now(), self.budget(), self.node());
+        let fullest = (node.holdings.bytes() * 100 / budget.holdings as u64).min(100) as u8;
+        let hungry = !(fullest >= FULL && node.desk.pace().relief_due);
+        Report {
+            claims: node.desk.poll_claims(node.member.me, hungry, now),
+            save: node.member.save.take(),
+            step: node.member.step.take(),
+            fullest,
+            stop: node.stop,
+            failure: node.failure.clone(),
+            ..Report::default()
+        }
+    }
+
+    fn pass_on(&mut self, orders: Orders) {
+        let (now, pause, member) = (self.world.now(), orders.deal.pace.pause, self.member());
+        member.due = now + pause;
+        let claimants = member.claimants.take().expect("orders answer a report");
+        let mut shares = orders.split(&claimants).into_iter();
+        let mut own = shares.next().unwrap_or_default();
+        if self.world.nodes.plant == Some(Plant::AcceptedTwice) {
+            own.deal.accepted = claimants[0].finished.clone();
+        }
+        self.obey(own);
+        for (child, orders) in claimants[1..].iter().zip(shares) {
+            self.send(Rank(child.ranks.start), Message::Orders(Box::new(orders)));
+        }
+        self.after(pause, |node| node.tick());
+    }
+
+    fn obey(&mut self, orders: Orders) {
+        let now = self.world.now();
+        let rejected = self.node().desk.handle_deal(&orders.deal, now);
+        self.release(&rejected);
+        if !rejected.is_empty() {
+            self.world.nodes.mark("claims rejected");
+        }
+        for command in orders.commands {
+            match command {
+                Command::Settle { saved, .. } => {
+                    let released = self.node().desk.handle_saved(&saved);
+                    self.release(&released);
+                }
+                Command::Forget(files) => {
+                    let lost = self.node().holdings.tasks_in(&files);
+                    self.node().desk.handle_lost(&lost);
+                    self.release(&lost);
+                    if !lost.is_empty() {
+                        self.world.nodes.mark("unsaved tasks lost to damage");
+                    }
+                }
+                Command::Save(phase) => self.save(phase),
+                Command::Step(step) => self.take_step(step),
+            }
+        }
+        self.employ_workers();
+    }
+
+    fn release(&mut self, tasks: &RangeSet) {
+        self.node().holdings.release(tasks);
+        self.delete_unused_spills();
+    }
+
+    fn save(&mut self, phase: Phase) {
+        let (epoch, mount, node) = (self.epoch(), self.mount(), self.node());
+        let tasks = node.desk.held().clone();
+        let pack = files::pack_name(epoch, phase, node.id.host);
+        let saving = holdings::save(node.holdings.select(&tasks), pack, node.id, mount);
+        node.member.save = Awaited::UnderWay;
+        let saving = self.slowly(saving);
+        self.spawn_in_epoch(saving, |node, saved| {
+            let answer = saved.map(|deposit| Answer { deposit, ..Answer::using(tasks) });
+            node.member().save = Awaited::Answered(Box::new(answer.unwrap_or_else(steps::failed)));
+        });
+    }
+}
+
+impl Awaited {
+    fn take(&mut self) -> Answer {
+        match mem::take(self) {
+            Self::Answered(answer) => return *answer,
+            unanswered => *self = unanswered,
+        }
+        Answer::default()
+    }
+}

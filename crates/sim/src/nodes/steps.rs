@@ -1,0 +1,169 @@
+//! A node's part in waves and in assembling the output.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use logstep_collective::view::Rank;
+use logstep_engine::{
+    files::{self, Own},
+    protocol::{
+        orders::{Chore, Phase, Scope, Step},
+        report::{Answer, add_sketches},
+        saved::{Content, SavedPart},
+    },
+};
+use logstep_store::storage::Storage;
+use logstep_store::{
+    ranges::RangeSet,
+    run::{KeyRange, Resolution, Sketch},
+};
+
+use super::{
+    Actor, Plant,
+    holdings::{self, Piece, Run},
+    member::Awaited,
+    shuffle::Shuffle,
+};
+use crate::{
+    job::{PAIR_BYTES, Pair},
+    shelf::Trouble,
+};
+
+/// Reading with this touches a run's index alone.
+const NO_KEYS: KeyRange = KeyRange { from: Vec::new(), to: Some(Vec::new()) };
+
+/// What a node has of the current wave.
+#[derive(Default)]
+pub(super) struct Wave {
+    pub scope: Option<Scope>,
+    pub outbox: Vec<Piece>,
+    pub shuffle: Shuffle,
+    pub inbox: Vec<Pair>,
+    /// Its ranges of keys, each with its place among all.
+    pub ranges: Vec<(u32, KeyRange)>,
+}
+
+impl Actor<'_> {
+    pub fn take_step(&mut self, step: Step) {
+        self.member().step = Awaited::UnderWay;
+        match step {
+            Step::Survey { scope, unsaved, saved } => {
+                let tasks = self.node().desk.held().within(&unsaved);
+                let mut outbox = self.node().holdings.select(&tasks);
+                outbox.extend(saved.into_iter().map(|(_, piece)| Piece::saved(piece)));
+                if self.strikes(Plant::SentTwice) {
+                    outbox.extend(outbox.first().cloned());
+                }
+                self.member().wave = Wave { outbox, ..Wave::default() };
+                self.sketch(scope, tasks, None);
+            }
+            Step::Sample(scope, resolution) => {
+                let units = self.world.nodes.job.shape.units_of(scope.stage, &scope.groups);
+                let outbox = &mut self.member().wave.outbox;
+                outbox.iter_mut().for_each(|piece| piece.units = piece.units.within(&units));
+                outbox.retain(|piece| !piece.units.is_empty());
+                self.sketch(scope, RangeSet::default(), Some(resolution));
+            }
+            Step::Shuffle { cuts, bytes_per_pair, .. } => self.shuffle(cuts, bytes_per_pair),
+            Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty),
+            Step::Assemble { phase, chores } => self.assemble(phase, chores),
+        }
+    }
+
+    pub fn answer(&mut self, answer: Result<Answer, Trouble>) {
+        self.member().step = Awaited::Answered(Box::new(answer.unwrap_or_else(failed)));
+    }
+
+    /// Holds a thread up, now and then for long enough that much else happens first.
+    pub fn slowly<F: Future>(&mut self, thread: F) -> impl Future<Output = F::Output> + use<F> {
+        let is_unlucky = self.world.rng.f64() < self.world.nodes.job.stragglers;
+        let time = self.world.up_to(Duration::from_millis(if is_unlucky { 5000 } else { 20 }));
+        let mount = self.mount();
+        async move {
+            mount.pause(time).await;
+            thread.await
+        }
+    }
+
+    fn work(&mut self, step: impl Future<Output = Result<Answer, Trouble>> + 'static) {
+        let step = self.slowly(step);
+        self.spawn_in_epoch(step, |node, answer| node.answer(answer));
+    }
+
+    /// As a real sketch does, it weighs even the pairs that do not count.
+    fn sketch(&mut self, scope: Scope, tasks: RangeSet, resolution: Option<Resolution>) {
+        let (mount, seed, wave) = (self.mount(), self.world.rng.u64(..), &mut self.member().wave);
+        let pieces = wave.outbox.clone();
+        wave.scope = Some(scope.clone());
+        self.work(async move {
+            let mut weights = BTreeMap::new();
+            for piece in pieces {
+                for pair in piece.read(&NO_KEYS, &mount).await?.iter() {
+                    let key = pair.key.to_be_bytes();
+                    if scope.keys.contains(&key) && scope.groups.contains(pair.key >> 32) {
+                        *weights.entry(key).or_default() += PAIR_BYTES;
+                    }
+                }
+            }
+            let exact = weights.into_iter().collect();
+            let sketch = add_sketches(&exact, &Sketch::default(), resolution, seed);
+            Ok(Answer { sketch, resolution, ..Answer::using(tasks) })
+        });
+    }
+
+    fn reduce(&mut self, phase: Phase, even_if_empty: bool) {
+        let Wave { scope, inbox, ranges, .. } = mem::take(&mut self.member().wave);
+        let stage = scope.expect("a survey comes first").stage;
+        let (job, mount, me) = (self.world.nodes.job.clone(), self.mount(), self.node().id);
+        let reduced = ranges.into_iter().filter_map(|(place, keys)| {
+            let within = inbox.iter().filter(|pair| keys.contains(&pair.key.to_be_bytes()));
+            let pairs = job.reduce(stage, within.copied().collect());
+            (!pairs.is_empty() || even_if_empty).then_some((place, pairs))
+        });
+        let mut answer = Answer::using(RangeSet::default());
+        if job.shape.is_last(stage) {
+            let parts: Vec<_> = reduced.map(|part| (self.file_name(Own::Part), part)).collect();
+            self.work(async move {
+                for (file, (place, pairs)) in parts {
+                    let extents = vec![holdings::write(&file, pairs, &mount).await?.index];
+                    let content = Content { file, extents };
+                    answer.parts.push(SavedPart { place, content, note: Vec::new() });
+                }
+                Ok(answer)
+            });
+        } else {
+            let piece = |(_, pairs): (_, Vec<Pair>)| Piece {
+                units: pairs.iter().map(|pair| pair.unit..pair.unit + 1).collect(),
+                run: Run::Memory(pairs.into()),
+            };
+            let pieces = reduced.map(piece).filter(|piece| !piece.units.is_empty()).collect();
+            let pack = files::pack_name(self.epoch(), phase, me.host);
+            self.work(async move {
+                Ok(Answer { deposit: holdings::save(pieces, pack, me, mount).await?, ..answer })
+            });
+        }
+    }
+
+    fn assemble(&mut self, phase: Phase, chores: Vec<(Rank, Chore)>) {
+        let (staging, mount) = (files::staging_name(self.epoch(), phase), self.mount());
+        self.work(async move {
+            let mut answer = Answer::using(RangeSet::default());
+            for (_, chore) in chores {
+                let Chore::Link { part, name, verify } = chore else { continue };
+                let checked = if verify { KeyRange::ALL } else { NO_KEYS };
+                mount.on_shelf(|shelf| shelf.read(&part.file, part.extents[0], &checked)).await?;
+                mount.on_shelf(|shelf| shelf.link(&part.file, format!("{staging}/{name}"))).await?;
+                answer.assembled.push(Content { file: name, ..part });
+            }
+            Ok(answer)
+        });
+    }
+}
+
+/// Damage is for the leader to repair, and anything else halts the job.
+pub(super) fn failed(trouble: Trouble) -> Answer {
+    let (answer, problem) = (Answer::using(RangeSet::default()), format!("{trouble:?}"));
+    match trouble {
+        Trouble::Damaged(file) => Answer { damaged: vec![(file, problem)], ..answer },
+        Trouble::SyncFailed => Answer { failure: Some(problem), ..answer },
+    }
+}

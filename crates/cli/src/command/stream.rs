@@ -8,8 +8,8 @@ use logstep_stream::{Stream, TaskSize};
 
 /// Run shell commands as mapper, combiner and reducer
 ///
-/// The mapper writes key<TAB>value lines; with no tab, the line is the key. The reducer gets them
-/// with the keys in byte order and, if there is no combiner, each key's values in input order.
+/// The mapper writes `key<TAB>value` lines; with no tab, the line is the key. The reducer gets
+/// them with the keys in byte order and, if there is no combiner, each key's values in input order.
 /// A command that is left out is the identity. One that exits with anything but 0 has failed, and
 /// only then is its stderr shown.
 #[derive(clap::Args)]
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
 
-    /// Turns a task's lines into key<TAB>value lines. $LOGSTEP_TASK is the task's number
+    /// Turns a task's lines into `key<TAB>value` lines. $LOGSTEP_TASK is the task's number
     #[arg(long, value_name = "CMD")]
     map: Option<String>,
 

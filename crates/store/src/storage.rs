@@ -133,3 +133,8 @@ fn sync(file: &File) -> io::Result<()> {
         result => result,
     }
 }
+
+/// Makes one empty round trip to the server, by asking for a name that no cache can know.
+pub fn knock(dir: &Path) -> io::Result<()> {
+    dir.join(format!("knock-{:x}", fastrand::u64(..))).try_exists().map(drop)
+}

@@ -1,8 +1,7 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
 use std::{
-    fs::File,
-    io::{self, ErrorKind},
+    io,
     sync::{Arc, PoisonError, mpsc},
     thread,
     time::Duration,
@@ -15,7 +14,7 @@ use logstep_collective::{
 };
 use logstep_store::{
     log::{LogError, Protocol},
-    storage::{Folder, block_on},
+    storage::{Folder, block_on, knock},
 };
 use tokio::sync::oneshot;
 
@@ -77,13 +76,17 @@ impl Clerk {
 
         let (work, replies) = (Arc::clone(&registry.work), events.clone());
         serve("probe", probe_queue, move |()| {
-            let answered = work.is_benchmark() || probe(&*work);
+            let answered = work.is_benchmark() || knock(work.state()).is_ok();
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
         let work = Arc::clone(&registry.work);
+        let mut led = None;
         serve("pulse", sign_queue, move |sign| {
             let written = match sign {
                 _ if work.is_benchmark() => Ok(()),
+                Sign::Pulse(pulse) if led.replace(pulse.epoch) != Some(pulse.epoch) => {
+                    pulse.start(work.state())
+                }
                 Sign::Pulse(pulse) => pulse.write(work.state()),
                 Sign::Waiting(waiting) => waiting.write(work.state()),
             };
@@ -209,11 +212,6 @@ impl Registry {
 
 pub(super) fn may_pass(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(LogError::may_pass)
-}
-
-/// Opening a file goes to the server, where looking at its attributes may not.
-fn probe(work: &dyn Work) -> bool {
-    File::open(Pulse::path(work.state())).map_or_else(|e| e.kind() == ErrorKind::NotFound, |_| true)
 }
 
 fn serve<T: Send + 'static>(

@@ -62,12 +62,24 @@ impl Pulse {
         Ok(None)
     }
 
+    /// Writes an epoch's first pulse, to a new file. If the last leader died in the middle of a
+    /// write, the server may keep the old one locked for minutes.
+    pub fn start(&self, state: &Path) -> io::Result<()> {
+        let draft = Self::path(state).with_extension(self.epoch.to_string());
+        self.write_to(&draft)?;
+        fs::rename(draft, Self::path(state))
+    }
+
     /// Writes over the last pulse. A rename would be atomic, but an NFS client can go on seeing
     /// the old file for a minute, whereas opening a file always shows its latest content.
     pub fn write(&self, state: &Path) -> io::Result<()> {
+        self.write_to(&Self::path(state))
+    }
+
+    fn write_to(&self, path: &Path) -> io::Result<()> {
         let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let file = File::options().write(true).create(true).truncate(false).open(Self::path(state));
+        let file = File::options().write(true).create(true).truncate(false).open(path);
         file?.write_all_at(&bytes, 0)
     }
 

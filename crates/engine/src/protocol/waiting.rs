@@ -21,11 +21,11 @@ impl Waiting {
         Some(Self { cause: cause.to_owned(), unix_ms: unix_ms.parse().ok()? })
     }
 
-    /// Writes over the last note, and never leaves the file empty.
+    /// Replaces the last note. Writing over it could wait for a lock that a dead host holds.
     pub fn write(&self, state: &Path) -> io::Result<()> {
-        let mut options = fs::File::options();
-        let mut file =
-            options.write(true).create(true).truncate(false).open(state.join("waiting"))?;
-        io::Write::write_all(&mut file, format!("{} {}\n", self.unix_ms, self.cause).as_bytes())
+        let draft = state.join(format!("waiting.{:x}", fastrand::u64(..)));
+        fs::write(&draft, format!("{} {}\n", self.unix_ms, self.cause))
+            .and_then(|()| fs::rename(&draft, state.join("waiting")))
+            .inspect_err(|_| _ = fs::remove_file(&draft))
     }
 }

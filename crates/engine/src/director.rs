@@ -15,6 +15,7 @@ mod crew;
 mod cuts;
 mod dealer;
 pub mod desk;
+mod throttle;
 mod wave;
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -22,6 +23,8 @@ use std::{collections::VecDeque, mem, time::Duration};
 pub use crew::Crew;
 use dealer::Dealer;
 use logstep_store::ranges::RangeSet;
+pub use throttle::CONGESTED;
+use throttle::Throttle;
 use wave::{Next, Wave};
 
 use crate::{
@@ -51,6 +54,7 @@ pub struct Director {
     /// What is durable.
     announced: Progress,
     dealer: Dealer,
+    throttle: Throttle,
     /// The tasks being saved, and the answers so far.
     save: Option<(RangeSet, Answer)>,
     work: Work,
@@ -132,6 +136,7 @@ impl Director {
             ledger,
             announced: Progress::default(),
             dealer,
+            throttle: Throttle::new(0),
             save: None,
             work: Work::Nothing,
             changes: VecDeque::new(),
@@ -150,8 +155,20 @@ impl Director {
         director
     }
 
+    /// Starts gently, since each task reads about this much from storage.
+    #[must_use]
+    pub fn reading(self, task_bytes: u64) -> Self {
+        Self { throttle: Throttle::new(task_bytes), ..self }
+    }
+
+    /// Takes the time that storage took over an empty request, or has taken so far.
+    pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
+        self.throttle.handle_delay(delay, now);
+    }
+
     /// Takes the sum of all nodes' reports.
-    pub fn handle_report(&mut self, report: Report, now: Duration) {
+    pub fn handle_report(&mut self, mut report: Report, now: Duration) {
+        report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.crew.set_slow(&report.claims.slow);
         self.dealer.handle_claims(report.claims, now);
@@ -221,6 +238,9 @@ impl Director {
             Work::Wave(wave) => wave.activity(self.crew.nodes()),
             Work::Staging(_) | Work::Assembling(_) | Work::Over => "writing the output".to_owned(),
             _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
+            _ if self.throttle.is_below(self.crew.threads()) => {
+                "mapping, as fast as storage reads".to_owned()
+            }
             _ => "mapping".to_owned(),
         };
         Progress { done_tasks: self.dealer.done().len(), activity, ..self.announced.clone() }

@@ -39,8 +39,14 @@ pub fn prepare(assignment: &Assignment) -> Result<Launch> {
     let out = out_folder(output, state)?;
     Folders::new(state, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
-    let blueprint =
-        Blueprint { shape: basis.shape.clone(), combine: plan.combine, layout: plan.layout, out };
+    let task_bytes = basis.input_bytes(&shared) / plan.tasks.max(1);
+    let blueprint = Blueprint {
+        shape: basis.shape.clone(),
+        combine: plan.combine,
+        layout: plan.layout,
+        task_bytes,
+        out,
+    };
     shared.push(plans::write(state, id, &basis, &blueprint, &plan.data)?);
     Ok(Launch { id, unix_ms, settings: settings(assignment), tasks: plan.tasks, shared })
 }

@@ -197,7 +197,7 @@ impl Report {
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
         least(&mut report.last_launch, launch.tasks.saturating_sub(saved_before_launch));
         least(&mut report.all_launches, launch.tasks);
-        let inputs = plans::read_basis(state, launch.id)?.inputs;
+        let basis = plans::read_basis(state, launch.id)?;
         let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
         let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
         Ok(Self {
@@ -208,17 +208,13 @@ impl Report {
             nodes: view.node_count(),
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
-            input_bytes: inputs
-                .iter()
-                .map(|input| input.bytes)
-                .sum::<u64>()
-                .saturating_sub(shared_bytes),
+            input_bytes: basis.input_bytes(&launch.shared),
             shared_bytes,
             output_bytes: sealed.files.iter().map(|file| file.bytes()).sum(),
             version: env!("CARGO_PKG_VERSION"),
             settings: launch.settings,
             tables: sealed.tables.clone(),
-            inputs,
+            inputs: basis.inputs,
             ..report
         })
     }

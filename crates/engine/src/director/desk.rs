@@ -136,6 +136,7 @@ impl Desk {
                 .filter(is_overdue)
                 .map(|running| &running.batch.tasks)
                 .collect(),
+            outstanding: self.queue.len() + self.running.len() as u64,
             demand: if wanted { self.demand() } else { Demand::default() },
             slow: slow.then_some(me).into_iter().collect(),
             ..mem::take(&mut self.news)

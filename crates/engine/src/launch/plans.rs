@@ -28,6 +28,8 @@ pub struct Blueprint {
     pub shape: Shape,
     pub combine: bool,
     pub layout: Layout,
+    /// What a task reads, on average.
+    pub task_bytes: u64,
     /// See [`Folders::out`](crate::files::Folders::out).
     pub out: PathBuf,
 }
@@ -85,6 +87,15 @@ pub fn open_blueprint(shared_dir: &Path) -> Result<(Blueprint, PlanData)> {
         anyhow::Ok((blueprint, PlanData { file, start }))
     };
     open().with_context(|| format!("cannot read the plan {}", path.display()))
+}
+
+impl Basis {
+    /// The size of the inputs, apart from the shared files among them.
+    pub fn input_bytes(&self, shared: &[SharedFile]) -> u64 {
+        let is_shared =
+            |input: &&Input| shared.iter().any(|file| file.path.as_os_str() == &*input.name);
+        self.inputs.iter().filter(|input| !is_shared(input)).map(|input| input.bytes).sum()
+    }
 }
 
 impl AsRef<[u8]> for PlanData {

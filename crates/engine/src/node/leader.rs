@@ -1,6 +1,7 @@
 //! The lowest rank's extra duty: running the [`Director`], and doing on storage what it asks.
 
 mod clerk;
+mod gauge;
 
 use std::{
     future::pending,
@@ -11,6 +12,7 @@ use std::{
 
 pub use clerk::Books;
 use clerk::Clerk;
+use gauge::Gauge;
 
 use super::site::{Site, blocking};
 use crate::{
@@ -35,6 +37,8 @@ pub struct Leader {
     back: Option<mpsc::Receiver<(Clerk, Outcome)>>,
     /// Missing until the log has been read.
     director: Option<Director>,
+    /// Only where tasks read from storage.
+    gauge: Option<Gauge>,
     log_len: u64,
     /// Since the last record.
     usage: Usage,
@@ -50,6 +54,7 @@ impl Leader {
             site,
             back: None,
             director: None,
+            gauge: None,
             log_len: position + 1,
             usage: Usage::default(),
             started: Instant::now(),
@@ -70,11 +75,15 @@ impl Leader {
             }
             site.news.notified().await;
         }
+        let task_bytes = site.workshop.get().map_or(0, |workshop| workshop.plan.task_bytes);
+        self.gauge = (task_bytes > 0).then(|| Gauge::start(site.assignment.state.join("log")));
         let crew = Crew::of(clerk.view());
         let (clerk, Some(ledger)) = blocking(move || clerk.catch_up()).await else {
             return pending().await;
         };
-        self.director = Some(Director::new(crew, ledger, site.assignment.options.save_every));
+        self.director = Some(
+            Director::new(crew, ledger, site.assignment.options.save_every).reading(task_bytes),
+        );
         (self.clerk, self.started) = (Some(clerk), Instant::now());
     }
 
@@ -90,6 +99,9 @@ impl Leader {
         let Some(director) = &mut self.director else { return Orders::default() };
         let now = self.started.elapsed();
         self.usage.add(mem::take(&mut report.usage));
+        if let Some(delay) = self.gauge.as_ref().and_then(Gauge::read) {
+            director.handle_storage_delay(delay, now);
+        }
         director.handle_report(report, now);
         let orders = director.poll_orders(now);
         if let Some(effect) = director.poll_effect()

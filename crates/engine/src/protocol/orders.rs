@@ -8,6 +8,7 @@ use logstep_store::{
     run::{Extent, KeyList, KeyRange, Resolution},
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     report::{Claimant, Demand},
@@ -229,10 +230,13 @@ fn share_out(
 ) -> Vec<RangeSet> {
     let asked = || claimants.iter().map(|claimant| u128::from(asked(claimant.demand)));
     let (supply, total) = (u128::from(tasks.len()), asked().sum::<u128>().max(1));
+    // When tasks are scarce, rounding decides who gets one, and it must not favour the same hosts.
+    let luck =
+        u128::from(xxh3_64(&(tasks.first().unwrap_or(0) ^ total as u64).to_le_bytes())) % total;
     let (mut so_far, mut given) = (0, 0);
     let share = |asked| {
         so_far += asked;
-        let due = supply * so_far / total;
+        let due = (supply * so_far + luck) / total;
         tasks.take((due - std::mem::replace(&mut given, due)) as u64)
     };
     asked().map(share).collect()

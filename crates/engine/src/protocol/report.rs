@@ -48,6 +48,8 @@ pub struct Claims {
     pub lost: RangeSet,
     /// Tasks that have been running for much longer than most.
     pub overdue: RangeSet,
+    /// How many tasks they have, running or queued.
+    pub outstanding: u64,
     /// The tasks that they ask for.
     pub demand: Demand,
     /// Tasks run to their end, and the time that they took.
@@ -143,6 +145,7 @@ impl Claims {
         self.returned.add(&other.returned);
         self.lost.add(&other.lost);
         self.overdue.add(&other.overdue);
+        self.outstanding = self.outstanding.saturating_add(other.outstanding);
         self.demand.now = self.demand.now.saturating_add(other.demand.now);
         self.demand.ahead = self.demand.ahead.saturating_add(other.demand.ahead);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);

@@ -38,6 +38,12 @@ impl Budget {
         }
     }
 
+    /// What a wave plans to bring the node. Ranges come out uneven, and a full inbox costs a trip
+    /// through storage.
+    pub fn wave_bytes(&self) -> usize {
+        self.inbox / 10 * 7
+    }
+
     /// For one of `merges` that run at once.
     pub fn merge_limits(&self, merges: usize) -> MergeLimits {
         MergeLimits { bytes: self.merge / merges.max(1) }

@@ -8,6 +8,7 @@ mod attempt;
 pub mod bench;
 pub mod budget;
 pub mod director;
+mod dry_run;
 pub mod files;
 mod history;
 pub mod host;

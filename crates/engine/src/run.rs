@@ -5,7 +5,7 @@ use std::{path::Path, process::ExitCode, sync::Arc};
 use anyhow::Result;
 
 use crate::{
-    Assignment, ClusterOptions, Job,
+    Assignment, ClusterOptions, Job, dry_run,
     host::{self, Work},
     launch, node, process,
     protocol::record::{Launch, Sealed},
@@ -18,6 +18,9 @@ use crate::{
 /// nothing before it that must happen only once.
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
     let status = Assignment::new(Arc::new(job), output, options).and_then(|assignment| {
+        if options.dry_run {
+            return dry_run::run(&assignment).map(|()| ExitCode::SUCCESS);
+        }
         if options.serial {
             return process::leaving_none(|| serial::run(&assignment)).map(|()| ExitCode::SUCCESS);
         }

@@ -11,8 +11,9 @@ use super::{
     teams::Teams,
 };
 
-/// Under `auto`, no node sends to or hears from more nodes than this.
-pub const PEER_LIMIT: usize = 130;
+/// Under `auto`, no node sends to or hears from more nodes than this. With the nine links of the
+/// control tree, that makes 150.
+pub const PEER_LIMIT: usize = 141;
 
 /// The sizes of team to try. Hosts smaller than twice the size stay whole.
 const TEAM_SIZES: [u32; 5] = [1, 8, 16, 32, 64];

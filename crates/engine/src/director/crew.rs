@@ -11,7 +11,7 @@ pub struct Crew {
     ranks: HashMap<NodeId, Rank>,
     /// Worker threads, by rank.
     threads: Vec<u16>,
-    /// The least that any one thread's share of a node can receive without spilling.
+    /// The least that any node has room for in a wave, for each of its threads.
     bytes_a_reducer: u64,
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
@@ -26,7 +26,7 @@ impl Crew {
             ranks: view.node_ids().zip((0..).map(Rank)).collect(),
             threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
             bytes_a_reducer: budgets()
-                .map(|budget| (budget.inbox / budget.threads) as u64)
+                .map(|budget| (budget.wave_bytes() / budget.threads) as u64)
                 .min()
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),

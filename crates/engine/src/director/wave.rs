@@ -173,8 +173,7 @@ impl Wave {
     fn narrow(&mut self, survey: &Answer, ledger: &Ledger, crew: &Crew) -> Step {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let reducers = crew.reducers().len() as u64;
-        // Ranges come out uneven, and a full inbox costs a trip through storage.
-        let share = crew.bytes_a_reducer() / 10 * 7;
+        let share = crew.bytes_a_reducer();
         if let Some(end) = cuts::wave_end(&survey.sketch, reducers * share, share) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());

@@ -1,0 +1,129 @@
+//! `--dry-run`: every check that a launch makes, and what the job would need. Nothing is left behind.
+
+use std::{
+    fs,
+    io::{ErrorKind, Write},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use logstep_collective::{topology::Topology, tree::FAN_OUT};
+use logstep_store::storage::sync_dir;
+
+use crate::{
+    Assignment, ClusterOptions,
+    budget::Budget,
+    history::History,
+    job::Stage,
+    launch::{self, resume},
+    launcher::{
+        hostlist,
+        resources::{PROGRAM_BYTES, Resources},
+    },
+    options::format_size,
+    protocol::{progress::Progress, record::Record},
+};
+
+/// Prints the plan for the hosts of `--hosts` or of the allocation, or else for this one. The hosts
+/// need not exist: each is taken to be like this machine.
+pub fn run(assignment: &Assignment) -> Result<()> {
+    let Assignment { output, state, options, .. } = assignment;
+    let (plan, basis, shared) = launch::plan(assignment)?;
+    let history = History::open(state, "dry-run")?;
+    let (saved, sealed) = standing(assignment, &history)?;
+    resume::check(state, &history, history.count()?, &basis)?;
+    if !sealed {
+        launch::check_output_is_free(output)?;
+    }
+    let place = state.ancestors().find(|dir| dir.is_dir()).unwrap_or(state);
+    let commit_time = try_file_system(place)?;
+    let free = rustix::fs::statvfs(place).map(|space| space.f_bavail * space.f_frsize)?;
+
+    let shared_bytes = shared.iter().map(|file| file.stamp.bytes).sum();
+    let (hosts, nodes_a_host) = (host_count(options)?, options.nodes.unwrap_or(1));
+    let resources = Resources::of_this_machine();
+    let memory =
+        options.memory.map_or_else(|| resources.memory.budget(nodes_a_host, shared_bytes), Ok)?;
+    let threads = options.threads.unwrap_or_else(|| resources.threads(nodes_a_host, memory));
+    let budget = Budget::new(memory, threads);
+    let topology = Topology::new(&vec![nodes_a_host; hosts], &options.radix, budget.router)?;
+
+    let nodes = topology.node_count() as u64;
+    let (input, groups) = (basis.input_bytes(&shared), basis.shape.groups(Stage::FIRST).len());
+    let wave = nodes * budget.wave_bytes() as u64;
+    let waves = input.div_ceil(wave).max(1) + u64::from(plan.stages) - 1;
+    // A group that fits one wave is never written, apart from what waits too long for its turn.
+    let kept = if input / groups <= wave { input.min(wave) } else { input / groups };
+    let peers = (topology.max_peers() as u64 + u64::from(FAN_OUT) + 1).min(nodes - 1);
+    let a_host = u64::from(nodes_a_host) * (memory + PROGRAM_BYTES) + shared_bytes;
+    let [input, shared, wave, kept, free, memory, a_host] =
+        [input, shared_bytes, wave, kept, free, memory, a_host].map(format_size);
+    let (tasks, save_every) = (plan.tasks, humantime::format_duration(options.save_every));
+    let (rounds, radices) = (topology.rounds(), topology.plan_for(u64::MAX));
+    let rows = [
+        ("input", format!("{input}, and {shared} of shared files")),
+        ("tasks", format!("{tasks}, of which {} are saved; groups: {groups}", saved.saved_tasks)),
+        ("nodes", format!("{nodes}; hosts: {hosts}; threads a node: {threads}")),
+        ("memory", format!("{memory} a node, and up to {a_host} a host")),
+        ("shuffle", format!("rounds: {rounds} ({radices}); peers a node: at most {peers}")),
+        (
+            "phases",
+            format!("about {waves}, of up to {wave} each, and at least one every {save_every}"),
+        ),
+        ("storage", format!("up to about {kept} of checkpoints, and the output; {free} is free")),
+        ("file system", format!("links and renames work; a durable file takes {commit_time:.0?}")),
+    ];
+    let table: String = rows.iter().map(|(name, value)| format!("{name:12} {value}\n")).collect();
+    let caveat = "The phases and the storage assume that the pairs are as large as the input.";
+    Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
+}
+
+/// What is saved, and whether the output is sealed.
+fn standing(assignment: &Assignment, history: &History) -> Result<(Progress, bool)> {
+    let (mut saved, mut sealed, mut launch) = (Progress::default(), false, None);
+    history.replay(0..history.count()?, |record| match record {
+        Record::Epoch(opening) => launch = Some(opening.launch),
+        Record::Phase(phase) => saved = phase.progress,
+        Record::Sealed(_) => sealed = true,
+        Record::Halt(_) => {}
+    })?;
+    launch.map_or(Ok(()), |launch| launch::check_settings(assignment, &launch))?;
+    Ok((saved, sealed))
+}
+
+fn host_count(options: &ClusterOptions) -> Result<usize> {
+    let allocated = || std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok();
+    match &options.hosts {
+        Some(list) => Ok(hostlist::expand(list)?.len()),
+        None => Ok(allocated().unwrap_or(1)),
+    }
+}
+
+/// Makes the calls that a commit rests on, and gives the time for one durable file.
+fn try_file_system(place: &Path) -> Result<Duration> {
+    let dir = place.join(format!(".logstep-dry-run-{:x}", fastrand::u64(..)));
+    let (draft, record) = (dir.join("staging/draft"), dir.join("staging/record"));
+    let attempt = || {
+        fs::create_dir_all(dir.join("staging")).context("cannot make a folder")?;
+        let started = Instant::now();
+        let mut file = fs::File::create_new(&draft).context("cannot make a file")?;
+        file.write_all(b"record").and_then(|()| file.sync_all()).context("cannot sync a file")?;
+        fs::hard_link(&draft, &record).context("cannot make a hard link")?;
+        sync_dir(&dir.join("staging")).context("cannot sync a folder")?;
+        let took = started.elapsed();
+        let refused =
+            fs::hard_link(&draft, &record).is_err_and(|e| e.kind() == ErrorKind::AlreadyExists);
+        ensure!(refused, "a hard link can replace a name, so two writers could both commit");
+        std::os::unix::fs::symlink("record", dir.join("staging/name"))
+            .context("cannot make a symbolic link")?;
+        fs::rename(dir.join("staging"), dir.join("output")).context("cannot rename a folder")?;
+        ensure!(fs::read(dir.join("output/name"))? == b"record", "a file reads back wrong");
+        Ok(took)
+    };
+    let tried = attempt();
+    let _ = fs::remove_dir_all(&dir);
+    tried.with_context(|| {
+        format!("{} will not do for the state folder: choose another --state", place.display())
+    })
+}

@@ -1,0 +1,35 @@
+# Testing on real processes
+
+**The problem.** The promises are about what a user sees while machines fail. A test that sleeps for a second and then
+kills something checks a different moment on every machine, and on a busy one it checks nothing.
+
+**Two kinds of test,** both in `crates/cli/tests/processes`, with the Unix pipeline or the serial run as the judge.
+
+- *Held jobs.* The mapper and the reducer are shell scripts that note each attempt and wait for the test's leave. So a
+  fault strikes at a known point, and "no saved task runs again" is an exact count. The job must finish with the fault
+  still in place. Only then is it healed, and every host must exit with 0.
+- *Random schedules.* Ten overlapping faults from a seed, on four hosts of `rig/rig.sh`, while a witness polls the
+  status and the output. Saved tasks may never fall, and an output that has appeared must be right and must stay.
+
+At f64b0d7, seeds 6 to 37 passed for both `stream` and `call`: 64 schedules, 373 epochs in all, on a machine whose load
+was between 90 and 440. To repeat: `LOGSTEP_SEEDS=6..38 cargo test -p logstep --test processes schedules`.
+
+**What was found.** The held jobs found no fault in the engine. The first 44 schedules found two, neither a wrong answer:
+
+- A host that is killed while storage stalls stays in its file call, and keeps its port. The restarted command gave up
+  after two seconds with "port in use". It now waits for as long as a killed process of the same program is left.
+- A host that went from one launch to another deleted its old folder of shared files while it made the new one under
+  the same name. Each launch now has its own.
+
+Reading the code found a third, which could have lost data. When a node died, its host killed every orphaned process,
+and among them the background children of other nodes' mappers. Those nodes would have taken that for the end of the
+output. Now only the dead node's are killed.
+
+**Our mistakes.**
+
+- We first sampled `/proc` for peak memory. On a loaded machine a whole job passed between two looks, and tests passed
+  with a peak of 0 MiB. They now take the kernel's high-water mark from `time`, which also counts mapped files.
+- The first socket count took the pipes between a command and its own children for links.
+- The first held mapper found its place in line by counting the lines in a file that others were still appending to.
+
+**Not covered here.** A power cut of the file server, and time limits on recovery: no test depends on speed.

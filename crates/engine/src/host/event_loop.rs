@@ -127,7 +127,9 @@ impl EventLoop {
                 let seconds = self.started.elapsed().as_secs_f64();
                 self.console.say(format!("complete after {seconds:.1} s"));
             }
-            Ending::Halted(Halt::Stopped) => {
+            Ending::Halted(Halt::Stopped)
+                if self.herald.is_leading() || !self.membership.is_member() =>
+            {
                 self.console.say("stopped; run the same command to go on".into());
             }
             _ => {}

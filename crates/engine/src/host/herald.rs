@@ -1,7 +1,7 @@
 //! What the leader's host tells the world: lines for the user, and the pulse.
 
 use std::{
-    mem::discriminant,
+    mem::{Discriminant, discriminant},
     time::{Duration, Instant},
 };
 
@@ -24,8 +24,13 @@ pub(super) struct Herald {
     pulse: Option<Pulse>,
     next_pulse: Instant,
     announced_phases: u64,
-    /// Since when this host has waited, and what it last said that it waits for.
-    wait: Option<(Instant, Option<Waiting>)>,
+    wait: Option<Wait>,
+}
+
+struct Wait {
+    kind: Discriminant<Waiting>,
+    since: Instant,
+    is_told: bool,
 }
 
 impl Herald {
@@ -84,11 +89,13 @@ impl Herald {
             pulse.waiting_for = waiting.map(|waiting| waiting.to_string());
         }
         let Some(waiting) = waiting else { return self.wait = None };
-        let (since, said) = self.wait.get_or_insert((Instant::now(), None));
-        let is_news = said.is_none_or(|said| discriminant(&said) != discriminant(&waiting));
-        let is_shared = matches!(waiting, Waiting::Members(_) | Waiting::Arrivals(_));
-        if is_news && since.elapsed() >= NOTABLE_WAIT && (speaks_for_all || !is_shared) {
-            *said = Some(waiting);
+        let kind = discriminant(&waiting);
+        self.wait.take_if(|wait| wait.kind != kind);
+        let wait = self.wait.get_or_insert(Wait { kind, since: Instant::now(), is_told: false });
+        let is_ours_to_tell =
+            speaks_for_all || !matches!(waiting, Waiting::Members(_) | Waiting::Arrivals(_));
+        if is_ours_to_tell && !wait.is_told && wait.since.elapsed() >= NOTABLE_WAIT {
+            wait.is_told = true;
             self.console.say(format!("waiting for {waiting}"));
         }
     }

@@ -1,0 +1,109 @@
+# Membership
+
+Code: `crates/collective/src/membership`, driven by `crates/engine/src/host` and by `crates/sim`.
+
+## The problem
+A thousand hosts must agree on who takes part, with no master and no full mesh. Work should go on
+within 3 s of a kill, and within `--suspect-after` plus 3 s of a pause or a cut. A busy host must
+not be dropped. Both sides of a cut may reach storage, and must not take turns.
+
+The [commit log](commit-protocol.md) makes any view safe. So all of this is about choosing a good
+view soon.
+
+## The design
+- **Heartbeats** go to the two neighbours in the view. A closed link that refuses a redial is a death.
+- **Gossip** runs over the roster, at distances of ±1, 4, 16, ...: 10 peers at 1,000 hosts.
+- **A roll call** answers what a ring cannot: who is left on this side? Each answer is one bit.
+  Only a host with something to say posts a notice.
+- **An absent host** is waited for as long as a neighbour that is present has no complaint.
+- **Hosts that are present but accuse each other** are a partial cut. The one in the most conflicts
+  goes, the junior among equals. A node's timed-out link counts only if the two hosts then fail a
+  ping too, or if it happens again with no other cause.
+- **The most senior host that stays proposes.** A minority waits about 2 s longer.
+- **A host counts only the time that it was awake,** so it blames nobody for its own pause.
+- **Storage:** a host whose probe hangs says so. It is dropped only if the proposer's own probes
+  have been quick for `--suspect-after`. So a stall of the whole file system drops nobody.
+- **Outsiders** take over only when the log has halted, the old hosts refuse connections, or the
+  pulse has stood still for twice `--suspect-after` and a little more. Refusals never count against
+  a beating pulse. An evicted host comes back once it can reach those that it fell out with.
+
+## Options not built
+These were set aside by reasoning, not by measurement.
+
+| Option | Why not |
+| --- | --- |
+| Every host beats to the leader | One process would talk to all. |
+| A ring alone | Fifty adjacent hosts would be found two at a time: 25 timeouts. |
+| SWIM | No agreed view, and its indirect probes hide just the partial cuts that stop a shuffle. |
+| Every answer carries its host's entry | About 43 KiB on each link for each call at 1,000 hosts, against 250 bytes of bits. |
+| Heartbeats as files | A thousand writers, and a stalled file system would look like death. |
+
+## What the simulator found
+All in the first version (a5211d5). The first three were mended in ce72277.
+1. A host that was cut off before it heard of its first epoch later joined with the same nodes,
+   which had by then left a view. Now an applicant that misses an epoch replaces its nodes (seed 447).
+2. When every member was cut from storage, outsiders that had storage waited for ever, because
+   the members still answered (29 of 20,000 seeds).
+3. Partial cuts were judged on the first accusation. Heartbeats time out before nodes' links do, so
+   the wrong host went first. With a one-way cut, the small side, which could hear the large one,
+   beat it, and work stopped for 28.9 s. Now a verdict on conflicts waits for the later evidence.
+
+Real processes found two more. The sweep for orphans killed the `tee` of a shell's `2> >(tee log)`.
+And a host that met two unrelated faults in a row stayed out for 20 to 30 s; the back-off is now half that.
+
+## Measured in the simulator
+`logstep-sim seeds 10000`: 152,216 faults and 55,524 epochs in 785 simulated hours; all pass.
+
+`logstep-sim scale HOSTS`, one seed, 8 nodes a host, `--suspect-after 10s`, first packets up to 3 s
+late. Seconds are simulated, until work goes on. The next three are the most of any one host (bytes:
+of a sample of 64). No healthy host was dropped. The simulator has no limit on CPU or bandwidth.
+
+1,000 hosts:
+
+| | Seconds | Epochs | Peers | Messages | KiB | Storage requests, all hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| start, spread over 10 s | 10.8 | 1 | 10 | 1100 | 1044 | 3516 |
+| a minute without faults | 60.0 | 0 | 10 | 200 | 4 | 6599 |
+| one node killed | 0.7 | 1 | 10 | 102 | 433 | 630 |
+| 10 killed, 10 paused, 50 cut | 17.9 | 1 | 12 | 310 | 582 | 2933 |
+| all 70 come back | 2.1 | 1 | 15 | 329 | 826 | 932 |
+
+8,000 hosts:
+
+| | Seconds | Epochs | Peers | Messages | KiB | Storage requests, all hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| start, spread over 10 s | 10.9 | 1 | 14 | 1486 | 11451 | 21114 |
+| a minute without faults | 60.0 | 0 | 14 | 200 | 4 | 660 |
+| one node killed | 0.7 | 1 | 14 | 148 | 4528 | 1250 |
+| 10 killed, 10 paused, 50 cut | 14.3 | 1 | 16 | 415 | 5158 | 6953 |
+| all 70 come back | 3.3 | 1 | 21 | 502 | 5101 | 236 |
+
+Peers and messages grow with the logarithm. Bytes are the member list, one to three times over each link.
+
+## Measured on real processes
+8 hosts of 8 nodes in the rig, on MooseFS, `--suspect-after 10s`, with tasks of 1 s and
+`--save-every 500ms`. Other work kept the machine's load at 40 to 350 on 32 cores. Three runs each.
+The fault strikes the leader's host, but for two of the three node kills.
+
+| Seconds until | the new epoch | its first saved phase |
+| --- | --- | --- |
+| A node killed | 0.09 to 0.13 | 0.73 to 0.87 |
+| A host killed | 0.04 to 0.12 | 0.82 to 0.86 |
+| That host started again | 0.12 to 0.15 | 0.80 to 1.04 |
+| A host paused | 9.8 to 10.2 | 10.4 to 11.0 |
+| 3 hosts cut from 5 | 10.0 to 11.0 | 10.7 to 11.6 |
+| A host cut from storage | 10.5 to 10.8 | 11.2 to 11.6 |
+| Two hosts cut from each other alone | 11.5 to 12.5 | 12.1 to 13.03 |
+
+The last row is the tight one: only a node's link can notice, and a ping and a roll call follow.
+Before 0b84116 it took 12.7 and 12.9 s. The other rows were measured before that commit.
+
+300 one-node hosts on loopback, one run: the first epoch came 0.2 s after the last launch. With 10
+killed and 50 paused at once, one epoch of exactly the other 240 came after 11.9 s.
+
+## Known limits
+- A host whose two neighbours fail together has nobody to vouch for it. It must answer a roll call
+  within 0.6 s (3.6 s at 1,000 hosts), or it is dropped and has to rejoin.
+- Probes are held to about 100 a second in all. At 1,000 hosts, one that is cut from storage alone
+  can so take 10 s longer to notice, and at 8,000 hosts 80 s.
+- Only hosts with the same host list and radix work together. Others wait for the job to end.

@@ -153,7 +153,7 @@ fn a_dry_run_plans_for_hosts_that_do_not_exist_and_leaves_nothing() {
         "{} stream --input in* --output out --dry-run --hosts 'n[1-1000]' --nodes 8 --memory 1GiB",
         env!("CARGO_BIN_EXE_logstep")
     ));
-    assert!(String::from_utf8_lossy(&plan).contains("rounds: 3 (8x32x32)"));
+    assert!(plan.contains("rounds: 3 (8x32x32)"));
     assert_eq!(job.sh("ls -A"), before);
     job.args(["--input", "absent.txt"]).run("--dry-run").assert_refused(&["absent.txt"]);
 }

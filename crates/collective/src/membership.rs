@@ -175,7 +175,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.site.settling = settling;
             }
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
-            (Local::Busy(busy), Role::Member(member)) => member.busy = busy,
+            (Local::Busy(busy), Role::Member(member)) => member.handle_busy(busy, self.site.now),
             (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
                 if let Some(view) = view.filter(|view| view.epoch == epoch) {
                     member.handle_broken_link(&self.site, view, peer.host, timed_out);

@@ -24,8 +24,8 @@ const FIRST_RENEWAL_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(super) struct Member {
-    /// Whether the leader, if it is here, would lose work to a new epoch.
-    pub busy: bool,
+    /// Since when the leader, if it is here, has had work that a new epoch would lose.
+    busy_since: Option<Duration>,
     index: usize,
     joined: Duration,
     epoch_start: Duration,
@@ -59,7 +59,7 @@ impl Member {
             site.links.beat(neighbour.seat, site.now + site.timing.suspect_after);
         }
         Self {
-            busy: false,
+            busy_since: None,
             index,
             joined: site.now,
             epoch_start: site.now,
@@ -130,8 +130,14 @@ impl Member {
             site.links.ping(doubt.seat, keep_until);
         }
         self.speak(site, view);
-        let verdict = || Tally::new(site, view).verdict(self.index, self.busy);
+        // One wave may follow another at once, so the start of each has to do for a gap.
+        let busy = self.busy_since.is_some_and(|since| site.now > since + 3 * site.timing.idle);
+        let verdict = || Tally::new(site, view).verdict(self.index, busy);
         may_propose.then(verdict).flatten().map(Wish::Propose)
+    }
+
+    pub fn handle_busy(&mut self, busy: bool, now: Duration) {
+        self.busy_since = busy.then(|| self.busy_since.unwrap_or(now));
     }
 
     /// Whether a ping awaits its answer.

@@ -4,6 +4,9 @@
 //! follows from that: a group is reduced if the next stage has its pairs or is past needing them.
 //! So when a damaged file takes some pairs away, exactly the work that made them is due again.
 
+#[cfg(test)]
+pub(crate) mod tests;
+
 use std::collections::BTreeSet;
 
 use logstep_store::ranges::RangeSet;

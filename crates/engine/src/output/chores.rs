@@ -1,5 +1,8 @@
 //! The nodes' share in assembling the output.
 
+#[cfg(test)]
+mod tests;
+
 use std::{fs, ops::Range};
 
 use logstep_store::run::{Error, Extent, Folder};

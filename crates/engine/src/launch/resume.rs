@@ -1,5 +1,8 @@
 //! Whether saved work is still good under a new plan.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Result, bail};
@@ -10,7 +13,7 @@ use crate::{
     history::History,
     job::{Input, Stage},
     ledger::Ledger,
-    protocol::record::Record,
+    protocol::{record::Record, saved::Change},
 };
 
 /// Differences that a refusal spells out.
@@ -25,13 +28,18 @@ pub fn check(state: &Path, history: &History, records: u64, new: &Basis) -> Resu
         return Ok(());
     }
     let mut ledger = Ledger::new(old.shape.clone());
+    // Every record will be read under the new numbering, even those that damage has undone.
+    let mut ever_saved = ledger.clone();
     history.replay(0..records, |record| {
         if let Record::Phase(phase) = record {
+            if !matches!(phase.change, Change::Discarded(_)) {
+                ever_saved.apply(phase.change.clone());
+            }
             ledger.apply(phase.change);
         }
     })?;
     let mut differences = changed_inputs(&old.inputs, &new.inputs, &ledger);
-    if differences.is_empty() && !is_numbered_alike(&ledger, new) {
+    if differences.is_empty() && !is_numbered_alike(&ever_saved, new) {
         differences.push("the input is cut into other tasks or groups than it was".to_owned());
     }
     refuse(state, differences)
@@ -79,6 +87,8 @@ fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> 
     // Once keys of all groups have been reduced together, saved work depends on every input.
     let last_started = ledger.is_finished() || !ledger.parts().is_empty();
     let saved = if last_started { (0..u64::MAX).into() } else { ledger.saved_tasks() };
+    // Which piece of its input a task reads depends on where the input's tasks begin.
+    let up_to_saved = RangeSet::from(0..saved.last().map_or(0, |last| last + 1));
     let (was, is) = (by_name(old), by_name(new));
     let (mut changed, mut moved) = (Vec::new(), Vec::new());
     for (name, (version, tasks)) in was.iter().filter(|(_, (_, tasks))| tasks.meets(&saved)) {
@@ -87,7 +97,7 @@ fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> 
             Some((now, _)) if now != version => {
                 changed.push(format!("{name} was {version}, and is now {now}"))
             }
-            Some((_, now)) if now.within(&saved) != tasks.within(&saved) => {
+            Some((_, now)) if now.within(&up_to_saved) != tasks.within(&up_to_saved) => {
                 moved.push(format!("{name} has another place among the inputs"));
             }
             Some(_) => {}

@@ -15,6 +15,8 @@ mod crew;
 mod cuts;
 mod dealer;
 pub mod desk;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod wave;
 
@@ -57,6 +59,9 @@ pub struct Director {
     throttle: Throttle,
     /// The tasks being saved, and the answers so far.
     save: Option<(RangeSet, Answer)>,
+    /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
+    /// wave may have read the new pairs, so the old ones must not come to count.
+    save_is_void: bool,
     work: Work,
     changes: VecDeque<Change>,
     effect: Option<Effect>,
@@ -138,6 +143,7 @@ impl Director {
             dealer,
             throttle: Throttle::new(0),
             save: None,
+            save_is_void: false,
             work: Work::Nothing,
             changes: VecDeque::new(),
             effect: None,
@@ -287,7 +293,7 @@ impl Director {
         };
         let due = self.dealer.oldest_held().is_some_and(|since| now - since >= self.save_every);
         if !held.is_empty() && (needed || due || self.ending.is_some()) {
-            self.save = Some((held.clone(), Answer::default()));
+            (self.save, self.save_is_void) = (Some((held.clone(), Answer::default())), false);
             self.commands.push(Command::Save(self.phase.advance()));
         } else if let Some(halt) = self.ending.clone() {
             self.halt(halt);
@@ -305,10 +311,10 @@ impl Director {
         if let Some(failure) = answers.failure {
             let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
             self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
-        } else if answers.used_exactly(&tasks) {
-            self.changes.push_back(Change::Mapped { tasks, deposit: answers.deposit });
-        } else {
+        } else if !answers.used_exactly(&tasks) {
             self.halt(audit_failed("the tasks of a save"));
+        } else if !self.save_is_void {
+            self.changes.push_back(Change::Mapped { tasks, deposit: answers.deposit });
         }
     }
 
@@ -414,6 +420,7 @@ impl Director {
         let mut files: Vec<_> = damaged.into_iter().map(|(file, _)| file).collect();
         files.sort();
         files.dedup();
+        self.save_is_void = true;
         self.commands.push(Command::Forget(files.clone()));
         self.changes.push_back(Change::Discarded(files));
     }

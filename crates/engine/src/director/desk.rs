@@ -2,6 +2,9 @@
 //!
 //! A desk outlives epochs, which is how survivors keep their work through a failure.
 
+#[cfg(test)]
+mod tests;
+
 use std::{mem, time::Duration};
 
 use logstep_collective::view::Rank;
@@ -37,6 +40,9 @@ pub struct Desk {
     /// Tasks, and their seconds, with the older ones fading.
     timed: (f64, f64),
     pace: Pace,
+    last_claims: Duration,
+    /// When it made the last claims that were answered. Orders that lay waiting are no fresher.
+    leased: Duration,
     last_deal: Duration,
     tick: Duration,
 }
@@ -73,6 +79,8 @@ impl Desk {
             news: Claims::default(),
             timed: (0.0, 0.0),
             pace: Pace::default(),
+            last_claims: Duration::ZERO,
+            leased: Duration::ZERO,
             last_deal: Duration::ZERO,
             tick: Duration::ZERO,
         }
@@ -117,7 +125,7 @@ impl Desk {
 
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
-        self.claimed = mem::take(&mut self.finished);
+        (self.claimed, self.last_claims) = (mem::take(&mut self.finished), now);
         let usual = self.pace.task_time;
         let slow = usual.zip(self.task_time()).is_some_and(|(usual, own)| own > 4 * usual);
         let excused = slow && self.pace.slow_excused;
@@ -146,7 +154,7 @@ impl Desk {
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_deal(&mut self, deal: &Deal, now: Duration) -> RangeSet {
         self.tick = (now - self.last_deal).min(Duration::from_secs(1));
-        (self.pace, self.last_deal) = (deal.pace, now);
+        (self.pace, self.leased, self.last_deal) = (deal.pace.bounded(), self.last_claims, now);
         let accepted = self.claimed.within(&deal.accepted);
         self.held.add(&accepted);
         self.revoke(&deal.decided);
@@ -186,7 +194,7 @@ impl Desk {
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        if self.queue.is_empty() || now - self.last_deal >= self.lease {
+        if self.queue.is_empty() || now - self.leased >= self.lease {
             return None;
         }
         let share = self.queue.len().div_ceil(self.free_threads().max(1));

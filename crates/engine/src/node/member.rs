@@ -131,7 +131,7 @@ impl Member<'_> {
                 Some(leader) => leader.decide(report),
                 None => tree.ask_parent::<Orders>(&report).await?.unwrap_or_default(),
             };
-            due = Instant::now() + orders.deal.pace.pause;
+            due = Instant::now() + orders.deal.pace.bounded().pause;
             let mut orders = orders.split(&claimants).into_iter();
             self.obey(orders.next().unwrap_or_default());
             tree.scatter(orders).await?;

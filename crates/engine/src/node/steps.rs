@@ -122,6 +122,10 @@ impl Steps {
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
     ) -> Result<Result<Answer>, MeshError> {
+        let (mut ranges, nodes) = (cuts.reader(), mesh.topology().node_count() as u64);
+        if std::iter::from_fn(|| ranges.advance()).any(|rank| rank >= nodes) {
+            return Ok(Err(anyhow::anyhow!("the leader gave keys to a node that does not exist")));
+        }
         let Some(outbox) = self.outbox.take() else {
             return Ok(Err(anyhow::anyhow!(OUT_OF_ORDER)));
         };

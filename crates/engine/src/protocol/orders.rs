@@ -1,5 +1,8 @@
 //! The second half of a tick: orders, split up on their way from the leader.
 
+#[cfg(test)]
+mod tests;
+
 use std::{fmt, ops::Range, time::Duration};
 
 use logstep_collective::view::Rank;
@@ -189,6 +192,15 @@ impl Orders {
     }
 }
 
+impl Pace {
+    /// With times that are safe to calculate with, whatever a peer sent.
+    #[must_use]
+    pub fn bounded(self) -> Self {
+        let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));
+        Self { pause: self.pause.min(Duration::from_secs(1)), task_time, ..self }
+    }
+}
+
 impl Command {
     fn for_ranks(&self, ranks: &Range<u32>) -> Self {
         fn addressed<T: Clone>(items: &[(Rank, T)], ranks: &Range<u32>) -> Vec<(Rank, T)> {
@@ -228,7 +240,8 @@ fn share_out(
     claimants: &[Claimant],
     asked: fn(Demand) -> u64,
 ) -> Vec<RangeSet> {
-    let asked = || claimants.iter().map(|claimant| u128::from(asked(claimant.demand)));
+    // The limit keeps the products below from overflowing, whatever a peer sent.
+    let asked = || claimants.iter().map(|claimant| u128::from(asked(claimant.demand).min(1 << 48)));
     let (supply, total) = (u128::from(tasks.len()), asked().sum::<u128>().max(1));
     // When tasks are scarce, rounding decides who gets one, and it must not favour the same hosts.
     let luck =

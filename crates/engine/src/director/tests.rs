@@ -1,0 +1,187 @@
+use std::ops::Range;
+
+use logstep_collective::{
+    router::Audit,
+    view::{Epoch, Host, HostId, Node, View},
+};
+
+use super::*;
+use crate::{
+    ledger::tests::{deposit, shape},
+    protocol::{
+        orders::Supply,
+        report::{Claims, Demand},
+    },
+};
+
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+
+/// The director of one small node, whose reports a test writes by hand.
+struct Bench {
+    director: Director,
+    now: Duration,
+}
+
+impl Bench {
+    fn new(stages: u8) -> Self {
+        let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
+        let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+        let crew = Crew::of(&View { epoch: Epoch(1), hosts: vec![host] });
+        let director = Director::new(crew, Ledger::new(shape(stages)), SAVE_EVERY);
+        Self { director, now: Duration::ZERO }
+    }
+
+    fn tick(&mut self, report: Report) -> Orders {
+        self.director.handle_report(report, self.now);
+        self.director.poll_orders(self.now)
+    }
+
+    fn claim(&mut self, claims: Claims) -> Orders {
+        self.tick(Report { claims, ..Report::default() })
+    }
+
+    fn finish(&mut self, tasks: Range<u64>) -> Orders {
+        self.claim(Claims { finished: tasks.into(), ..Claims::default() })
+    }
+
+    fn answer_step(&mut self, step: Answer) -> Orders {
+        self.tick(Report { step, ..Report::default() })
+    }
+
+    fn answer_save(&mut self, file: &str, tasks: Range<u64>) -> Orders {
+        let save = Answer { deposit: deposit(file, tasks.clone()), ..Answer::using(tasks.into()) };
+        self.tick(Report { save, ..Report::default() })
+    }
+
+    fn await_save(&mut self) {
+        self.now += SAVE_EVERY;
+        assert!(orders_a_save(&self.tick(Report::default())));
+    }
+
+    /// Makes the next change durable, if there is one.
+    fn commit(&mut self) -> Option<Change> {
+        let Effect::Commit { change, .. } = self.director.poll_effect()? else { return None };
+        self.director.handle_outcome(Outcome::Committed);
+        Some(change)
+    }
+
+    fn failure(&mut self) -> String {
+        match self.director.poll_effect() {
+            Some(Effect::Halt(Halt::Failed(why))) => why,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn orders_a_save(orders: &Orders) -> bool {
+    orders.commands.iter().any(|command| matches!(command, Command::Save(_)))
+}
+
+fn asking(now: u64) -> Claims {
+    Claims { demand: Demand { now, ahead: 0 }, ..Claims::default() }
+}
+
+fn nothing() -> Answer {
+    Answer::using(RangeSet::default())
+}
+
+#[test]
+fn a_task_is_accepted_once() {
+    let mut bench = Bench::new(1);
+    assert_eq!(bench.finish(0..5).deal.accepted, (0..5).into());
+    assert_eq!(bench.finish(3..8).deal.accepted, (5..8).into());
+}
+
+#[test]
+fn what_survivors_have_finished_or_are_running_is_not_dealt_again() {
+    let claims = Claims { finished: (0..5).into(), inherited: (5..7).into(), ..asking(100) };
+    assert_eq!(Bench::new(1).claim(claims).deal.now, (7..30).into());
+}
+
+#[test]
+fn an_overdue_task_is_dealt_once_more_when_threads_idle_and_the_loser_is_told() {
+    let mut bench = Bench::new(1);
+    let overdue = || Claims { overdue: 0.into(), ..asking(1) };
+    assert_eq!(bench.claim(asking(29)).deal.now, (0..29).into());
+    assert_eq!(bench.claim(overdue()).deal.now, 29.into());
+    assert_eq!(bench.claim(overdue()).deal.now, 0.into());
+    assert!(bench.claim(overdue()).deal.now.is_empty());
+    assert_eq!(bench.finish(0..2).deal.decided, 0.into());
+}
+
+#[test]
+fn a_save_is_announced_only_once_it_is_durable() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    bench.answer_save("pack", 0..5);
+    assert!(matches!(bench.director.poll_effect(), Some(Effect::Commit { .. })));
+    assert!(bench.tick(Report::default()).commands.is_empty());
+    assert_eq!(bench.director.progress().saved_tasks, 0);
+    bench.director.handle_outcome(Outcome::Committed);
+    assert_eq!(bench.director.progress().saved_tasks, 5);
+}
+
+#[test]
+fn a_save_of_other_tasks_than_were_accepted_halts_the_job() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    bench.answer_save("pack", 0..4);
+    assert!(bench.failure().contains("the tasks of a save"));
+}
+
+#[test]
+fn a_shuffle_that_lost_a_block_halts_the_job() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.answer_step(Answer::using((0..30).into()));
+    bench.answer_step(nothing());
+    bench.answer_step(Answer { sent: Audit { blocks: 1, bytes: 1, checksum: 1 }, ..nothing() });
+    assert!(bench.failure().contains("a shuffle"));
+}
+
+#[test]
+fn a_stop_saves_what_is_finished_and_then_halts() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    let orders = bench.tick(Report { stop: true, claims: asking(1), ..Report::default() });
+    assert!(orders_a_save(&orders) && orders.deal.now.is_empty());
+    assert_eq!(orders.deal.pace.supply, Supply::Closed);
+    bench.answer_save("pack", 0..5);
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    bench.tick(Report::default());
+    assert!(matches!(bench.director.poll_effect(), Some(Effect::Halt(Halt::Stopped))));
+}
+
+#[test]
+fn part_of_a_group_is_committed_only_after_the_tasks_that_it_read() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    let sketch = (0..100u8).map(|key| ([key], 10_000)).collect();
+    assert!(orders_a_save(&bench.answer_step(Answer { sketch, ..Answer::using((0..30).into()) })));
+    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    assert_eq!(bench.commit(), None);
+    bench.answer_save("pack", 0..30);
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    bench.tick(Report::default());
+    assert!(matches!(bench.commit(), Some(Change::Reduced(wave)) if wave.until.is_some()));
+}
+
+/// Committed, it would put the old attempts in the place of new ones that a wave may have read.
+#[test]
+fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_step(Answer { damaged: vec![("spill".into(), String::new())], ..nothing() });
+    assert!(matches!(bench.commit(), Some(Change::Discarded(_))));
+    assert_eq!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).deal.now, (0..3).into());
+    let orders = bench.answer_save("spill", 0..30);
+    assert_eq!(bench.commit(), None);
+    assert!(orders_a_save(&orders));
+    bench.answer_save("pack", 3..30);
+    assert!(
+        matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (3..30).into())
+    );
+}

@@ -59,4 +59,32 @@ impl History {
     pub fn append(&self, position: u64, record: &Record) -> Result<bool> {
         Ok(matches!(self.0.append(position, &postcard::to_stdvec(record)?)?, Appended::Won))
     }
+
+    /// The same, for a leader whose last append at `position` may have failed and yet taken effect.
+    /// Nobody else writes phases, so one that is in the way is its own, and no fence.
+    pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
+        Ok(self.append(position, record)?
+            || matches!(self.read(position)?, Record::Phase(_))
+                && self.append(position + 1, record)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::{
+        record::{Halt, SavedPhase},
+        saved::Change,
+    };
+
+    #[test]
+    fn a_halt_goes_past_the_leaders_own_phase_and_past_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let history = History::open(dir.path(), "leader").unwrap();
+        let (change, (usage, progress, unix_ms)) = (Change::Discarded(vec![]), Default::default());
+        history.append(0, &Record::Phase(SavedPhase { change, usage, progress, unix_ms })).unwrap();
+        assert!(history.append_last(0, &Record::Halt(Halt::Stopped)).unwrap());
+        assert!(!history.append_last(1, &Record::Halt(Halt::Failed(String::new()))).unwrap());
+        assert_eq!(history.count().unwrap(), 2);
+    }
 }

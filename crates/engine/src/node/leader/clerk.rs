@@ -84,9 +84,12 @@ impl Clerk {
 
     /// Ends the launch, even if storage will not take the record.
     pub fn halt(&mut self, halt: Halt) {
-        if !matches!(self.append(&Record::Halt(halt.clone())), Ok(false)) {
-            self.site.tell_host(ToHost::Ended(Ending::Halted(halt)));
-        }
+        let record = Record::Halt(halt.clone());
+        let won = self.history().and_then(|history| history.append_last(self.next, &record));
+        self.site.tell_host(match won {
+            Ok(false) => ToHost::Fenced,
+            _ => ToHost::Ended(Ending::Halted(halt)),
+        });
     }
 
     fn or_halt<T>(&mut self, result: Result<Option<T>>) -> Option<T> {

@@ -34,7 +34,10 @@ pub enum Decoded<'a> {
 pub fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    // From the usual start, a stretch of zeros or of ones would pass for frames.
+    let mut checksum = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(*b"step"));
+    checksum.update(payload);
+    header[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
     header
 }
 
@@ -59,6 +62,11 @@ mod tests {
     use proptest::{collection::vec, prelude::*, sample::Index};
 
     use super::*;
+
+    #[test]
+    fn a_blank_stretch_is_no_frame() {
+        assert_eq!(decode(&[0; 8], 200), Err(FrameError::Damaged));
+    }
 
     proptest! {
         #[test]

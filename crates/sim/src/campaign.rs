@@ -47,6 +47,7 @@ impl Campaign {
             most_pairs: pick(rng, [1, 4, 12, 12]),
             keys: pick(rng, [3, 50, 1 << 30]),
             task_time: Duration::from_millis(pick(rng, [5, 400, 1000, 3000])),
+            task_bytes: pick(rng, [0, 0, 1 << 30]),
             stragglers: pick(rng, [0.0, 0.03, 0.15]),
             ..Job::new(tasks, groups, pick(rng, [1, 1, 2, 2, 2, 3]))
         };

@@ -23,6 +23,8 @@ pub struct Job {
     pub keys: u64,
     /// How long a task usually takes.
     pub task_time: Duration,
+    /// What a task reads. If anything, storage often seems slow, and the leader holds tasks back.
+    pub task_bytes: u64,
     /// The share of attempts that take twenty times as long.
     pub stragglers: f64,
 }
@@ -50,6 +52,7 @@ impl Job {
             most_pairs: 4,
             keys: 1 << 30,
             task_time: Duration::from_secs(1),
+            task_bytes: 0,
             stragglers: 0.0,
         }
     }

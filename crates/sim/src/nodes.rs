@@ -22,6 +22,7 @@ use std::{
 
 use audit::Auditor;
 use holdings::Holdings;
+pub use leader::Tick;
 use logstep_collective::{
     topology::Radix,
     view::{Epoch, NodeId},
@@ -31,9 +32,7 @@ use logstep_engine::{
     files::{self, Own},
     protocol::{
         local::ToNode,
-        orders::Orders,
         record::{Launch, Record},
-        report::Report,
     },
 };
 use member::Member;
@@ -51,7 +50,7 @@ pub struct Nodes {
     /// A bug to be caught.
     pub plant: Option<Plant>,
     /// If set, it gets all that leaders hear and say.
-    pub transcript: Option<Vec<(Report, Orders)>>,
+    pub transcript: Option<Vec<Tick>>,
     /// Counts leaders' commands and effects, so that faults can be aimed at them.
     pub moments: u64,
     /// How often some things happened, to show that trials reach them.

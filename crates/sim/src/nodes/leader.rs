@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use logstep_engine::{
-    director::{Crew, Director, Effect, Outcome},
+    director::{CONGESTED, Crew, Director, Effect, Outcome},
     files,
     ledger::Ledger,
     protocol::{
@@ -26,6 +26,18 @@ pub(super) struct Leader {
     is_waiting: bool,
     staging: String,
     told_host: Option<(u64, bool)>,
+}
+
+/// What a leader heard and said.
+pub struct Tick {
+    /// By the director's clock.
+    pub now: Duration,
+    /// Whether an effect was under way.
+    pub is_waiting: bool,
+    /// The sum of all reports.
+    pub report: Report,
+    /// The answer.
+    pub orders: Orders,
 }
 
 impl Leader {
@@ -55,7 +67,8 @@ impl Actor<'_> {
             node.sweep(ledger.files().into_iter().cloned().collect());
             let crew = Crew::of(&node.member().wires.opening.view);
             node.member().leader = Some(Box::new(Leader {
-                director: Director::new(crew, ledger, node.world.nodes.save_every),
+                director: Director::new(crew, ledger, node.world.nodes.save_every)
+                    .reading(node.world.nodes.job.task_bytes),
                 started: node.world.now(),
                 log_len: records + 1,
                 is_waiting: false,
@@ -69,6 +82,10 @@ impl Actor<'_> {
     pub fn decide(&mut self, report: Report) -> Orders {
         let heard = self.world.nodes.transcript.is_some().then(|| report.clone());
         let now = self.world.now() - self.leader().started;
+        if self.world.nodes.job.task_bytes > 0 {
+            let delay = self.world.up_to(2 * CONGESTED);
+            self.leader().director.handle_storage_delay(delay, now);
+        }
         let Leader { director, log_len, told_host, .. } = self.leader();
         director.handle_report(report, now);
         let (orders, effect) = (director.poll_orders(now), director.poll_effect());
@@ -79,10 +96,11 @@ impl Actor<'_> {
             self.tell_host(ToHost::Progress { progress, log_len, busy });
         }
 
-        let (epoch, nodes) = (self.epoch(), &mut self.world.nodes);
+        let (epoch, is_waiting, nodes) =
+            (self.epoch(), self.leader().is_waiting, &mut self.world.nodes);
         nodes.moments += orders.commands.len() as u64 + u64::from(effect.is_some());
-        if let Some((transcript, heard)) = nodes.transcript.as_mut().zip(heard) {
-            transcript.push((heard, orders.clone()));
+        if let Some((transcript, report)) = nodes.transcript.as_mut().zip(heard) {
+            transcript.push(Tick { now, is_waiting, report, orders: orders.clone() });
         }
         for command in &orders.commands {
             self.world.trace(format_args!("epoch {epoch} orders {command:?}"));

@@ -14,14 +14,15 @@ kills something checks a different moment on every machine, and on a busy one it
 At f64b0d7, seeds 6 to 37 passed for both `stream` and `call`: 64 schedules, 373 epochs in all, on a machine whose load
 was between 90 and 440. To repeat: `LOGSTEP_SEEDS=6..38 cargo test -p logstep --test processes schedules`.
 
-**What was found.** The held jobs found no fault in the engine. The first 44 schedules found two, neither a wrong answer:
+**What was found.** The held jobs found that the serial run left a failed command's children running. The first 44
+schedules found two faults, neither a wrong answer:
 
 - A host that is killed while storage stalls stays in its file call, and keeps its port. The restarted command gave up
   after two seconds with "port in use". It now waits for as long as a killed process of the same program is left.
 - A host that went from one launch to another deleted its old folder of shared files while it made the new one under
   the same name. Each launch now has its own.
 
-Reading the code found a third, which could have lost data. When a node died, its host killed every orphaned process,
+Reading the code found another, which could have lost data. When a node died, its host killed every orphaned process,
 and among them the background children of other nodes' mappers. Those nodes would have taken that for the end of the
 output. Now only the dead node's are killed.
 

@@ -36,7 +36,7 @@ use crate::{
         orders::{Chore, Command, Orders, Phase, Step},
         progress::Progress,
         record::Halt,
-        report::{Answer, Report},
+        report::{Answer, Demand, Report},
         saved::{Change, Content, SavedPart},
     },
 };
@@ -174,6 +174,10 @@ impl Director {
 
     /// Takes the sum of all nodes' reports.
     pub fn handle_report(&mut self, mut report: Report, now: Duration) {
+        // What nodes have lost may be in a save that is still being committed, ahead of the repair.
+        if self.changes.iter().any(|change| matches!(change, Change::Discarded(_))) {
+            report.claims.demand = Demand::default();
+        }
         report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.crew.set_slow(&report.claims.slow);

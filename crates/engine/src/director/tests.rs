@@ -185,3 +185,15 @@ fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
         matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (3..30).into())
     );
 }
+
+#[test]
+fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_save("spill", 0..30);
+    bench.answer_step(Answer { damaged: vec![("spill".into(), String::new())], ..nothing() });
+    assert!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).deal.now.is_empty());
+    while bench.commit().is_some() {}
+    assert_eq!(bench.claim(asking(3)).deal.now, (0..3).into());
+}

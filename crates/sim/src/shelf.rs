@@ -116,17 +116,15 @@ impl Shelf {
         (run.state == State::Synced).then_some(&run.pairs)
     }
 
-    /// Damages a file, and gives the tasks that had pairs in it. It is often a spill, which may be in
-    /// a node's hands, in a save and in a wave all at once.
-    pub fn damage(&mut self, rng: &mut fastrand::Rng) -> Vec<u64> {
+    /// Often strikes a spill, which may be in a node's hands, a save and a wave all at once.
+    pub fn damage(&mut self, rng: &mut fastrand::Rng) {
         let any_kind = rng.bool() || !self.files.keys().any(|name| name.ends_with(".spill"));
         let files = self.files.iter_mut().filter(|(name, _)| any_kind || name.ends_with(".spill"));
-        let Some((name, file)) = rng.choice(files.collect::<Vec<_>>()) else { return Vec::new() };
+        let Some((name, file)) = rng.choice(files.collect::<Vec<_>>()) else { return };
         let pairs: Vec<_> = file.runs.iter().flat_map(|run| run.pairs.iter()).collect();
         let block = rng.choice(&pairs).filter(|_| rng.bool());
         file.damage = Some(block.map_or(Damage::Index, |pair| Damage::Block(pair.key)));
         self.damaged.insert(name.clone());
-        pairs.iter().map(|pair| pair.task).collect()
     }
 
     pub fn lose_unsynced_bytes(&mut self) {

@@ -26,14 +26,12 @@ pub(super) struct Auditor {
     needed: HashSet<String>,
     /// Of the latest epoch.
     members: HashSet<NodeId>,
-    /// Tasks that had pairs in a file when a fault damaged it.
-    spoiled: RangeSet,
 }
 
 impl Auditor {
     pub fn new(job: &Job) -> Self {
-        let (log, saved, needed, members, spoiled) = Default::default();
-        Self { ledger: Ledger::new(job.shape.clone()), log, saved, needed, members, spoiled }
+        let (log, saved, needed, members) = Default::default();
+        Self { ledger: Ledger::new(job.shape.clone()), log, saved, needed, members }
     }
 
     fn check(&mut self, record: &Record, job: &Job, shelf: &Shelf) -> Result<()> {
@@ -129,9 +127,8 @@ impl World<Nodes> {
 
     /// Damages one of the job's files.
     pub fn damage_file(&mut self) {
-        let tasks = self.server.borrow_mut().shelf.damage(&mut self.rng);
+        self.server.borrow_mut().shelf.damage(&mut self.rng);
         self.trace(format_args!("fault: damaged are {:?}", self.server.borrow().shelf.damaged));
-        self.nodes.auditor.spoiled.add(&tasks.into_iter().map(|task| task..task + 1).collect());
     }
 
     /// Plants a bug.
@@ -152,8 +149,8 @@ impl World<Nodes> {
     /// A node that was left out and does not know it yet cannot help wasting its time.
     pub(super) fn see_started(&mut self, node: NodeId, tasks: &RangeSet) {
         self.audit();
-        let Auditor { saved, spoiled, members, .. } = &self.nodes.auditor;
-        match tasks.within(saved).minus(spoiled).first() {
+        let Auditor { saved, members, .. } = &self.nodes.auditor;
+        match tasks.within(saved).first() {
             Some(task) if members.contains(&node) => {
                 self.violate(format!("task {task} was run again after it was saved"));
             }

@@ -202,9 +202,6 @@ impl Director {
             self.start_save(now);
         }
         let relief_due = matches!(&self.work, Work::Wave(wave) if wave.frees_memory());
-        if logstep_store::on_trial("barriers") && (self.is_busy() || self.save.is_some()) {
-            self.dealer.hold_back();
-        }
         let mut deal = self.dealer.poll_deal(self.ending.is_some());
         (deal.pace.relief_due, deal.pace.slow_excused) = (relief_due, self.crew.has_slow());
         Orders { deal, commands: mem::take(&mut self.commands) }

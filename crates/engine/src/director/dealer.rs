@@ -98,11 +98,6 @@ impl Dealer {
         self.let_go(saved);
     }
 
-    /// Deals nothing in this tick.
-    pub fn hold_back(&mut self) {
-        self.demand = Demand::default();
-    }
-
     pub fn poll_deal(&mut self, closed: bool) -> Deal {
         let task_time = self.task_time();
         let pause = self.pause();

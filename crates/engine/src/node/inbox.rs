@@ -18,11 +18,7 @@ const BLOCK_OVERHEAD: usize = 384;
 pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<Vec<Piece>, Error> {
     let limit = workshop.site.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
-    for mut block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
-        if logstep_store::on_trial("lz4-wire") {
-            let plain = lz4_flex::decompress(&block.bytes, logstep_store::run::MAX_BLOCK_BYTES);
-            block.bytes = plain.map_err(|_| Error::Malformed)?;
-        }
+    for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
         match super::parking::redeem(&block.bytes) {
             Some(parked) => pieces.push(parked),
             None => arrivals.push(&block),

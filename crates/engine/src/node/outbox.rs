@@ -165,10 +165,7 @@ impl Batcher {
 
     #[inline]
     fn push(&mut self, rank: u64, block: Option<Vec<u8>>) {
-        if let Some(mut bytes) = block {
-            if logstep_store::on_trial("lz4-wire") {
-                bytes = lz4_flex::compress(&bytes);
-            }
+        if let Some(bytes) = block {
             self.bytes += bytes.len() + size_of::<Block>();
             self.blocks.push(Block { peer: Rank(rank as u32), bytes });
             if self.bytes >= 3 * BLOCK_BYTES {

@@ -45,8 +45,6 @@ pub(super) struct RunWriter<'a> {
     /// The offsets of those from `written` on are within the buffer.
     blocks: Vec<Extent>,
     written: usize,
-    /// Of the records in closed blocks.
-    bytes: u64,
     borders: KeyWriter,
     last_key: Vec<u8>,
     sampler: Sampler,
@@ -104,7 +102,6 @@ impl<'a> RunWriter<'a> {
             open_start: 0,
             blocks: Vec::new(),
             written: 0,
-            bytes: 0,
             borders: KeyWriter::default(),
             last_key: Vec::new(),
             sampler: Sampler::new(Resolution::for_run(expected_bytes), seed),
@@ -131,7 +128,7 @@ impl<'a> RunWriter<'a> {
     pub fn finish(mut self) -> Result<StoredRun, Error> {
         self.close_block();
         self.write()?;
-        let bytes = self.bytes;
+        let bytes = self.blocks.iter().map(|block| block.bytes).sum();
         let (borders, sketch) = (self.borders.finish(), self.sampler.finish());
         let index = postcard::to_stdvec(&Index { blocks: self.blocks, borders, sketch });
         let index = index.expect("an index can always be encoded");
@@ -141,12 +138,6 @@ impl<'a> RunWriter<'a> {
 
     fn close_block(&mut self) {
         if self.open_start < self.buffer.len() {
-            self.bytes += (self.buffer.len() - self.open_start) as u64;
-            if crate::on_trial("lz4-storage") {
-                let packed = lz4_flex::compress(&self.buffer[self.open_start..]);
-                self.buffer.truncate(self.open_start);
-                self.buffer.extend_from_slice(&packed);
-            }
             self.blocks.push(Extent::of(&self.buffer[self.open_start..], self.open_start as u64));
             self.open_start = self.buffer.len();
         }
@@ -171,13 +162,7 @@ impl BlockReader {
         if self.ready.is_empty() {
             self.read_ahead()?;
         }
-        match self.ready.pop_front() {
-            Some(block) if crate::on_trial("lz4-storage") => {
-                let plain = lz4_flex::decompress(&block, MAX_BLOCK_BYTES);
-                Ok(Some(plain.map_err(|_| Error::Malformed)?.into()))
-            }
-            block => Ok(block),
-        }
+        Ok(self.ready.pop_front())
     }
 
     /// Reads as many blocks as lie end to end and fit one request.

@@ -19,6 +19,10 @@ use crate::{
 /// samples that each gets.
 const SAMPLES: u64 = 1 << 18;
 
+/// A key is parked only if each sender has about this much of it to write. A lighter one that
+/// overflows its reducer is spilled there, in fewer and larger files.
+const PARKED_BYTES: u64 = 2 << 20;
+
 /// Loads kept for the report.
 const LOADS: usize = 129;
 
@@ -143,10 +147,8 @@ impl Wave {
                 self.measures.planning += took;
                 let cuts = cuts::ranges(&answers.sketch, &self.scope.keys.from, &crew.reducers());
                 let bytes_per_pair = answers.sketch.weight() / u64::from(crew.nodes()).pow(2);
-                let giants = match logstep_store::on_trial("parked") {
-                    true => cuts::heavier_than(&answers.sketch, crew.inbox_bytes()),
-                    false => Vec::new(),
-                };
+                let giant = crew.inbox_bytes().max(PARKED_BYTES * u64::from(crew.nodes()));
+                let giants = cuts::heavier_than(&answers.sketch, giant);
                 Next::Step(Step::Shuffle { cuts, bytes_per_pair, giants })
             }
             Kind::Shuffle if answers.sent != answers.received => Next::AuditFailed("a shuffle"),

@@ -7,7 +7,10 @@ use logstep_net::{Block, MAX_BLOCK_BYTES};
 use logstep_store::run::{Error, KeyRange, Piece, Run, Slab};
 use tokio::sync::mpsc::Receiver;
 
-use super::workshop::{Durability, Workshop};
+use super::{
+    parking,
+    workshop::{Durability, Workshop},
+};
 
 /// What a block costs beyond its bytes: its handle, and its share of a cursor in each merge.
 const BLOCK_OVERHEAD: usize = 384;
@@ -19,7 +22,7 @@ pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<
     let limit = workshop.site.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
     for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
-        match super::parking::redeem(&block.bytes) {
+        match parking::redeem(&block.bytes) {
             Some(parked) => pieces.push(parked),
             None => arrivals.push(&block),
         }

@@ -139,14 +139,10 @@ impl Steps {
 
         let pieces = sent.await.map(|parked| self.parked = parked).and(received.await);
         Ok(pieces.map_err(Into::into).map(|pieces| {
+            let loads = vec![pieces.iter().map(|piece| piece.run.bytes()).sum()];
             self.delivery = Some(Delivery::new(&scope, &cuts, me, pieces));
             let (sent, received) = (tally.sent, tally.received);
-            Answer {
-                sent,
-                received,
-                loads: vec![received.bytes],
-                ..Answer::using(RangeSet::default())
-            }
+            Answer { sent, received, loads, ..Answer::using(RangeSet::default()) }
         }))
     }
 

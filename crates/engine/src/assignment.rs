@@ -43,5 +43,6 @@ impl Assignment {
 /// Without a trailing slash, so that the last name can be extended.
 fn absolute(path: &Path) -> Result<PathBuf> {
     let absolute = path::absolute(path).with_context(|| format!("cannot use the path {path:?}"))?;
+    ensure!(absolute.to_str().is_some(), "the path {absolute:?} is not UTF-8: choose another");
     Ok(absolute.components().collect())
 }

@@ -14,7 +14,9 @@ use logstep_store::storage::sync_dir;
 use crate::{
     Assignment, ClusterOptions,
     budget::Budget,
+    files,
     history::History,
+    host::secret,
     job::Stage,
     launch::{self, resume},
     launcher::{
@@ -29,6 +31,9 @@ use crate::{
 /// need not exist: each is taken to be like this machine.
 pub fn run(assignment: &Assignment) -> Result<()> {
     let Assignment { output, state, options, .. } = assignment;
+    if secret::find(state)?.is_none() {
+        files::check_state_is_free(state)?;
+    }
     let (plan, basis, shared) = launch::plan(assignment)?;
     let history = History::open(state, "dry-run")?;
     let (saved, sealed) = standing(assignment, &history)?;

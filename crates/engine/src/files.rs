@@ -11,9 +11,10 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use logstep_collective::view::{Epoch, HostId, NodeId, View};
 use logstep_store::{
+    log::Log,
     run::{Folder, Traffic},
     storage::sync_dir,
 };
@@ -76,8 +77,8 @@ impl Folders {
 
     /// Deletes both folders, once the output is in place.
     pub fn remove(&self) {
-        self.delete_if(|_| true);
-        self.paths().into_iter().for_each(|path| _ = fs::remove_dir_all(path));
+        self.delete_if(|name| epoch_of(name).is_some());
+        self.paths().into_iter().for_each(|path| _ = fs::remove_dir(path));
     }
 
     /// A failure here costs only space, and the next sweep tries again.
@@ -102,12 +103,37 @@ impl Folders {
 pub fn litter(view: &View, saved: &BTreeSet<String>) -> impl Fn(&str) -> bool {
     let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
     move |name| {
-        let mut fields = name.split('-');
-        let epoch = fields.next().and_then(|epoch| epoch.parse().ok());
-        let old = epoch.is_some_and(|epoch| Epoch(epoch) < view.epoch);
+        let old = epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
         let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
-        let held = outlives_epochs && fields.next().is_some_and(|writer| members.contains(writer));
+        let held = outlives_epochs
+            && name.split('-').nth(1).is_some_and(|writer| members.contains(writer));
         old && !held && !saved.contains(name)
+    }
+}
+
+/// Refuses to make a state folder of one in which the job would overwrite or delete something.
+pub fn check_state_is_free(state: &Path) -> Result<()> {
+    const OURS: [&str; 11] = [
+        "hosts",
+        "log",
+        "logstep_mqc.json",
+        "out",
+        "plans",
+        "provenance.json",
+        "pulse",
+        "report.html",
+        "report.json",
+        "runs",
+        "waiting",
+    ];
+    let is_there = |name: &str| state.join(name).symlink_metadata().is_ok();
+    match OURS.into_iter().find(|name| is_there(name)) {
+        Some(name) if !Log::open(state, "")?.path(0).exists() => bail!(
+            "{} is not a job's state folder, and the job would need the name {name} in it: \
+             choose a new folder for --state",
+            state.display()
+        ),
+        _ => Ok(()),
     }
 }
 
@@ -129,4 +155,11 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
 /// The folder that will become the output if this phase gets that far.
 pub fn staging_name(epoch: Epoch, phase: Phase) -> String {
     format!("{epoch}-{phase}.staging")
+}
+
+/// The epoch that made a file, unless its name is none of ours.
+fn epoch_of(name: &str) -> Option<Epoch> {
+    let (_, extension) = name.rsplit_once('.')?;
+    let epoch = name.split('-').next()?.parse().ok()?;
+    ["pack", "spill", "large", "part", "staging"].contains(&extension).then_some(Epoch(epoch))
 }

@@ -7,9 +7,9 @@
 pub mod chores;
 pub mod writer;
 
-use std::{fs, io::Write, path::Path, sync::Arc};
+use std::{collections::HashSet, fs, io::Write, path::Path, sync::Arc};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
@@ -133,6 +133,11 @@ pub fn finish_for_leader(state: &Path, history: &History, sealed: &Sealed) -> Re
                 state.display(),
                 output.display()
             );
+        }
+        let names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
+        for entry in fs::read_dir(staging).into_iter().flatten().flatten() {
+            let stray = !names.contains(&*entry.file_name().to_string_lossy());
+            ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
         }
         let folder = Folder::new(staging, Arc::default());
         let checked = parallel::map(files, |file| chores::verify(file, &folder));

@@ -157,3 +157,16 @@ fn a_dry_run_plans_for_hosts_that_do_not_exist_and_leaves_nothing() {
     assert_eq!(job.sh("ls -A"), before);
     job.args(["--input", "absent.txt"]).run("--dry-run").assert_refused(&["absent.txt"]);
 }
+
+#[test]
+fn a_state_folder_with_the_users_own_runs_in_it_is_refused_and_left_alone() {
+    let job = small();
+    job.sh("mkdir -p mine/runs && echo reads > mine/runs/1-day.part");
+    job.run("--nodes 2 --state mine").assert_refused(&["mine", "runs", "--state"]);
+    assert_eq!(job.sh("find mine -type f"), "mine/runs/1-day.part\n");
+}
+
+#[test]
+fn a_file_that_hides_its_size_is_no_input() {
+    assert_refused(&small().args(["--input", "/proc/cpuinfo"]), &["/proc/cpuinfo", "copy it"]);
+}

@@ -13,6 +13,8 @@ use logstep_net::Secret;
 use logstep_store::storage::create_dir_durably;
 use rustix::rand::{GetRandomFlags, getrandom};
 
+use crate::files;
+
 /// Reads the secret of a state folder. Of the hosts that find none, one creates it.
 pub(crate) fn obtain(state: &Path) -> Result<Secret> {
     let path = state.join("secret");
@@ -22,6 +24,10 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
             return Ok(secret);
         }
         std::thread::sleep(Duration::from_millis(pause_ms));
+        // Another host may have made the secret and much else meanwhile.
+        if let Err(refusal) = files::check_state_is_free(state) {
+            return find(state)?.ok_or(refusal);
+        }
         offer(state, &path)
             .with_context(|| format!("cannot write in the state folder {}", state.display()))?;
     }

@@ -3,7 +3,7 @@
 use std::{
     fmt, fs,
     ops::Range,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -133,8 +133,11 @@ impl FileStamp {
         let regular = fs::metadata(path).with_context(unreadable)?.is_file();
         ensure!(regular, "{} is not a regular file", path.display());
         // Opening makes NFS drop the attributes that it has cached.
-        let metadata = fs::File::open(path).and_then(|file| file.metadata());
-        Ok(Self::from(&metadata.with_context(unreadable)?))
+        let file = fs::File::open(path).with_context(unreadable)?;
+        let stamp = Self::from(&file.metadata().with_context(unreadable)?);
+        let hides_size = stamp.bytes == 0 && file.read_at(&mut [0], 0).is_ok_and(|read| read > 0);
+        ensure!(!hides_size, "{} does not tell its size: copy it to a plain file", path.display());
+        Ok(stamp)
     }
 
     /// Fails if `file`, opened from `path`, is no longer the version that was stamped.

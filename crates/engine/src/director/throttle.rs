@@ -27,28 +27,32 @@ pub struct Throttle {
     outstanding: u64,
     /// Whether the window has held anything back since it last grew.
     binding: bool,
-    next_cut: Duration,
+    last_cut: Option<Duration>,
 }
 
 impl Throttle {
     /// For tasks that each read about `task_bytes`. If that is nothing, it starts wide open.
     pub fn new(task_bytes: u64) -> Self {
         let window = (FIRST_BURST_BYTES as f64 / task_bytes as f64).max(LEAST_TASKS);
-        Self { window, outstanding: 0, binding: false, next_cut: Duration::ZERO }
+        Self { window, outstanding: 0, binding: false, last_cut: None }
     }
 
     /// Takes the time that storage took over a request, or has taken so far.
     pub fn handle_delay(&mut self, delay: Duration, now: Duration) {
         let strain = delay.div_duration_f64(CONGESTED);
-        if strain > 1.0 && now >= self.next_cut {
+        let calm = self.last_cut.map_or(Duration::MAX, |cut| now.saturating_sub(cut));
+        if strain > 1.0 && calm >= CUT_EVERY {
             let in_use = self.window.min(self.outstanding as f64);
             self.window = (in_use * strain.recip().clamp(0.6, 0.9)).max(LEAST_TASKS);
-            self.next_cut = now + CUT_EVERY;
+            self.last_cut = Some(now);
         } else if delay < Duration::from_micros(50) {
             // No network is this quick, so there is no server to protect.
             self.window = f64::INFINITY;
         } else if strain <= 1.0 && std::mem::take(&mut self.binding) {
-            self.window *= if strain < 0.1 { 1.4 } else { 1.05 };
+            // A short queue drops requests rather than delay them, and then one quick answer proves
+            // little. So the window grows boldly only after a long calm.
+            let boldness = 0.004 * calm.as_secs_f64().powi(2);
+            self.window *= 1.0 + boldness.min(if strain < 0.1 { 0.4 } else { 0.05 });
         }
     }
 

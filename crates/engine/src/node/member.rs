@@ -46,7 +46,7 @@ pub async fn take_part(
     let Some(me) = view.rank_of(site.id) else { return pending().await };
     site.enter(view.epoch);
     // A paused peer is for its own host to find, which should be the first to speak.
-    let patience = site.assignment.options.suspect_after + Duration::from_millis(500);
+    let patience = site.assignment.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     // The links outlive a failure, since closing them would set off one at every neighbour.

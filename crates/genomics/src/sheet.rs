@@ -63,9 +63,11 @@ impl Sheet {
             }
         }
         found.sort_by(|(a, left), (b, right)| (a.sample, left).cmp(&(b.sample, right)));
+        // Every host waits for this, and it is all round trips to the server.
+        let stamp = if found.len() > 500 { FileStamp::at_a_glance } else { FileStamp::of };
         let lanes = in_parallel(&found, |(row, paths)| {
             let files = paths.iter().zip(&row.files).map(|(path, cell)| {
-                Ok((path.clone(), FileStamp::of(&folder.join(path)).context(cell.place)?))
+                Ok((path.clone(), stamp(&folder.join(path)).context(cell.place)?))
             });
             Ok(Lane { sample: row.sample, files: files.collect::<Result<_>>()? })
         })?;

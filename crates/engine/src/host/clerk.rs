@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{Arc, PoisonError, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -76,7 +76,11 @@ impl Clerk {
 
         let (work, replies) = (Arc::clone(&registry.work), events.clone());
         serve("probe", probe_queue, move |()| {
+            let asked = Instant::now();
             let answered = work.is_benchmark() || knock(work.state()).is_ok();
+            if !answered || asked.elapsed() > LAST_WAIT {
+                tracing::info!(answered, took = ?asked.elapsed(), "storage is slow");
+            }
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
         let work = Arc::clone(&registry.work);

@@ -122,6 +122,23 @@ impl FileStamp {
         }
     }
 
+    /// Like [`of`](Self::of), for one of thousands of files: a settled file that anyone or its
+    /// owner may read costs one request instead of five, since it is not opened.
+    pub fn at_a_glance(path: &Path) -> Result<Self> {
+        let is_plain = |metadata: &fs::Metadata| {
+            let mine = metadata.uid() == rustix::process::geteuid().as_raw();
+            let age = Self::from(metadata).modified().elapsed();
+            metadata.is_file()
+                && metadata.len() > 0
+                && metadata.mode() & if mine { 0o400 } else { 0o004 } != 0
+                && age.is_ok_and(|age| age > Duration::from_secs(60))
+        };
+        fs::metadata(path)
+            .ok()
+            .filter(is_plain)
+            .map_or_else(|| Self::of(path), |it| Ok((&it).into()))
+    }
+
     /// When the file was last written.
     pub fn modified(self) -> SystemTime {
         UNIX_EPOCH + Duration::from_nanos(self.modified_ns.max(0) as u64)

@@ -7,7 +7,7 @@ TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix time \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	munge openmpi-bin slurm-wlm util-linux
 
-.PHONY: build demo test lint
+.PHONY: build demo test simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -21,6 +21,12 @@ test:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
 	$(MAKE) --no-print-directory lint
 	cargo test --workspace --locked --no-fail-fast
+
+# Far more seeds and fuzz cases than `make test` runs. It takes a few minutes.
+simulate:
+	cargo run --locked -p logstep-sim -- seeds 10000
+	cargo run --locked -p logstep-sim -- campaigns 10000
+	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
 
 lint:
 	cargo fmt --all --check

@@ -1,0 +1,97 @@
+# Simulating whole jobs
+
+## The problem
+The bugs that matter in recovery need two or three things to happen within milliseconds of each other. Tests on
+real processes try few schedules, and cannot replay one. Two of the bugs below each
+showed in one seed of 7,500.
+
+## What runs
+`crates/sim` runs hosts (see [membership.md](membership.md)) and their nodes in one thread, on one seed.
+
+- **Production code:** membership, the registrar, the commit log, `Director`, `Desk`, `Ledger`, `Shape`, sketches and
+  cuts, `Report::combine`, `Orders::split`, the tree's `Place`, `Topology`, `Router`, file names and the rule for sweeping.
+- **Models:** the threads, sockets and files of `engine/src/node`. A bug in that folder is not found here. Nor are
+  combiners, large pairs, joined output, the last rename, or a changed plan simulated. Unit tests and the tests on real
+  processes cover those.
+
+A seed draws a job (0 to 200 tasks, one to three stages, groups, a hot key, stragglers, slow nodes) and a cluster (1 to 36
+nodes, down to room for 20 pairs each). Up to 24 faults follow, each aimed just after some order or commit of the leader:
+kills, pauses, cuts, stalls and crashes of storage, damaged files, stops, and power cuts with a restart on another cluster.
+
+The checkers follow the durable log:
+
+- The output equals a serial run's. Each pair carries how many values its key had, so a key split between reducers shows.
+- Every attempt at a task marks its pairs, and the output has one attempt of each task.
+- At every record, each pair of each saved task lies in a synced file with a synced name.
+- Saved work shrinks only where a fault damaged a file. No file is deleted while the log names it.
+- No phase is announced before it is durable. No member of the latest epoch starts a saved task.
+- One seal, and nothing after it. Once faults stop, every host exits 0.
+
+Eight planted bugs are caught in `make test`: pairs not synced, records not synced, no fence, a dropped frame, a block
+dropped before the router, a task accepted twice, a run sent twice, and a sweep of live spills. All are planted in the
+models. The dropped block and the run sent twice get past the engine's own audits, so they test the checkers.
+
+`make simulate` at 934d9ba: 10,000 campaigns with 95,816 faults, 49,162 epochs, 53,526 waves (22,400 of them partial) and
+11,124 repairs. All pass. `logstep-sim replay-campaign SEED` prints one.
+
+In those runs a node that had been left out, and did not know it yet, started a batch with saved tasks 73 times. Nothing
+that it makes can count. The lease on its queue limits the waste, but cannot end it.
+
+## Bugs found
+| Bug | Effect | Found by | Fix |
+| --- | --- | --- | --- |
+| A mended input with another number of tasks shifts the tasks of later inputs. The resume check passed if the saved ones stayed inside their input. | **Wrong answer** | a unit test | 5f979f2 |
+| Work undone by damage came back when the log was read under a new plan's groups. | Wrong answer | reading | 5f979f2 |
+| A save under way when damage was found put old attempts in the place of new ones that a wave had read. | Output mixed two attempts | reading; 2 of 15,000 seeds | f5e3df6 |
+| Tasks lost to damage were dealt while a save of them was being committed. | Saved task run again | 2 of 15,000 seeds | 462cb6c |
+| A woken node took orders that had lain in its socket for fresh. | Saved task run again | reading | f5e3df6 |
+| A commit failed but took effect. The leader's halt then lost to its own record, and it waited for an epoch that never came. | Hang | reading | 260a2d5 |
+| Absurd times, demands or ranks from a peer. | Panic | reading; a property test; the fuzzer finds the first | f5e3df6 |
+| With plain CRC-32, zeros pass for empty frames, and some runs of ones for short ones. | Damage unseen | the fuzzer | 138b875 |
+
+Our wrong guess: the first 6,000 seeds all passed, with the third and fourth bugs in the code. They need damage to a spill
+that is in a save and a wave at once. We aimed half of all damage at spills, ran 15,000, and saw them. The few hundred seeds of
+`make test` would not, so each has a unit test. The test of random seeds also fails if
+they stop reaching repairs, rejected claims, fenced leaders and other such corners.
+
+## Fuzzing
+`crates/sim/tests/fuzz` mutates sound bytes, with no coverage guidance, so that it runs on stable Rust in `make test`:
+about 200,000 cases, or N times as many with `LOGSTEP_FUZZ=N`. It covers frames, blocks, indexes, sketches, locations of
+large pairs, record files, records, reports and orders. Mutations get past the checksums, and what is decoded is then used:
+merged, applied to a ledger, or played to a director or a desk in the middle of a recorded job. Ten million cases pass.
+
+## Scale
+`logstep-sim scale-campaign HOSTS`, one seed, at 63bc97a. Two stages, eight groups, four tasks a node, eight nodes a host.
+After the first save 1% of the hosts are killed, the leader's among them, 1% paused and 1% cut off. Every run's output is
+checked. Figures are the busiest node's, unless marked. Hosts' own traffic is in [membership.md](membership.md).
+
+| Nodes | 64 | 1,000 | 8,000 | 32,000 |
+| --- | --- | --- | --- | --- |
+| Simulated seconds | 21 | 19 | 19 | 20 |
+| Epochs | 2 | 2 | 2 | 2 |
+| Waves | 7 | 5 | 4 | 3 |
+| Peers | 21 | 28 | 43 | 101 |
+| Control messages a tick | 8 | 9 | 9 | 9 |
+| Shuffle frames a wave | 11 | 19 | 34 | 94 |
+| Bytes in the router | 1,149 | 19,091 | 93,358 | 142,066 |
+| Bytes a tick on the link to the parent, median | 105 | 398 | 2,687 | 9,188 |
+| Bytes a tick on the link to the parent, most | 141 | 1,287 | 10,717 | 38,288 |
+| Largest report, bytes | 540 | 8,070 | 54,565 | 217,944 |
+| Largest orders, bytes | 1,632 | 23,019 | 135,588 | 401,725 |
+| Largest epoch record, bytes | 399 | 5,951 | 47,515 | 189,947 |
+| Largest phase record, bytes | 2,803 | 51,012 | 428,390 | 1,728,836 |
+
+A run of 64,000 nodes had not ended after 22 minutes of CPU time, so there are no figures for it. That of 32,000 took 7.
+
+Control messages do not grow at all. Peers are bounded, but grow as a root of N and not as its logarithm, because the
+automatic radix prefers few rounds; `--radix 2` makes them logarithmic. **These grow in proportion to N:**
+
+- **Key cuts.** Every node gets a cut for every reducer, once a wave. It is the largest order.
+- **Sets of tasks.** Saved and decided tasks go to every node, and have about a stretch for each running task.
+- **The top of the tree.** Reports near the leader carry a piece, a part or a load for each node below.
+- **The leader's records and ledger.** A phase names a run for each node, some 55 bytes each.
+- **The member list.**
+
+So a node's bytes and memory for control are O(N), and the cluster's are O(N²), with a small constant. This misses the
+goal of log N. Cuts could shrink to those of a node's next hop, if relays routed by key. The simulator counts messages
+and bytes; it does not measure a real node's resident memory, nor charge time for CPU or bandwidth.

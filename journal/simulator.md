@@ -31,7 +31,7 @@ Eight planted bugs are caught in `make test`: pairs not synced, records not sync
 dropped before the router, a task accepted twice, a run sent twice, and a sweep of live spills. All are planted in the
 models. The dropped block and the run sent twice get past the engine's own audits, so they test the checkers.
 
-`make simulate` at 934d9ba: 10,000 campaigns with 95,816 faults, 49,162 epochs, 53,526 waves (22,400 of them partial) and
+`make simulate` on the code of 973cb48: 10,000 campaigns with 95,816 faults, 49,162 epochs, 53,526 waves (22,400 of them partial) and
 11,124 repairs. All pass. `logstep-sim replay-campaign SEED` prints one.
 
 In those runs a node that had been left out, and did not know it yet, started a batch with saved tasks 73 times. Nothing
@@ -65,23 +65,21 @@ merged, applied to a ledger, or played to a director or a desk in the middle of 
 After the first save 1% of the hosts are killed, the leader's among them, 1% paused and 1% cut off. Every run's output is
 checked. Figures are the busiest node's, unless marked. Hosts' own traffic is in [membership.md](membership.md).
 
-| Nodes | 64 | 1,000 | 8,000 | 32,000 |
-| --- | --- | --- | --- | --- |
-| Simulated seconds | 21 | 19 | 19 | 20 |
-| Epochs | 2 | 2 | 2 | 2 |
-| Waves | 7 | 5 | 4 | 3 |
-| Peers | 21 | 28 | 43 | 101 |
-| Control messages a tick | 8 | 9 | 9 | 9 |
-| Shuffle frames a wave | 11 | 19 | 34 | 94 |
-| Bytes in the router | 1,149 | 19,091 | 93,358 | 142,066 |
-| Bytes a tick on the link to the parent, median | 105 | 398 | 2,687 | 9,188 |
-| Bytes a tick on the link to the parent, most | 141 | 1,287 | 10,717 | 38,288 |
-| Largest report, bytes | 540 | 8,070 | 54,565 | 217,944 |
-| Largest orders, bytes | 1,632 | 23,019 | 135,588 | 401,725 |
-| Largest epoch record, bytes | 399 | 5,951 | 47,515 | 189,947 |
-| Largest phase record, bytes | 2,803 | 51,012 | 428,390 | 1,728,836 |
-
-A run of 64,000 nodes had not ended after 22 minutes of CPU time, so there are no figures for it. That of 32,000 took 7.
+| Nodes | 64 | 1,000 | 8,000 | 32,000 | 64,000 |
+| --- | --- | --- | --- | --- | --- |
+| Simulated seconds | 21 | 19 | 19 | 20 | 20 |
+| Epochs | 2 | 2 | 2 | 2 | 2 |
+| Waves | 7 | 5 | 4 | 3 | 3 |
+| Peers | 21 | 28 | 43 | 101 | 125 |
+| Control messages a tick | 8 | 9 | 9 | 9 | 9 |
+| Shuffle frames a wave | 11 | 19 | 34 | 94 | 121 |
+| Bytes in the router | 1,149 | 19,091 | 93,358 | 142,066 | 123,365 |
+| Bytes a tick on the link to the parent, median | 105 | 398 | 2,687 | 9,188 | 18,117 |
+| Bytes a tick on the link to the parent, most | 141 | 1,287 | 10,717 | 38,288 | 75,685 |
+| Largest report, bytes | 540 | 8,070 | 54,565 | 217,944 | 436,359 |
+| Largest orders, bytes | 1,632 | 23,019 | 135,588 | 401,725 | 799,901 |
+| Largest epoch record, bytes | 399 | 5,951 | 47,515 | 189,947 | 380,006 |
+| Largest phase record, bytes | 2,803 | 51,012 | 428,390 | 1,728,836 | 3,466,819 |
 
 Control messages do not grow at all. Peers are bounded, but grow as a root of N and not as its logarithm, because the
 automatic radix prefers few rounds; `--radix 2` makes them logarithmic. **These grow in proportion to N:**

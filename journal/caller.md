@@ -64,5 +64,7 @@ reads of one allele for `1/1`. Run on each of the pipeline's BAM files alone, it
 and 93.18, as we do. Saving mpileup's likelihoods and running `bcftools call` in the second stage
 should close the gap, and is not built.
 
-htslib finds a FASTA file's index by its name, so memfds alone will not do. A folder in `/dev/shm`
-holds two links to them for the length of a call. `kill -9` leaves that folder behind.
+htslib finds a FASTA file's index by its name, so memfds alone will not do. At first a folder in
+`/dev/shm` held two links to them, and `kill -9` left it behind. Now two links in the host's folder
+of shared files lead to `/proc/self/fd/8` and `9`, where each bcftools has its own two files. The
+price is a few look-ups on shared storage for each region.

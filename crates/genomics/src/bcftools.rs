@@ -9,6 +9,7 @@ mod pipeline;
 use std::{
     io::{self, BufWriter, Write},
     ops::Range,
+    path::Path,
     thread,
 };
 
@@ -34,10 +35,11 @@ pub fn call(
     genome: &Genome,
     origin: u64,
     findings: &mut Findings,
+    shared_dir: &Path,
     sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
 ) -> Result<u64> {
     let slice = Slice::around(genome, origin);
-    let (pipeline, input, output) = Pipeline::start(&slice.bases)?;
+    let (pipeline, input, output) = Pipeline::start(&slice.bases, shared_dir)?;
     let Findings { coverage, sites, strays, .. } = findings;
 
     let (fed, parsed) = thread::scope(|scope| {

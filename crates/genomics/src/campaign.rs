@@ -107,9 +107,11 @@ impl Job for Campaign {
                     sieve.sift(region, &mut values, |read| pileup.add(read, &mut findings))?;
                     pileup.weigh(genome, origin, &mut findings)
                 }
-                Caller::Bcftools => bcftools::call(genome, origin, &mut findings, |keep| {
-                    sieve.sift(region, &mut values, keep)
-                })?,
+                Caller::Bcftools => {
+                    bcftools::call(genome, origin, &mut findings, cx.shared_dir(), |keep| {
+                        sieve.sift(region, &mut values, keep)
+                    })?
+                }
             };
             findings.emit(sample, origin, &sieve.arrivals, out)?;
         }

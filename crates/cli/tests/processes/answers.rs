@@ -141,14 +141,9 @@ fn a_job_needs_no_disk_but_the_shared_one() {
     if !machine::have_root() {
         return;
     }
-    let diskless = r#"mount --bind . . && cd "$PWD" &&
-        for dir in / /tmp /var/tmp /dev/shm /run; do
-            mount -o remount,bind,ro "$(findmnt -no TARGET -T $dir | head -n 1)" || exit
-        done && exec "$@""#;
     let job = Job::grouping(&data::skewed(100 * MIB)).args(["--share", "expected"]);
-    let wrapper = ["unshare", "--mount", "sh", "-c", diskless, "sh"];
     for options in ["--serial --memory 32MiB", "--nodes 2 --memory 32MiB"] {
-        job.finish([job.start_under(&wrapper, options)]);
+        job.finish([job.start_under(&machine::DISKLESS, options)]);
         job.reset();
     }
 }

@@ -51,6 +51,15 @@ fn so_it_does_with_bcftools_as_the_caller() {
 }
 
 #[test]
+fn bcftools_as_the_caller_needs_no_disk_but_the_shared_one() {
+    if machine::have_root() && have("bcftools", "/usr/bin/bcftools") {
+        let (job, _data) = campaign(COHORT);
+        let job = job.args(["--caller", "bcftools"]);
+        job.start_under(&machine::DISKLESS, "--nodes 2").wait().assert_success();
+    }
+}
+
+#[test]
 fn bcftools_and_tabix_read_a_vcf_of_many_parts_without_a_word() {
     if have("bcftools", "/usr/bin/bcftools") && have("tabix", "/usr/bin/tabix") {
         let (job, data) = campaign(COHORT);

@@ -59,7 +59,7 @@ impl Context {
     }
 
     /// A folder with each shared file under its own name. They lie in the host's memory and cannot
-    /// change, so mapping one costs nothing.
+    /// change, so mapping one costs nothing. The folder is the host's own, and goes when the job does.
     pub fn shared_dir(&self) -> &Path {
         &self.node.shared_dir
     }

@@ -2,14 +2,14 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek, Write},
+    io::{ErrorKind, Read, Seek, Write},
     os::{fd::AsRawFd, unix::fs::symlink},
+    path::{Path, PathBuf},
     process::{self, Child, ChildStdin, ChildStdout, Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
-use tempfile::TempDir;
 
 /// The name of the only contig that bcftools sees.
 pub const CONTIG: &str = "slice";
@@ -30,8 +30,9 @@ pub fn version() -> Result<String> {
 
 impl Pipeline {
     /// Starts on a contig of `bases`. It takes sorted SAM, and gives VCF for every covered position.
-    pub fn start(bases: &[u8]) -> Result<(Self, ChildStdin, ChildStdout)> {
-        let reference = Reference::new(bases).context("cannot hand bcftools the reference")?;
+    pub fn start(bases: &[u8], shared_dir: &Path) -> Result<(Self, ChildStdin, ChildStdout)> {
+        let reference =
+            Reference::new(bases, shared_dir).context("cannot hand bcftools the reference")?;
         let complaints = in_memory(&[])?;
         let start = |command: &mut Command, input: Stdio| {
             let command =
@@ -39,10 +40,9 @@ impl Pipeline {
             command.spawn().map(Step).context(MISSING)
         };
         // The sieve has limited the depth, without bcftools' bunching.
-        let mut mpileup = Command::new("bcftools");
+        let mut mpileup = reference.bcftools();
         mpileup.args(["mpileup", "-Ou", "-a", "AD", "-d", "100000", "-L", "100000", "-f"]);
-        let mut first =
-            start(mpileup.arg(reference.folder.path().join(FASTA)).arg("-"), Stdio::piped())?;
+        let mut first = start(mpileup.arg(&reference.path).arg("-"), Stdio::piped())?;
         let between = first.0.stdout.take().context(NO_PIPE)?;
         let mut call = Command::new("bcftools");
         let mut second = start(call.args(["call", "-m", "-A", "-f", "GQ", "-"]), between.into())?;
@@ -64,7 +64,7 @@ impl Pipeline {
     }
 }
 
-const FASTA: &str = "slice.fa";
+const FASTA: &str = ".bcftools-slice.fa";
 const MISSING: &str = "cannot run bcftools: install it on every node, or use `--caller builtin`";
 const NO_PIPE: &str = "bcftools has no pipe";
 
@@ -78,26 +78,47 @@ impl Drop for Step {
     }
 }
 
-/// A FASTA file and its index, in memory. bcftools finds one by the other's name, so a folder in
-/// `/dev/shm` holds two links. If the node is killed, they are all that is left behind.
+/// A FASTA file and its index, in memory.
+///
+/// bcftools finds one by the other's name. So two links beside the shared files lead to descriptors
+/// 8 and 9 of whoever follows them. All calls use the same two, and a killed node leaves nothing.
 struct Reference {
-    folder: TempDir,
-    _files: [File; 2],
+    path: PathBuf,
+    files: [File; 2],
 }
 
 impl Reference {
-    fn new(bases: &[u8]) -> Result<Self> {
+    fn new(bases: &[u8], shared_dir: &Path) -> Result<Self> {
         let (title, length) = (format!(">{CONTIG}\n"), bases.len());
         let index = format!("{CONTIG}\t{length}\t{}\t{length}\t{}\n", title.len(), length + 1);
         let files =
             [in_memory(&[title.as_bytes(), bases, b"\n"])?, in_memory(&[index.as_bytes()])?];
-        let folder = tempfile::Builder::new().prefix("logstep-").tempdir_in("/dev/shm")?;
-        for (file, suffix) in files.iter().zip(["", ".fai"]) {
-            let target = format!("/proc/{}/fd/{}", process::id(), file.as_raw_fd());
-            symlink(target, folder.path().join(format!("{FASTA}{suffix}")))?;
-        }
-        Ok(Self { folder, _files: files })
+        let path = shared_dir.join(FASTA);
+        link_once("/proc/self/fd/8", &path)?;
+        link_once("/proc/self/fd/9", &path.with_added_extension("fai"))?;
+        Ok(Self { path, files })
     }
+
+    /// A bcftools that finds these two files at `path`.
+    fn bcftools(&self) -> Command {
+        let [fasta, index] = self.files.each_ref().map(File::as_raw_fd);
+        let ours = format!("/proc/{}/fd", process::id());
+        let script = format!(r#"exec bcftools "$@" 8<{ours}/{fasta} 9<{ours}/{index}"#);
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", &script, "sh"]);
+        command
+    }
+}
+
+fn link_once(target: &str, link: &Path) -> Result<()> {
+    // A look costs the file server less than a refusal does.
+    if !link.is_symlink()
+        && let Err(error) = symlink(target, link)
+        && error.kind() != ErrorKind::AlreadyExists
+    {
+        return Err(error).with_context(|| format!("cannot create {}", link.display()));
+    }
+    Ok(())
 }
 
 fn in_memory(pieces: &[&[u8]]) -> Result<File> {

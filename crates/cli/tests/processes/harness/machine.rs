@@ -7,6 +7,13 @@ use std::{
     thread,
 };
 
+/// Runs its arguments where nothing but the current folder can be written to. It needs root.
+pub const DISKLESS: [&str; 6] = ["unshare", "--mount", "sh", "-c", READ_ONLY, "sh"];
+const READ_ONLY: &str = r#"mount --bind . . && cd "$PWD" &&
+    for dir in / /tmp /var/tmp /dev/shm /run; do
+        mount -o remount,bind,ro "$(findmnt -no TARGET -T $dir | head -n 1)" || exit
+    done && exec "$@""#;
+
 /// The right to load the machine, until dropped.
 pub struct Turn(usize);
 

@@ -24,6 +24,7 @@ use crate::{
     output,
     protocol::record::{Launch, Sealed, SharedFile},
     shape::Shape,
+    shared,
 };
 
 /// Plans the job, holds the plan against the saved work, and writes it down for all hosts. An error
@@ -77,7 +78,7 @@ pub fn check_finished(assignment: &Assignment, sealed: &Sealed) -> Result<()> {
     let state = &assignment.state;
     let history = History::open(state, "finisher")?;
     resume::check(state, &history, history.count()?, &plan(assignment)?.1)?;
-    output::finish_for_leader(state, &history, sealed)
+    output::finish_for_leader(state, &history, sealed).inspect(|()| shared::sweep(state, &[]))
 }
 
 /// Refuses an output folder that is there already.

@@ -9,6 +9,7 @@ mod originals;
 mod tests;
 
 use std::{
+    collections::HashSet,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -17,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_collective::view::{HostId, View};
+use logstep_collective::view::{Host, HostId, View};
 use logstep_net::{
     Switchboard,
     allgather::{Allgather, Peers, Replica, Tally},
@@ -27,6 +28,7 @@ use tokio::sync::{oneshot, watch};
 use self::originals::Originals;
 use crate::{
     launcher::resources::MemoryLimit,
+    parallel,
     protocol::{
         local::Loaded,
         record::{Launch, SharedFile},
@@ -88,6 +90,19 @@ impl Drop for SharedFiles {
         // Links that are left behind lead nowhere, and harm nothing.
         _ = fs::remove_dir_all(&self.dir);
     }
+}
+
+/// Removes the links of all hosts but the `living`, which remove their own. Call it only once the
+/// output is sealed: until then, a host that has been left out may come back and need them.
+pub(crate) fn sweep(state: &Path, living: &[Host]) {
+    let living: HashSet<_> = living.iter().map(|host| host.id.to_string()).collect();
+    let is_stale = |entry: &fs::DirEntry| {
+        let name = entry.file_name();
+        name.to_string_lossy().split_once('-').is_some_and(|(host, _)| !living.contains(host))
+    };
+    let entries = fs::read_dir(state.join("hosts")).into_iter().flatten().flatten();
+    let stale: Vec<_> = entries.filter(is_stale).map(|entry| entry.path()).collect();
+    parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));
 }
 
 async fn load_and_serve(

@@ -78,6 +78,19 @@ fn the_first_host_is_killed() {
 }
 
 #[test]
+fn a_killed_hosts_links_to_the_shared_files_are_gone_once_the_job_is_complete() {
+    let job = Job::paced(&data::skewed(MIB), 20).args(["--share", "expected"]);
+    job.allow(0);
+    let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1 --suspect-after 60s");
+    wait_until("every host is at work", || job.attempts().len() >= 3);
+    hosts.remove(0).kill();
+    assert_eq!(job.sh("ls out.state/hosts").lines().count(), 3);
+    job.allow_all();
+    job.finish(hosts);
+    assert_eq!(job.sh("ls out.state/hosts"), "");
+}
+
+#[test]
 fn all_hosts_but_the_last_are_killed() {
     survives(|scene| scene.hosts.drain(..HOSTS - 1).for_each(Host::kill));
 }

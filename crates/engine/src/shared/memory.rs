@@ -62,5 +62,12 @@ pub(super) fn name(dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
         fs::create_dir_all(dir)?;
         links.iter().try_for_each(|(name, target)| symlink(target, dir.join(name)))
     };
-    make().with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
+    // A host that comes as the job ends may have its folder swept while it fills it.
+    let again = |_| {
+        _ = fs::remove_dir_all(dir);
+        make()
+    };
+    make()
+        .or_else(again)
+        .with_context(|| format!("cannot make links to the shared files in {}", dir.display()))
 }

@@ -26,6 +26,7 @@ use crate::{
         saved::{Change, Content, SavedPart},
         usage::Usage,
     },
+    shared,
 };
 
 /// What the log added up to when this node last led, so that it need read only what is new.
@@ -190,10 +191,12 @@ impl Clerk {
         };
         if self.append(&Record::Sealed(sealed.clone()))? {
             // Nothing may follow that record, not even word of a failure.
-            let ending = match output::publish(&self.site.assignment.state, &history, &sealed) {
+            let state = &self.site.assignment.state;
+            let ending = match output::publish(state, &history, &sealed) {
                 Ok(()) => Ending::Complete,
                 Err(error) => Ending::Halted(Halt::Failed(self.site.describe(&error))),
             };
+            shared::sweep(state, &self.view().hosts);
             self.site.tell_host(ToHost::Ended(ending));
         }
         Ok(())

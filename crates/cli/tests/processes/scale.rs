@@ -10,7 +10,10 @@ fn assert_few_sockets(nodes: usize) {
     wait_until("a reducer runs", || job.path("reducing").exists());
     assert_eq!((host.nodes().len(), job.count("live_nodes")), (nodes, nodes));
     // The command's pipe to each of its own children is a pair of sockets.
-    let pipes = |process: &Process| if process.parent == std::process::id() { nodes } else { 0 };
+    let pipes = |process: &Process| match process.parent == std::process::id() {
+        true => process.unix_socket_count().min(nodes),
+        false => 0,
+    };
     let links = |process: &Process| process.sockets().len() - pipes(process);
     let most = host.processes().iter().map(links).max().unwrap();
     println!("at most {most} sockets in a process");

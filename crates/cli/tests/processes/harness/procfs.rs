@@ -40,6 +40,14 @@ impl Process {
         files.into_iter().flatten().flatten().filter_map(inode).collect()
     }
 
+    /// How many of its sockets cannot lead off this machine.
+    pub fn unix_socket_count(&self) -> usize {
+        let table = fs::read_to_string(format!("/proc/{}/net/unix", self.pid)).unwrap();
+        let unix: HashSet<_> =
+            table.lines().flat_map(|row| row.split_whitespace().nth(6)).collect();
+        self.sockets().iter().filter(|inode| unix.contains(inode.as_str())).count()
+    }
+
     pub fn listening_ports(&self) -> Vec<u16> {
         const LISTEN: &str = "0A";
         let sockets = self.sockets();

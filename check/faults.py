@@ -1,0 +1,206 @@
+"""The faults. Each takes the job, does its harm, and ends any part of it that is temporary."""
+
+import contextlib
+import os
+import signal
+import socket
+import time
+
+import processes
+from job import wait_until
+
+
+def victim(job):
+    """A running host. Half of the time it is the first, which is the likeliest to lead."""
+    running = sorted(job.running(), key=lambda command: command.host) or job.commands[-1:]
+    return job.rng.choice([running[0], job.rng.choice(running)])
+
+
+def linger(job):
+    """Waits for less than `--suspect-after`, about as long, or much longer."""
+    time.sleep(job.rng.choice([0.5, 1.5, 3, 7]))
+
+
+def send(job, command, pids, name):
+    if command.running:
+        whole = command.pid in pids
+        job.record.add("signal", name=name, commands=[command.number] * whole, pids=pids)
+        processes.send(pids, signal.Signals["SIG" + name])
+
+
+def some_node(job, command):
+    nodes = processes.children(command.pid)
+    job.rng.shuffle(nodes)
+    return nodes[:1]
+
+
+def kill_node(job):
+    command = victim(job)
+    send(job, command, some_node(job, command), "KILL")
+
+
+def end_host(job, command, pids, name):
+    send(job, command, pids, name)
+    if job.rng.random() < 0.6:
+        linger(job)
+        if not command.running:
+            job.start(command.host, command.arguments)
+
+
+def kill_host(job):
+    command = victim(job)
+    end_host(job, command, processes.family(command.pid), "KILL")
+
+
+def kill_parent_only(job):
+    command = victim(job)
+    end_host(job, command, [command.pid], "KILL")
+
+
+def terminate_host(job):
+    command = victim(job)
+    end_host(job, command, [command.pid], "TERM")
+
+
+def pause(job, targets):
+    since = time.time()
+    for command, pids in targets:
+        send(job, command, pids, "STOP")
+    linger(job)
+    for _, pids in targets:
+        processes.send(pids, signal.SIGCONT)
+    job.record.add("absence", since=since, commands=[command.number for command, _ in targets])
+
+
+def pause_node(job):
+    command = victim(job)
+    pause(job, [(command, some_node(job, command))])
+
+
+def pause_host(job):
+    command = victim(job)
+    pause(job, [(command, processes.family(command.pid))])
+
+
+def pause_all(job):
+    pause(job, [(command, processes.family(command.pid)) for command in job.running()])
+
+
+def restart(job):
+    job.kill_all()
+    job.record.add("idle")
+    job.launch()
+
+
+def terminate_all(job):
+    name = job.rng.choice(["TERM", "INT"])
+    for command in job.running():
+        send(job, command, [command.pid], name)
+    job.await_end(90)
+    job.launch()
+
+
+def start_twice(job):
+    if not any(event["kind"] == "twice" for event in job.record.events):
+        job.record.add("twice")
+        job.launch(beside=True)
+
+
+def damage(job):
+    """Flips a bit in, cuts short or deletes one saved run or part; perhaps restarts on it."""
+    rng = job.rng
+    with contextlib.suppress(OSError, IndexError, ValueError):
+        path = rng.choice(sorted([*job.state.glob("runs/*"), *job.state.glob("out/*")]))
+        how, at = rng.choice(["flip", "flip", "truncate", "delete"]), rng.random()
+        job.record.add("damage", how=how, path=str(path))
+        offset = int(at * path.stat().st_size)
+        if how == "delete":
+            path.unlink()
+        elif how == "truncate":
+            os.truncate(path, offset)
+        else:
+            with open(path, "r+b", buffering=0) as file:
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 4]), offset)
+    if rng.random() < 0.5:
+        restart(job)
+
+
+def stranger(job):
+    for port in range(job.port, job.port + 4):
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 1) as link:
+            link.sendall(job.rng.randbytes(job.rng.choice([1, 64, 70000])))
+
+
+def fill_disk(job):
+    job.record.add("full")
+    job.site.fill(leave=job.rng.choice([0, 20 << 10, 2 << 20]))
+    linger(job)
+    job.site.heal()
+
+
+def power_cut(job):
+    """Just after an announcement or the output, everything dies and unsynced writes are lost."""
+    seen = len(job.record.events)
+
+    def news():
+        fresh = job.record.events[seen:]
+        return any("saved phase" in e.get("text", "") or e["kind"] == "exit" for e in fresh)
+
+    wait_until(news, 5)
+    for command in job.running():
+        send(job, command, [command.pid], "KILL")
+        processes.send([-command.pid], signal.SIGKILL)
+    with job.storage_lock:
+        job.site.drop_unsynced()
+        job.kill_all()
+        time.sleep(0.2)
+        job.site.remount()
+    job.record.add("idle")
+    job.launch()
+
+
+def sever(job, verb, *sides):
+    since = time.time()
+    job.site.order(verb, *(",".join(map(str, side)) for side in sides))
+    linger(job)
+    job.site.heal()
+    job.record.add("absence", since=since, commands=[command.number for command in job.commands])
+
+
+def others(job, hosts):
+    return [host for host in range(len(job.site.addresses)) if host not in hosts]
+
+
+def partition(job):
+    side = {victim(job).host, victim(job).host}
+    sever(job, "cut", side, others(job, side))
+
+
+def cut_one_way(job):
+    side = [victim(job).host]
+    sever(job, "mute", *job.rng.sample([side, others(job, side)], 2))
+
+
+def cut_one_link(job):
+    side = [victim(job).host]
+    sever(job, "cut", side, [job.rng.choice(others(job, side))])
+
+
+def cut_from_storage(job):
+    sever(job, "cut", [victim(job).host], ["fs"])
+
+
+def isolate(job):
+    side = [victim(job).host]
+    sever(job, "cut", side, [*others(job, side), "fs"])
+
+
+def stall_server(job):
+    sever(job, "stall")
+
+
+ANYWHERE = [kill_node, kill_host, kill_parent_only, terminate_host, pause_node, pause_host]
+ANYWHERE += [pause_all, restart, terminate_all, start_twice, damage]
+ON_DISK = ANYWHERE + [stranger, fill_disk, fill_disk, power_cut, power_cut]
+ON_RIG = ANYWHERE + 2 * [partition, cut_one_way, cut_one_link, cut_from_storage, isolate, stall_server]

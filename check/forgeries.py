@@ -1,0 +1,40 @@
+"""Shows that the checker can fail: doctors a clean record in one way after another."""
+
+import promises
+from record import select
+
+
+def forgeries(events):
+    """(the promise that must object, what is forged, the events to add)."""
+    end = events[-1]["t"]
+    calm = select(events, "calm")[0]["t"]
+    output, status, files = (select(events, kind)[-1] for kind in ("output", "status", "files"))
+    exit_ = select(events, "exit")[-1]
+
+    def poll(**changes):
+        return {**status, "t": end + 2, "asked": end + 1, "reply": {**status["reply"], **changes}}
+
+    yield "right_answer", "other bytes", {**output, "digest": "0" * 64}
+    yield "right_answer", "a part that came late", {**output, "files": {}}
+    yield "honest_exits", "0 with no output", {**exit_, "output": False}
+    yield "honest_exits", "75 unasked", {**exit_, "status": 75}
+    yield "honest_exits", "failure with no cause", {**exit_, "status": 1}
+    yield "saved_stays_saved", "a lost phase", poll(saved_phases=0)
+    yield "finishes", "a hang", {"t": end, "kind": "hang", "commands": [0], "seconds": 120}
+    yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
+    yield "finished_is_finished", "running after complete", poll(state="running")
+    yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": 113}
+    yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
+    yield "tidy", "a run left behind", {**files, "state": ["runs/1"]}
+    if select(events, "mapper start") and not select(events, "damage"):
+        again = {**select(events, "mapper start")[0], "t": end + 5}
+        yield "saved_tasks_rest", "one saved task run again", again
+
+
+def unnoticed(events):
+    """The forgeries that the right promise lets through."""
+    return [
+        what
+        for promise, what, event in forgeries(events)
+        if promise not in dict(promises.judge([*events, event]))
+    ]

@@ -1,0 +1,117 @@
+"""One job as its user runs it: commands started on hosts, and all that they print and return."""
+
+import os
+import signal
+import subprocess
+import threading
+import time
+
+import processes
+
+MOST_HOSTS = 4
+PORTS_A_LAUNCH = 5
+
+
+def wait_until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.005)
+    return True
+
+
+class Command:
+    """`logstep` on one host."""
+
+    def __init__(self, job, host, arguments):
+        self.number, self.host, self.arguments = len(job.commands), host, arguments
+        self._record = job.record
+        line = list(map(str, [*job.site.prefix(host), job.binary, *arguments]))
+        environment = {**os.environ, "LC_ALL": "C", "CHECK_COMMAND": str(self.number)}
+        environment.update(CHECK_JOB=str(job.folder), HOME=str(job.home), TMPDIR=str(job.home))
+        self._record.add("command", command=self.number, host=host, line=line)
+        self._process = subprocess.Popen(
+            line,
+            cwd=job.home,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            start_new_session=True,
+        )
+        self.pid, self.running = self._process.pid, True
+        threading.Thread(target=self._listen, daemon=True).start()
+        threading.Thread(target=self._wait, args=[job], daemon=True).start()
+
+    def _listen(self):
+        for line in self._process.stderr:
+            text = line.decode(errors="replace").rstrip()
+            self._record.add("stderr", command=self.number, text=text)
+
+    def _wait(self, job):
+        status = self._process.wait()
+        # Only success is followed up, on the host's own mount: others may be cut off from it.
+        test = [*job.site.prefix(self.host), "test", "-d", job.output]
+        there = status == 0 and subprocess.call(list(map(str, test))) == 0
+        self._record.add("exit", command=self.number, status=status, output=there)
+        self.running = False
+
+
+class Job:
+    def __init__(self, rng, binary, folder, site, workload, record, port):
+        self.rng, self.binary, self.folder, self.port = rng, binary, folder, port
+        self.site, self.workload, self.record = site, workload, record
+        self.output, self.state = site.shared / "out", site.shared / "out.state"
+        self.home = folder / "home"
+        self.home.mkdir()
+        self.commands = []
+        self.hosts = {}
+        self.storage_lock = threading.Lock()
+
+    def launch(self, beside=False):
+        """Starts the job on a new shape of cluster; `beside` one that is running, on other ports."""
+        rng = self.rng
+        count = rng.choice([1, 2, 3, 3, 4, 4])
+        common = [*self.workload.arguments, "--output", self.output]
+        common += ["--hosts", ",".join(self.site.addresses[:count])]
+        common += ["--port", self.port + beside * PORTS_A_LAUNCH]
+        common += ["--memory", f"{self.workload.memory_mib}MiB", "--threads", rng.choice([1, 2])]
+        common += ["--radix", rng.choice(["auto", "2", "3", "direct"])]
+        common += ["--save-every", rng.choice(["100ms", "500ms", "2s", "60s"])]
+        common += ["--suspect-after", rng.choice(["1s", "2s"]), "--start-wait", "5s"]
+        started = {
+            host: self.start(host, [*common, "--host-index", host, "--nodes", rng.randint(1, 3)])
+            for host in rng.sample(range(count), count)
+        }
+        if not beside:
+            self.hosts = started
+
+    def start(self, host, arguments):
+        self.commands.append(Command(self, host, arguments))
+        return self.commands[-1]
+
+    def running(self):
+        return [command for command in self.commands if command.running]
+
+    def processes(self):
+        return processes.marked(f"CHECK_JOB={self.folder}")
+
+    def kill_all(self):
+        running = self.running()
+        self.record.add("signal", name="KILL", commands=[command.number for command in running])
+        processes.send([-command.pid for command in running], signal.SIGKILL)
+        while pids := self.processes():
+            processes.send(pids, signal.SIGKILL)
+        wait_until(lambda: not self.running(), 60)
+
+    def await_end(self, seconds):
+        """Waits for every command, and records those that hang and whatever outlives them."""
+        if not wait_until(lambda: not self.running(), seconds):
+            numbers = [command.number for command in self.running()]
+            self.record.add("hang", commands=numbers, seconds=seconds)
+        elif not wait_until(lambda: not self.processes(), 10):
+            lines = [str(processes.read(f"/proc/{pid}/cmdline")) for pid in self.processes()]
+            self.record.add("leftover", processes=lines)
+        self.kill_all()
+        self.record.add("idle")

@@ -1,0 +1,154 @@
+"""The promises. Each reads a record, and yields a sentence for every way in which it is broken."""
+
+import math
+import re
+from pathlib import Path
+
+from record import select
+
+PROGRAM_MIB = 48
+AT_ONCE_SECONDS = 10
+# A mapper logs its start some time after it was dealt its task.
+START_LAG_SECONDS = 1
+REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
+    epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers
+    peak_node_memory_bytes""".split()
+
+
+def first_time(events, kind):
+    return min((event["t"] for event in select(events, kind)), default=math.inf)
+
+
+def saves(events):
+    """(time, phases, tasks) for every claim, on stderr or by `status`, that work is saved."""
+    for event in events:
+        if found := re.search(r"saved phase (\d+): (\d+) of", event.get("text", "")):
+            yield event["t"], int(found[1]), int(found[2])
+        elif event["kind"] == "status":
+            yield event["t"], event["reply"]["saved_phases"], event["reply"]["saved_tasks"]
+
+
+def right_answer(events):
+    """Whenever the output is seen, it is whole and equals the reference. In the end it is seen."""
+    answer = select(events, "job")[0]["answer"]
+    looks = select(events, "output")
+    if not looks:
+        yield "there never was an output"
+    for wrong in {look["digest"] for look in looks} - {answer}:
+        yield f"the output was {wrong}, not {answer}"
+    if any(look["files"] != looks[0]["files"] for look in looks):
+        yield "the output's files changed"
+
+
+def honest_exits(events):
+    """0 means output, 75 follows a request, and only a fault that must stop a host stops it."""
+    calm = first_time(events, "calm")
+    for end in select(events, "exit"):
+        number, status = end["command"], end["status"]
+        began = select(events, "command", command=number)[0]["t"]
+        since = -math.inf if began < calm else calm
+        past = [event for event in events if since < event["t"] < end["t"]]
+        signals = select(past, "signal")
+        sent = {signal["name"] for signal in signals if number in signal["commands"]}
+        said = [line["text"] for line in select(events, "stderr", command=number)]
+        if status == 0:
+            excused = end["output"]
+        elif status == 75:
+            excused = any(signal["name"] in ("TERM", "INT") for signal in signals)
+        elif status < 0:
+            excused = {-9: "KILL", -15: "TERM", -2: "INT"}.get(status) in sent
+        else:
+            excused = select(past, "full") and any("No space left" in line for line in said)
+        if not excused:
+            yield f"command {number} ended with {status}, saying {said[-2:]}"
+
+
+def saved_stays_saved(events):
+    """`status` never shows less than has been announced, even after a power cut."""
+    damaged = first_time(events, "damage")
+    claims = list(saves(events))
+    for poll in select(events, "status"):
+        for when, phases, tasks in claims:
+            reply = poll["reply"]
+            lost_tasks = reply["saved_tasks"] < tasks and poll["t"] < damaged
+            if when < poll["asked"] and (reply["saved_phases"] < phases or lost_tasks):
+                yield f"{tasks} tasks were saved in phase {phases}, but then status gave {reply}"
+                return
+
+
+def saved_tasks_rest(events):
+    """When N tasks are called saved, N tasks have ended that never start again, bar damage.
+
+    A host that was paused or cut off at that moment cannot know, and may start what it was dealt.
+    """
+    if select(events, "job")[0]["workload"] != "Stream":
+        return
+    damaged = first_time(events, "damage")
+    starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
+    ends, absences = select(events, "mapper end"), select(events, "absence")
+
+    def informed(start, when):
+        return start["t"] > when + START_LAG_SECONDS and not any(
+            start["command"] in away["commands"]
+            and away["since"] < start["t"] < away["t"] + START_LAG_SECONDS
+            for away in absences
+        )
+
+    for when, phases, tasks in saves(events):
+        idle = first_time([event for event in events if event["t"] > when], "idle")
+        again = {s["task"] for s in starts if s["t"] > idle or informed(s, when)}
+        resting = {end["task"] for end in ends if end["t"] < when} - again
+        if len(resting) < tasks:
+            yield f"phase {phases} saved {tasks} tasks, but only {len(resting)} never ran again"
+            return
+
+
+def finishes(events):
+    """Once the faults end, so does every command, and it leaves no process behind."""
+    for hang in select(events, "hang"):
+        yield f"commands {hang['commands']} were still running after {hang['seconds']} s"
+    for leftover in select(events, "leftover"):
+        yield f"processes outlived their commands: {leftover['processes']}"
+
+
+def finished_is_finished(events):
+    """On a finished job the command returns at once and maps nothing, and `status` agrees."""
+    for calm in select(events, "calm", finished=True):
+        later = [event for event in events if event["t"] > calm["t"]]
+        if select(later, "mapper start"):
+            yield "a mapper ran on a finished job"
+        if (seconds := first_time(later, "idle") - calm["t"]) > AT_ONCE_SECONDS:
+            yield f"a finished job took {seconds:.0f} s to say so"
+    states = [poll["reply"]["state"] for poll in select(events, "status")]
+    if "complete" not in states or set(states[states.index("complete") :]) != {"complete"}:
+        yield f"status did not become and stay complete: it ended as {states[-1:]}"
+
+
+def within_memory(events):
+    """A node's private memory stays under `--memory` plus 48 MiB."""
+    limit = select(events, "job")[0]["memory_mib"] + PROGRAM_MIB
+    peak = max((sample["mib"] for sample in select(events, "memory")), default=0)
+    if peak > limit:
+        yield f"a node held {peak:.0f} MiB, over {limit}"
+
+
+def tidy(events):
+    """Only the output and the state folder are written. In the end: a report, and no data."""
+    shared = Path(select(events, "job")[0]["shared"])
+    allowed = [shared / name for name in ("out", "out.state", "inputs", "lost+found")]
+    for files in select(events, "files"):
+        for path in files["written"]:
+            if not any(Path(path).is_relative_to(folder) for folder in allowed):
+                yield f"{path} was written"
+        if data := [n for n in files["state"] if "/" in n and not n.startswith(("log/", "plans/"))]:
+            yield f"the state folder still holds {data[:4]}"
+        if missing := [field for field in REPORT_FIELDS if field not in files["report"]]:
+            yield f"report.json lacks {missing}"
+
+
+PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
+PROMISES += [finished_is_finished, within_memory, tidy]
+
+
+def judge(events):
+    return [(promise.__name__, breach) for promise in PROMISES for breach in promise(events)]

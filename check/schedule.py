@@ -1,0 +1,90 @@
+"""Runs one seed: a job, a few faults, then calm. It leaves a record, and judges nothing."""
+
+import os
+import random
+import re
+import time
+
+import faults
+import sites
+import workloads
+from job import MOST_HOSTS, Job, wait_until
+from record import Record
+from watch import Watch
+
+PATIENCE_SECONDS = 120
+
+
+def await_moment(job):
+    """Any moment, or a delicate one: just after a save, or once only the reduce is left."""
+    seen = len(job.record.events)
+    pattern = job.rng.choice([None, None, None, "saved phase", "epoch", r"(\b\d+) of \1 tasks"])
+    if pattern:
+
+        def heard():
+            return any(re.search(pattern, e.get("text", "")) for e in job.record.events[seen:])
+
+        wait_until(lambda: heard() or not job.running(), 4)
+    time.sleep(job.rng.uniform(0, 0.1 if pattern else 1.5))
+
+
+def torment(job, menu):
+    job.launch()
+    for fault in job.rng.choices(menu, k=job.rng.randint(2, 7)):
+        await_moment(job)
+        if job.output.exists():
+            break
+        if not job.running():
+            job.launch()
+            await_moment(job)
+        job.record.add("fault", name=fault.__name__)
+        fault(job)
+    job.await_end(PATIENCE_SECONDS)
+    # Once to finish whatever was stopped, and once on the finished job.
+    for _ in range(2):
+        job.record.add("calm", finished=job.output.exists())
+        job.launch()
+        job.await_end(PATIENCE_SECONDS)
+
+
+def copy_mapper_log(path, record):
+    for line in path.read_text().splitlines():
+        moment, what, task, command = line.split()
+        record.add("mapper " + what, t=float(moment), task=int(task), command=int(command))
+
+
+def run(seed, binary, folder, port, version):
+    rng = random.Random(seed)
+    record = Record(folder / "record.jsonl")
+    place, menu = rng.choice([(sites.Disk, faults.ON_DISK), (sites.Rig, faults.ON_RIG)])
+    kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
+    mapper_log = folder / "mappers.log"
+    mapper_log.touch()
+    site = place(folder, MOST_HOSTS)
+    job = None
+    try:
+        inputs = site.shared / "inputs"
+        inputs.mkdir()
+        workload = kind(rng, binary, inputs, mapper_log)
+        sites.run("sync", "--file-system", inputs)
+        record.add(
+            "job",
+            seed=seed,
+            version=version,
+            site=place.__name__,
+            workload=kind.__name__,
+            shared=str(site.shared),
+            answer=workload.answer,
+            memory_mib=workload.memory_mib,
+            load=os.getloadavg()[0],
+        )
+        job = Job(rng, binary, folder, site, workload, record, port)
+        watch = Watch(job)
+        torment(job, menu)
+        watch.finish()
+        copy_mapper_log(mapper_log, record)
+    finally:
+        site.heal()
+        if job:
+            job.kill_all()
+        site.close()

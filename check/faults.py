@@ -7,7 +7,7 @@ import socket
 import time
 
 import processes
-from job import wait_until
+from job import PATIENCE_SECONDS, wait_until
 
 
 def victim(job):
@@ -19,6 +19,16 @@ def victim(job):
 def linger(job):
     """Waits for less than `--suspect-after`, about as long, or much longer."""
     time.sleep(job.rng.choice([0.5, 1.5, 3, 7]))
+
+
+def outlast(job, lost):
+    """Waits for the output, which the hosts other than `lost` must make by themselves."""
+
+    def over():
+        return job.output.exists() or all(command.host == lost.host for command in job.running())
+
+    if not wait_until(over, PATIENCE_SECONDS):
+        job.record.add("stuck", lost=lost.number, seconds=PATIENCE_SECONDS)
 
 
 def send(job, command, pids, name):
@@ -62,11 +72,11 @@ def terminate_host(job):
     end_host(job, command, [command.pid], "TERM")
 
 
-def pause(job, targets):
+def pause(job, targets, wait=linger):
     since = time.time()
     for command, pids in targets:
         send(job, command, pids, "STOP")
-    linger(job)
+    wait(job)
     for _, pids in targets:
         processes.send(pids, signal.SIGCONT)
     job.record.add("absence", since=since, commands=[command.number for command, _ in targets])
@@ -86,6 +96,13 @@ def pause_all(job):
     pause(job, [(command, processes.family(command.pid)) for command in job.running()])
 
 
+def pause_for_good(job):
+    """A node or a host sleeps until the job is done, and then wakes."""
+    command = victim(job)
+    pids = job.rng.choice([some_node(job, command), processes.family(command.pid)])
+    pause(job, [(command, pids)], wait=lambda job: outlast(job, command))
+
+
 def restart(job):
     job.kill_all()
     job.record.add("idle")
@@ -96,6 +113,15 @@ def terminate_all(job):
     name = job.rng.choice(["TERM", "INT"])
     for command in job.running():
         send(job, command, [command.pid], name)
+    job.await_end(90)
+    job.launch()
+
+
+def terminate_every_process(job):
+    """As a scheduler does: nodes and users' commands get the signal too, in any order."""
+    for command in job.running():
+        family = processes.family(command.pid)
+        send(job, command, job.rng.sample(family, len(family)), "TERM")
     job.await_end(90)
     job.launch()
 
@@ -160,10 +186,11 @@ def power_cut(job):
     job.launch()
 
 
-def sever(job, verb, *sides):
+def sever(job, verb, *sides, wait=linger):
     since = time.time()
+    job.record.add("network", verb=verb, sides=[list(side) for side in sides])
     job.site.order(verb, *(",".join(map(str, side)) for side in sides))
-    linger(job)
+    wait(job)
     job.site.heal()
     job.record.add("absence", since=since, commands=[command.number for command in job.commands])
 
@@ -196,11 +223,21 @@ def isolate(job):
     sever(job, "cut", side, [*others(job, side), "fs"])
 
 
+def cut_for_good(job):
+    """A host loses one peer, all of them, or storage too, until the job is done."""
+    command = victim(job)
+    peers = others(job, [command.host])
+    lost = job.rng.choice([peers[:1], peers, [*peers, "fs"]])
+    sever(job, "cut", [command.host], lost, wait=lambda job: outlast(job, command))
+
+
 def stall_server(job):
     sever(job, "stall")
 
 
-ANYWHERE = [kill_node, kill_host, kill_parent_only, terminate_host, pause_node, pause_host]
-ANYWHERE += [pause_all, restart, terminate_all, start_twice, damage]
-ON_DISK = ANYWHERE + [stranger, fill_disk, fill_disk, power_cut, power_cut]
-ON_RIG = ANYWHERE + 2 * [partition, cut_one_way, cut_one_link, cut_from_storage, isolate, stall_server]
+ANYWHERE = [kill_node, kill_host, kill_parent_only, restart, start_twice, damage, damage]
+ANYWHERE += [terminate_host, terminate_all, terminate_every_process]
+ANYWHERE += [pause_node, pause_host, pause_all, pause_for_good]
+CUTS = [partition, cut_one_way, cut_one_link, cut_from_storage, isolate, cut_for_good]
+ON_DISK = ANYWHERE + [stranger] + 3 * [fill_disk, power_cut]
+ON_RIG = ANYWHERE + 2 * [*CUTS, stall_server]

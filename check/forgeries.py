@@ -22,6 +22,7 @@ def forgeries(events):
     yield "saved_stays_saved", "a lost phase", poll(saved_phases=0)
     yield "finishes", "a hang", {"t": end, "kind": "hang", "commands": [0], "seconds": 120}
     yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
+    yield "goes_on_without", "a wait", {"t": end, "kind": "stuck", "lost": 0, "seconds": 120}
     yield "finished_is_finished", "running after complete", poll(state="running")
     yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": 113}
     yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}

@@ -10,6 +10,7 @@ import processes
 
 MOST_HOSTS = 4
 PORTS_A_LAUNCH = 5
+PATIENCE_SECONDS = 120
 
 
 def wait_until(condition, seconds):

@@ -111,6 +111,12 @@ def finishes(events):
         yield f"processes outlived their commands: {leftover['processes']}"
 
 
+def goes_on_without(events):
+    """The others go on without a node or a host that stays silent."""
+    for stuck in select(events, "stuck"):
+        yield f"no output {stuck['seconds']} s after the loss of command {stuck['lost']}"
+
+
 def finished_is_finished(events):
     """On a finished job the command returns at once and maps nothing, and `status` agrees."""
     for calm in select(events, "calm", finished=True):
@@ -147,7 +153,7 @@ def tidy(events):
 
 
 PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
-PROMISES += [finished_is_finished, within_memory, tidy]
+PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
 
 
 def judge(events):

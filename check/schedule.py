@@ -8,11 +8,9 @@ import time
 import faults
 import sites
 import workloads
-from job import MOST_HOSTS, Job, wait_until
+from job import MOST_HOSTS, PATIENCE_SECONDS, Job, wait_until
 from record import Record
 from watch import Watch
-
-PATIENCE_SECONDS = 120
 
 
 def await_moment(job):

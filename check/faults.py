@@ -135,8 +135,13 @@ def start_twice(job):
 def damage(job):
     """Flips a bit in, cuts short or deletes one saved run or part; perhaps restarts on it."""
     rng = job.rng
-    with contextlib.suppress(OSError, IndexError, ValueError):
-        path = rng.choice(sorted([*job.state.glob("runs/*"), *job.state.glob("out/*")]))
+
+    def files():
+        return sorted([*job.state.glob("runs/*"), *job.state.glob("out/*.part")])
+
+    wait_until(lambda: files() or not job.running(), 10)
+    with contextlib.suppress(OSError, IndexError):
+        path = rng.choice(files())
         how, at = rng.choice(["flip", "flip", "truncate", "delete"]), rng.random()
         job.record.add("damage", how=how, path=str(path))
         offset = int(at * path.stat().st_size)

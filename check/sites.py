@@ -49,7 +49,9 @@ class Disk:
         subprocess.run(["fallocate", "-l", str(size), self._ballast], capture_output=True)
 
     def heal(self):
-        self._ballast.unlink(missing_ok=True)
+        if self._ballast.exists():
+            self._ballast.unlink()
+            run("sync", self.shared)  # Or a power cut would bring it back.
 
     def drop_unsynced(self):
         """Stops the file system dead, as a power cut would."""

@@ -39,7 +39,8 @@ def send(job, command, pids, name):
 
 
 def some_node(job, command):
-    nodes = processes.children(command.pid)
+    wait_until(lambda: processes.nodes(command.pid) or not command.running, 10)
+    nodes = processes.nodes(command.pid)
     job.rng.shuffle(nodes)
     return nodes[:1]
 

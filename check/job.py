@@ -52,10 +52,11 @@ class Command:
 
     def _wait(self, job):
         status = self._process.wait()
+        ended = time.time()
         # Only success is followed up, on the host's own mount: others may be cut off from it.
         test = [*job.site.prefix(self.host), "test", "-d", job.output]
         there = status == 0 and subprocess.call(list(map(str, test))) == 0
-        self._record.add("exit", command=self.number, status=status, output=there)
+        self._record.add("exit", t=ended, command=self.number, status=status, output=there)
         self.running = False
 
 
@@ -71,7 +72,7 @@ class Job:
         self.storage_lock = threading.Lock()
 
     def launch(self, beside=False):
-        """Starts the job on a new shape of cluster; `beside` one that is running, on other ports."""
+        """Starts the job on a new shape of cluster; `beside` a running one, on other ports."""
         rng = self.rng
         count = rng.choice([1, 2, 3, 3, 4, 4])
         common = [*self.workload.arguments, "--output", self.output]

@@ -20,6 +20,15 @@ def children(pid):
     return sorted(int(child) for listed in lists for child in listed.split())
 
 
+def is_logstep(pid):
+    return read(f"/proc/{pid}/comm") == b"logstep\n"
+
+
+def nodes(host):
+    """A host's nodes. Until it has started, its children are those of the rig's script."""
+    return list(filter(is_logstep, children(host)))
+
+
 def family(pid):
     return [pid] + [member for child in children(pid) for member in family(child)]
 

@@ -52,14 +52,13 @@ class Watch:
 
     def _processes(self):
         for command in self._job.running():
-            nodes = processes.children(command.pid)
+            nodes = processes.nodes(command.pid)
             mib = max(map(processes.private_mib, nodes), default=0)
             if mib > self._peak_mib:
                 self._peak_mib = mib
                 self._job.record.add("memory", command=command.number, mib=mib)
-            for pid in [command.pid, *nodes]:
-                if processes.read(f"/proc/{pid}/comm") == b"logstep\n":
-                    self._written |= processes.files_being_written(pid)
+            for pid in filter(processes.is_logstep, [command.pid, *nodes]):
+                self._written |= processes.files_being_written(pid)
 
     def finish(self):
         """Takes a last look at everything."""
@@ -70,6 +69,6 @@ class Watch:
         self.output()
         job = self._job
         written = self._written | set(map(str, [*job.home.iterdir(), *job.site.shared.iterdir()]))
-        state = [str(path.relative_to(job.state)) for path in job.state.rglob("*") if path.is_file()]
+        state = [str(p.relative_to(job.state)) for p in job.state.rglob("*") if p.is_file()]
         report = json.loads(processes.read(job.state / "report.json") or "{}")
         job.record.add("files", written=sorted(written), state=state, report=list(report))

@@ -11,6 +11,7 @@
 //! [`poll_effect`]: Director::poll_effect
 //! [`handle_outcome`]: Director::handle_outcome
 
+mod ages;
 mod crew;
 mod cuts;
 mod dealer;
@@ -68,8 +69,8 @@ pub struct Director {
     awaiting_outcome: bool,
     commands: Vec<Command>,
     phase: Phase,
-    /// When the last wave started.
-    last_wave: Duration,
+    /// When this epoch's last wave started.
+    last_wave: Option<Duration>,
     /// The parts of the last wave, which are too fresh to need reading again.
     fresh_parts: usize,
     repairs: u32,
@@ -150,7 +151,7 @@ impl Director {
             awaiting_outcome: false,
             commands: Vec::new(),
             phase: Phase::default(),
-            last_wave: Duration::ZERO,
+            last_wave: None,
             fresh_parts: 0,
             repairs: 0,
             fullest: 0,
@@ -292,7 +293,7 @@ impl Director {
             Work::AwaitingSave(..) => true,
             _ => false,
         };
-        let due = self.dealer.oldest_held().is_some_and(|since| now - since >= self.save_every);
+        let due = self.dealer.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
         if !held.is_empty() && (needed || due || self.ending.is_some()) {
             (self.save, self.save_is_void) = (Some((held.clone(), Answer::default())), false);
             self.commands.push(Command::Save(self.phase.advance()));
@@ -340,7 +341,7 @@ impl Director {
                         now,
                     );
                     self.commands.push(Command::Step(step));
-                    (self.work, self.last_wave) = (Work::Wave(Box::new(wave)), now);
+                    (self.work, self.last_wave) = (Work::Wave(Box::new(wave)), Some(now));
                 }
             }
             unchanged => self.work = unchanged,
@@ -350,10 +351,14 @@ impl Director {
     /// The groups to reduce now, if any.
     fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
         let (shape, done) = (self.ledger.shape(), self.dealer.done());
+        let since_a_wave = match self.last_wave {
+            Some(start) => now - start,
+            None => now.max(self.dealer.longest_wait(now).unwrap_or_default()),
+        };
         // Waves cost little but their files, and a group reduced in time need never be saved.
         let time_for_one = done.covers(&shape.tasks())
             || self.fullest >= CROWDED
-            || now - self.last_wave >= self.save_every / 4;
+            || since_a_wave >= self.save_every / 4;
         shape.stages().find_map(|stage| {
             if let Some((group, _)) = self.ledger.open(stage) {
                 return Some((stage, group.into()));

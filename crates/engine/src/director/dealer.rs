@@ -2,11 +2,11 @@
 //!
 //! It knows sets of tasks, never who has which. That is known only along the tree, for one tick.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{mem, time::Duration};
 
 use logstep_store::ranges::RangeSet;
 
-use super::Crew;
+use super::{Crew, ages::Ages};
 use crate::protocol::{
     orders::{Deal, Pace, Supply},
     report::{Claims, Demand},
@@ -17,8 +17,8 @@ pub struct Dealer {
     saved: RangeSet,
     /// Accepted, and in nodes' hands only.
     held: RangeSet,
-    /// When tasks were accepted, oldest first. The first entry has one that is still held.
-    ages: VecDeque<(Duration, RangeSet)>,
+    /// Of the held tasks.
+    ages: Ages,
     /// To be dealt.
     pending: RangeSet,
     /// Tasks of which more than one attempt may be under way.
@@ -39,7 +39,7 @@ impl Dealer {
             pending: all.minus(&saved),
             saved,
             held: RangeSet::default(),
-            ages: VecDeque::new(),
+            ages: Ages::default(),
             contested: RangeSet::default(),
             seconded: Default::default(),
             accepted: RangeSet::default(),
@@ -59,23 +59,16 @@ impl Dealer {
         &self.held
     }
 
-    /// When the oldest unsaved task was accepted.
-    pub fn oldest_held(&self) -> Option<Duration> {
-        self.ages.front().map(|(since, _)| *since)
+    /// How long the oldest unsaved task has waited, in this epoch and earlier ones.
+    pub fn longest_wait(&self, now: Duration) -> Option<Duration> {
+        self.ages.oldest(now).map(|(_, waited)| waited)
     }
 
     pub fn handle_claims(&mut self, claims: Claims, now: Duration) {
         self.let_go(&claims.lost);
         self.accepted = claims.finished.minus(&self.done());
         self.held.add(&self.accepted);
-        match self.ages.back_mut() {
-            _ if self.accepted.is_empty() => {}
-            // A coarse clock keeps this list short.
-            Some((since, tasks)) if now - *since < Duration::from_millis(250) => {
-                tasks.add(&self.accepted)
-            }
-            _ => self.ages.push_back((now, self.accepted.clone())),
-        }
+        self.ages.add(&self.accepted, claims.waited, now);
 
         self.contested.add(&claims.inherited);
         self.pending.remove(&claims.inherited);
@@ -150,6 +143,6 @@ impl Dealer {
 
     fn let_go(&mut self, tasks: &RangeSet) {
         self.held.remove(tasks);
-        while self.ages.pop_front_if(|(_, tasks)| !tasks.meets(&self.held)).is_some() {}
+        self.ages.prune(|tasks| tasks.meets(&self.held));
     }
 }

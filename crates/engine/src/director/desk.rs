@@ -10,6 +10,7 @@ use std::{mem, time::Duration};
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
+use super::ages::Ages;
 use crate::protocol::{
     orders::{Deal, Pace, Supply},
     report::{Claims, Demand},
@@ -35,6 +36,8 @@ pub struct Desk {
     claimed: RangeSet,
     /// Accepted, and not yet saved.
     held: RangeSet,
+    /// Of those three.
+    ages: Ages,
     /// For the next report.
     news: Claims,
     /// Tasks, and their seconds, with the older ones fading.
@@ -76,6 +79,7 @@ impl Desk {
             finished: RangeSet::default(),
             claimed: RangeSet::default(),
             held: RangeSet::default(),
+            ages: Ages::default(),
             news: Claims::default(),
             timed: (0.0, 0.0),
             pace: Pace::default(),
@@ -126,6 +130,8 @@ impl Desk {
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
         (self.claimed, self.last_claims) = (mem::take(&mut self.finished), now);
+        self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
+        let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let usual = self.pace.task_time;
         let slow = usual.zip(self.task_time()).is_some_and(|(usual, own)| own > 4 * usual);
         let excused = slow && self.pace.slow_excused;
@@ -138,6 +144,7 @@ impl Desk {
         let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
         Claims {
             finished: self.claimed.clone(),
+            waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
             overdue: self
                 .running
                 .iter()
@@ -231,6 +238,7 @@ impl Desk {
         let known = self.finished.plus(&self.claimed).plus(&self.held);
         let kept = done.minus(&revoked).minus(&known);
         self.finished.add(&kept);
+        self.ages.add(&kept, Duration::ZERO, now);
         kept
     }
 

@@ -123,6 +123,15 @@ fn a_save_is_announced_only_once_it_is_durable() {
 }
 
 #[test]
+fn time_spent_unsaved_in_earlier_epochs_counts_towards_a_save() {
+    let mut bench = Bench::new(1);
+    let claims = Claims { finished: (0..5).into(), waited: SAVE_EVERY / 2, ..Claims::default() };
+    assert!(!orders_a_save(&bench.claim(claims)));
+    bench.now += SAVE_EVERY / 2;
+    assert!(orders_a_save(&bench.tick(Report::default())));
+}
+
+#[test]
 fn a_save_of_other_tasks_than_were_accepted_halts_the_job() {
     let mut bench = Bench::new(1);
     bench.finish(0..5);

@@ -40,6 +40,8 @@ pub struct Report {
 pub struct Claims {
     /// Finished tasks, whose pairs count only if the leader accepts them.
     pub finished: RangeSet,
+    /// How long ago the oldest of them was finished, which may be several epochs.
+    pub waited: Duration,
     /// Tasks still running from an earlier epoch. Only an epoch's first report has any.
     pub inherited: RangeSet,
     /// Tasks that were dealt, and are given back.
@@ -141,6 +143,7 @@ impl Report {
 impl Claims {
     fn add(&mut self, other: Self) {
         self.finished.add(&other.finished);
+        self.waited = self.waited.max(other.waited);
         self.inherited.add(&other.inherited);
         self.returned.add(&other.returned);
         self.lost.add(&other.lost);

@@ -43,6 +43,22 @@ fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back(
 }
 
 #[test]
+fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
+    let (mut desk, seconds) = (Desk::new(1, LEASE), Duration::from_secs);
+    tick(&mut desk, dealing(0..2));
+    for finished in [seconds(1), seconds(5)] {
+        let batch = desk.poll_batch(NOW).unwrap();
+        desk.handle_batch_end(batch.id, &batch.tasks, finished);
+    }
+    tick(&mut desk, Deal { accepted: (0..2).into(), ..Deal::default() });
+    desk.handle_saved(&0.into());
+    for now in [20, 40] {
+        desk.handle_epoch();
+        assert_eq!(desk.poll_claims(Rank(0), true, seconds(now)).waited, seconds(now - 5));
+    }
+}
+
+#[test]
 fn of_two_attempts_on_one_node_only_the_first_is_kept() {
     let mut desk = Desk::new(2, LEASE);
     tick(&mut desk, dealing(7..8));

@@ -1,0 +1,43 @@
+//! How long finished tasks have waited to be saved.
+//!
+//! The leader's count ends with its epoch, so nodes keep their own and hand it to the next leader.
+//! Otherwise a job whose epochs are shorter than `--save-every` would never save.
+
+use std::{collections::VecDeque, time::Duration};
+
+use logstep_store::ranges::RangeSet;
+
+/// A coarse clock keeps the list short.
+const GRAIN: Duration = Duration::from_millis(250);
+
+/// Sets of tasks, oldest first.
+#[derive(Default)]
+pub struct Ages(VecDeque<Entry>);
+
+struct Entry {
+    tasks: RangeSet,
+    added: Duration,
+    /// How long they had waited by then.
+    waited: Duration,
+}
+
+impl Ages {
+    pub fn add(&mut self, tasks: &RangeSet, waited: Duration, now: Duration) {
+        match self.0.back_mut() {
+            _ if tasks.is_empty() => {}
+            Some(last) if now < last.added + GRAIN => last.tasks.add(tasks),
+            _ => self.0.push_back(Entry { tasks: tasks.clone(), added: now, waited }),
+        }
+    }
+
+    /// Drops the oldest sets, up to one that `still_waits`.
+    pub fn prune(&mut self, still_waits: impl Fn(&RangeSet) -> bool) {
+        while self.0.pop_front_if(|entry| !still_waits(&entry.tasks)).is_some() {}
+    }
+
+    /// The oldest set, and how long it has waited.
+    pub fn oldest(&self, now: Duration) -> Option<(&RangeSet, Duration)> {
+        let Entry { tasks, added, waited } = self.0.front()?;
+        Some((tasks, waited.saturating_add(now.saturating_sub(*added))))
+    }
+}

@@ -18,6 +18,7 @@ pub mod registrar;
 pub(crate) mod secret;
 mod signals;
 mod start;
+mod vigil;
 
 use std::{
     path::Path,

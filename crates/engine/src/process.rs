@@ -1,9 +1,9 @@
-//! Ends the processes that a job has started.
+//! Examines and ends the processes that a job has started.
 //!
 //! They stay in the command's process group, so that whoever signals the group reaches them all.
 //! The price is that one family of them has to be found through `/proc`.
 
-use std::{collections::HashSet, fs};
+use std::{collections::HashSet, fs, path::Path};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
@@ -51,9 +51,22 @@ pub(crate) fn variable(pid: u32, name: &str) -> Option<String> {
     all.split(|&byte| byte == 0).find_map(value).map(str::to_owned)
 }
 
-/// Whether a process's main thread is waiting for a core or for a device.
-pub(crate) fn is_held_up(pid: u32) -> bool {
-    matches!(status(pid), Some(('R' | 'D', _)))
+/// What the kernel knows of a process's health.
+pub(crate) struct Vitals {
+    /// Whether it is waiting for a core or for a device. Any thread counts, since it may hold a
+    /// lock that the main thread needs.
+    pub is_held_up: bool,
+    /// How often its main thread has gone to sleep.
+    pub naps: u64,
+}
+
+/// `None` if the process is gone.
+pub(crate) fn vitals(pid: u32) -> Option<Vitals> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let mut states = threads.filter_map(|thread| state_and_parent(&thread.path()));
+    let is_held_up = states.any(|(state, _)| matches!(state, 'R' | 'D'));
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Some(Vitals { is_held_up, naps: field(&status, "voluntary_ctxt_switches:")?.parse().ok()? })
 }
 
 /// Whether a process of this program has been killed, but has yet to close its files.
@@ -61,7 +74,7 @@ pub(crate) fn has_dying_namesake() -> bool {
     let name = fs::read_to_string("/proc/self/comm").unwrap_or_default();
     let is_dying = |entry: fs::DirEntry| {
         let status = fs::read_to_string(entry.path().join("status")).ok()?;
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        let field = |name| field(&status, name);
         let pending = u64::from_str_radix(field("ShdPnd:")?, 16).ok()?;
         let killed = pending & 1 << (Signal::KILL.as_raw() - 1) != 0;
         let dead = field("State:")?.starts_with('Z') && field("Threads:")? == "1";
@@ -107,13 +120,18 @@ fn signal(pid: u32, signal: Signal) {
 fn parents() -> impl Iterator<Item = (u32, u32)> {
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(|entry| {
         let pid = entry.file_name().to_str()?.parse().ok()?;
-        Some((pid, status(pid)?.1))
+        Some((pid, state_and_parent(&entry.path())?.1))
     })
 }
 
-/// A process's state, and its parent.
-fn status(pid: u32) -> Option<(char, u32)> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+/// One line of a `/proc/PID/status`.
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
+/// Of the process or thread with this folder in `/proc`.
+fn state_and_parent(folder: &Path) -> Option<(char, u32)> {
+    let stat = fs::read(folder.join("stat")).ok()?;
     // The name, in brackets, may hold anything. The state and the parent follow it.
     let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
     let mut fields = fields.split_whitespace();

@@ -25,7 +25,7 @@ use tokio::{
     time::{MissedTickBehavior, interval},
 };
 
-use super::{failure, nodes::alive_period, pipe, signals::StopSignals, start::listen};
+use super::{failure, pipe, signals::StopSignals, start::listen, vigil::alive_period};
 use crate::{
     ClusterOptions, allocator, process,
     protocol::local::{Ending, ToHost, ToNode, Welcome},

@@ -25,10 +25,11 @@ use super::{
     files::Files,
     herald::Herald,
     janitor::{Chore, Janitor, Truce},
-    nodes::{NodeEvent, Nodes, alive_period},
+    nodes::{NodeEvent, Nodes},
     peers::{LinkId, Peers},
     registrar::Opened,
     signals::{Stop, StopSignals},
+    vigil::alive_period,
 };
 use crate::protocol::{
     local::{Ending, ToHost, ToNode, Welcome},

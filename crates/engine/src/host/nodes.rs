@@ -20,6 +20,7 @@ use super::{
     event_loop::{Event, Events},
     janitor::{Chore, Janitor},
     pipe::{self, Frame},
+    vigil::{Vigil, alive_period},
 };
 use crate::{
     process,
@@ -35,8 +36,6 @@ const MAX_RESTARTS: u32 = 8;
 const LONG_LIFE: Duration = Duration::from_secs(600);
 /// How long the job waits for a replacement, so that one new epoch does instead of two.
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
-/// How much longer a node may be silent if it is waiting for a core or for storage.
-const STARVED_FACTOR: u32 = 30;
 
 pub(super) enum NodeEvent {
     Started { pid: u32, channel: net::UnixStream },
@@ -67,7 +66,7 @@ struct Process {
     slot: u32,
     crashes: u32,
     born: Duration,
-    last_heard: Duration,
+    vigil: Vigil,
     pid: Option<u32>,
     outbox: Option<UnboundedSender<Frame>>,
     stage: Stage,
@@ -88,11 +87,6 @@ enum Stage {
     Silent,
     /// Killed through no fault of its own.
     Retired,
-}
-
-/// How often a node says that it is alive, and its host checks.
-pub(super) fn alive_period(suspect_after: Duration) -> Duration {
-    (suspect_after / 8).min(Duration::from_millis(500))
 }
 
 impl Nodes {
@@ -125,7 +119,7 @@ impl Nodes {
     /// Returns what concerns the rest of the host. An error ends this host.
     pub fn handle(&mut self, serial: u32, event: NodeEvent) -> Result<Option<ToHost>> {
         let Some(process) = self.processes.get_mut(&serial) else { return Ok(None) };
-        process.last_heard = self.now;
+        process.vigil.handle_word(self.now);
         match (event, process.stage) {
             (NodeEvent::Started { pid, channel }, _) => {
                 let (outbox, frames) = unbounded_channel();
@@ -157,18 +151,20 @@ impl Nodes {
         Ok(None)
     }
 
-    /// Kills the nodes that have fallen silent. To be called every [`alive_period`].
+    /// Kills the nodes that have hung. To be called every [`alive_period`].
     pub fn watch(&mut self) {
         let was_replacing = self.is_replacing();
         self.now += alive_period(self.suspect_after);
         self.changed |= was_replacing != self.is_replacing();
-        let is_silent = |process: &Process| {
-            let silence = self.now - process.last_heard;
-            let starved =
-                |pid| silence <= STARVED_FACTOR * self.suspect_after && process::is_held_up(pid);
-            silence > self.suspect_after && process.pid.is_some_and(|pid| !starved(pid))
-        };
-        for serial in self.serials(|process| process.is_alive() && is_silent(process)) {
+        let mut hung = Vec::new();
+        for (&serial, process) in &mut self.processes {
+            if let Some(pid) = process.pid.filter(|_| process.is_alive())
+                && process.vigil.has_hung(self.now, || process::vitals(pid))
+            {
+                hung.push(serial);
+            }
+        }
+        for serial in hung {
             self.kill(serial, Stage::Silent);
         }
     }
@@ -232,7 +228,7 @@ impl Nodes {
             slot,
             crashes,
             born: self.now,
-            last_heard: self.now,
+            vigil: Vigil::new(self.now, self.suspect_after),
             pid: None,
             outbox: None,
             stage: Stage::Starting,

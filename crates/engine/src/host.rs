@@ -15,6 +15,7 @@ mod nodes;
 mod peers;
 mod pipe;
 pub mod registrar;
+mod roll_call;
 pub(crate) mod secret;
 mod signals;
 mod start;

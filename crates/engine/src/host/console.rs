@@ -3,7 +3,7 @@
 //! A thread does the writing, because a log lies on the file system that may stall.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::VecDeque,
     io::{self, IsTerminal, Write},
     sync::mpsc,
     thread,
@@ -11,7 +11,6 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use logstep_collective::view::{Host, View};
 use tokio::sync::oneshot;
 
 use super::clerk::LAST_WAIT;
@@ -22,7 +21,6 @@ const FIRST_GAP: Duration = Duration::from_secs(2);
 const LAST_GAP: Duration = Duration::from_secs(60);
 /// The rate is that of about this much of the past.
 const WINDOW: Duration = Duration::from_secs(120);
-const HOSTS_NAMED: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct Console {
@@ -83,22 +81,6 @@ impl Console {
     }
 }
 
-/// Says who is in a view, and how that differs from the one before it in the launch.
-pub(super) fn describe_epoch(before: Option<&View>, view: &View) -> String {
-    let (nodes, hosts) = (count(view.node_count(), "node"), count(view.hosts.len(), "host"));
-    let mut line = format!("epoch {}: {nodes} on {hosts}", view.epoch);
-    if let Some(before) = before {
-        let changes = [("lost", only_in(before, view)), ("joined by", only_in(view, before))];
-        for (verb, names) in changes.into_iter().filter(|(_, names)| !names.is_empty()) {
-            line += &format!("; {verb} {}", names[..names.len().min(HOSTS_NAMED)].join(", "));
-            if names.len() > HOSTS_NAMED {
-                line += &format!(" and {} more", names.len() - HOSTS_NAMED);
-            }
-        }
-    }
-    line
-}
-
 impl Screen {
     fn show(&mut self, note: Note) {
         match note {
@@ -147,21 +129,4 @@ impl Screen {
         let left = humantime::format_duration(Duration::from_secs(seconds));
         format!(", {rate:.*} a second, about {left} left", if rate < 10.0 { 2 } else { 0 })
     }
-}
-
-/// The hosts, or parts of hosts, that the other view lacks.
-fn only_in(view: &View, other: &View) -> Vec<String> {
-    let known: HashSet<_> = other.node_ids().map(|id| (id.host, id.serial)).collect();
-    let name = |host: &Host| {
-        let missing = host.nodes.iter().filter(|node| !known.contains(&(host.id, node.serial)));
-        match missing.count() {
-            0 => None,
-            nodes => Some(format!("{} of {}", count(nodes, "node"), host.address.ip())),
-        }
-    };
-    view.hosts.iter().filter_map(name).collect()
-}
-
-fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

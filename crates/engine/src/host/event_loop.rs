@@ -28,6 +28,7 @@ use super::{
     nodes::{NodeEvent, Nodes},
     peers::{LinkId, Peers},
     registrar::Opened,
+    roll_call::RollCall,
     signals::{Stop, StopSignals},
     vigil::alive_period,
 };
@@ -58,6 +59,7 @@ pub(super) struct Parts {
     pub switchboard: Switchboard,
     pub welcome: Welcome,
     pub nodes: u32,
+    pub roll_call: RollCall,
 }
 
 pub(super) struct EventLoop {
@@ -85,7 +87,17 @@ type Flow = ControlFlow<Ending>;
 
 impl EventLoop {
     pub fn new(parts: Parts) -> Result<Self> {
-        let Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes } = parts;
+        let Parts {
+            work,
+            config,
+            sighting,
+            registry,
+            truce,
+            switchboard,
+            welcome,
+            nodes,
+            roll_call,
+        } = parts;
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
         let console = Console::start(work.options().quiet)?;
@@ -105,7 +117,7 @@ impl EventLoop {
             peers: Peers::start(switchboard.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(nodes, welcome, patience, janitor.clone(), sender, console.clone()),
             files: Files::new(Arc::clone(&work), id, switchboard),
-            herald: Herald::new(console.clone(), patience),
+            herald: Herald::new(console.clone(), roll_call, patience),
             janitor,
             console,
             work,

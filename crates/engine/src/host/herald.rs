@@ -7,11 +7,7 @@ use std::{
 
 use logstep_collective::membership::Waiting;
 
-use super::{
-    console::{Console, describe_epoch},
-    registrar::Opened,
-    unix_ms,
-};
+use super::{console::Console, registrar::Opened, roll_call::RollCall, unix_ms};
 use crate::protocol::{progress::Progress, pulse::Pulse, waiting};
 
 /// A shorter wait is not worth a line.
@@ -19,6 +15,7 @@ const NOTABLE_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) struct Herald {
     console: Console,
+    roll_call: RollCall,
     suspect_after: Duration,
     /// Set while this host leads.
     pulse: Option<Pulse>,
@@ -34,10 +31,18 @@ struct Wait {
 }
 
 impl Herald {
-    pub fn new(console: Console, suspect_after: Duration) -> Self {
+    pub fn new(console: Console, roll_call: RollCall, suspect_after: Duration) -> Self {
         // A launch that starts at once has no wait to tell of.
         let next_pulse = Instant::now() + Pulse::PERIOD / 4;
-        Self { console, suspect_after, pulse: None, next_pulse, announced_phases: 0, wait: None }
+        Self {
+            console,
+            roll_call,
+            suspect_after,
+            pulse: None,
+            next_pulse,
+            announced_phases: 0,
+            wait: None,
+        }
     }
 
     pub fn is_leading(&self) -> bool {
@@ -47,7 +52,7 @@ impl Herald {
     /// This host leads an epoch, which follows `before`.
     pub fn lead(&mut self, before: Option<&Opened>, Opened { opening, position }: &Opened) {
         let before = before.filter(|before| before.opening.launch.id == opening.launch.id);
-        self.console.say(describe_epoch(before.map(AsRef::as_ref), &opening.view));
+        self.console.say(self.roll_call.describe(before.map(AsRef::as_ref), &opening.view));
         self.next_pulse = Instant::now();
         self.pulse = Some(Pulse {
             beat: 0,

@@ -22,6 +22,7 @@ use super::{
     event_loop::{EventLoop, Parts},
     janitor::Truce,
     registrar::Opened,
+    roll_call::RollCall,
     secret,
     signals::StopSignals,
 };
@@ -79,7 +80,9 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
         memory_bytes: placement.memory_bytes,
     };
     let nodes = placement.nodes;
-    let parts = Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes };
+    let roll_call = RollCall::new(placement.roster.into_iter().zip(placement.names));
+    let parts =
+        Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes, roll_call };
     Ok(EventLoop::new(parts)?.run(signals).await)
 }
 

@@ -172,3 +172,17 @@ fn real_reads_give_all_14_true_snps_and_only_bcftools_two_deletions_besides() {
         assert_eq!(calls, truth, "{caller}");
     }
 }
+
+#[test]
+fn the_demo_finds_its_variants_and_may_be_run_again() {
+    let _turn = machine::take_turn(8);
+    let job = Job::new();
+    for _ in 0..2 {
+        let printed =
+            job.sh("logstep demo --nodes 2 && test -s logstep-demo/calls.state/report.html");
+        let snps = printed.lines().find_map(|line| line.strip_prefix("SNPs")).unwrap();
+        let mut percents =
+            snps.split('%').take(3).map(|score| score.trim().parse::<f64>().unwrap());
+        assert!(percents.all(|percent| percent > 99.0), "{printed}");
+    }
+}

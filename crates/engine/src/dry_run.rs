@@ -65,13 +65,16 @@ pub fn run(assignment: &Assignment) -> Result<()> {
     let [input, shared, wave, kept, free, memory, a_host] =
         [input, shared_bytes, wave, kept, free, memory, a_host].map(format_size);
     let (tasks, save_every) = (plan.tasks, humantime::format_duration(options.save_every));
-    let (rounds, radices) = (topology.rounds(), topology.plan_for(u64::MAX));
+    let shuffle = match (topology.rounds(), topology.plan_for(u64::MAX)) {
+        (0, _) => "none, with one node".to_owned(),
+        (rounds, radices) => format!("rounds: {rounds} ({radices}); peers a node: at most {peers}"),
+    };
     let rows = [
         ("input", format!("{input}, and {shared} of shared files")),
         ("tasks", format!("{tasks}, of which {} are saved; groups: {groups}", saved.saved_tasks)),
         ("nodes", format!("{nodes}; hosts: {hosts}; threads a node: {threads}")),
         ("memory", format!("{memory} a node, and up to {a_host} a host")),
-        ("shuffle", format!("rounds: {rounds} ({radices}); peers a node: at most {peers}")),
+        ("shuffle", shuffle),
         (
             "phases",
             format!("about {waves}, of up to {wave} each, and at least one every {save_every}"),

@@ -119,6 +119,7 @@ impl fmt::Display for Status {
         };
         let saved = match self.epoch {
             0 => "nothing: the job has not been planned yet".to_owned(),
+            _ if self.saved_phases == 0 => format!("{saved_tasks} of {total_tasks} tasks"),
             _ => format!("{saved_tasks} of {total_tasks} tasks, as of phase {}", self.saved_phases),
         };
         let unsaved = self.done_tasks.saturating_sub(*saved_tasks);

@@ -25,6 +25,7 @@ pub struct Args {
 #[derive(Subcommand)]
 enum Benchmark {
     /// Time an exchange from every node to every node
+    #[command(after_help = "Example:\n  logstep bench shuffle --nodes 64 --bytes-per-pair 1KiB")]
     Shuffle {
         /// What each node sends to each. A comma-separated list gives a line for each size
         #[arg(long, value_name = "SIZE", required = true, value_delimiter = ',', value_parser = parse_size)]

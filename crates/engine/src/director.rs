@@ -293,7 +293,12 @@ impl Director {
             Work::AwaitingSave(..) => true,
             _ => false,
         };
-        let due = self.dealer.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
+        // A wave that has just started will save most of it at a fraction of the size.
+        let spared = matches!(&self.work, Work::Wave(wave) if wave.frees_memory())
+            && !self.ledger.shape().is_last(Stage::FIRST)
+            && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);
+        let due =
+            !spared && self.dealer.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
         if !held.is_empty() && (needed || due || self.ending.is_some()) {
             (self.save, self.save_is_void) = (Some((held.clone(), Answer::default())), false);
             self.commands.push(Command::Save(self.phase.advance()));

@@ -33,4 +33,19 @@ output. Now only the dead node's are killed.
 - The first socket count took the pipes between a command and its own children for links.
 - The first held mapper found its place in line by counting the lines in a file that others were still appending to.
 
-**Not covered here.** A power cut of the file server, and time limits on recovery: no test depends on speed.
+**A second look at those changes,** by someone who wrote neither them nor the engine. A test that is changed after it
+fails must be as strict as before.
+
+- *Memory (bf6ee29): stricter.* The limit and the jobs are the same. Nothing is subtracted any more, every process
+  that was waited for counts, and the figure must be at least 0.9 of the nodes' own, so it cannot miss them.
+- *Sockets (bf6ee29): it was looser, and is mended in faf517e.* It took one socket for each node off the command's
+  count without looking at them. Had the pipes stopped being sockets, a link to every node would have passed. Now only
+  sockets that the kernel lists as Unix sockets are excused. A node's count was never touched.
+- *The held mapper's place, and the background child's blank line: sound.* The first versions were never committed, so
+  only today's could be judged. The place is now the number of the mapper's own line, which later lines cannot change.
+  The background child passes its input on untouched, and the output is compared byte for byte. We killed such
+  children by hand, as the host once did: the job exited with 0 and 11,000 of 16,000 lines, which that comparison sees.
+- bf6ee29 also dropped a check that no node died from a stranger's bytes. The test still ends by checking that the
+  epoch is unchanged, which a death would fail.
+
+**Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.

@@ -87,5 +87,4 @@ With `--memory 32MiB`, 1,024 nodes connected in 0.2 s and exchanged 16 B, 256 B 
 1.2 s. 2,048 nodes, on 207,000 sockets, took 1.6 s, and then 1.5, 1.5 and 9.7 s.
 
 **One of three launches of 2,048 nodes failed**, at a load of about 1,000, with a link reset from a node whose own fate
-went unreported. The kernel counted no TCP timeout. The likeliest cause is that the starved host took the node for
-silent and killed it, but that is a guess. The benchmark now holds back such echoes, so that the cause is what it prints.
+went unreported. [Many nodes on one machine](many-on-one-machine.md) has the likely cause, and its cure.

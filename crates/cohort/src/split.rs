@@ -67,7 +67,8 @@ pub fn run(options: &Options) -> Result<Pieces> {
 
 impl fmt::Display for Pieces {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} tasks, listed in {}", self.tasks, self.sheet.display())
+        let plural = if self.tasks == 1 { "" } else { "s" };
+        write!(f, "{} task{plural}, listed in {}", self.tasks, self.sheet.display())
     }
 }
 

@@ -1,7 +1,7 @@
 //! From the command line to a running host.
 
 use std::{
-    io::ErrorKind,
+    io::{self, ErrorKind, IsTerminal},
     net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
@@ -65,6 +65,10 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
         _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
     };
     let Some(Findings { registry, sighting, placement, secret }) = findings else {
+        // Not in a log, where every host of a large job would say so.
+        if io::stderr().is_terminal() && !work.options().quiet {
+            eprintln!("logstep: this job is complete already");
+        }
         return Ok(Ending::Complete);
     };
 

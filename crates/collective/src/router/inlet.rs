@@ -50,12 +50,13 @@ impl Inlet {
         if self.ended {
             return Err("data after the end of its stream");
         }
-        self.credit = self.credit.checked_sub(data.len()).ok_or("more than its credit")?;
-        self.check(data, to)?;
-        if last && self.lacking > 0 {
+        let credit = self.credit.checked_sub(data.len()).ok_or("more than its credit")?;
+        let lacking = self.check(data, to)?;
+        if last && lacking > 0 {
             return Err("a stream that ends inside a block");
         }
-        self.ended = last;
+        // Only now, or a refused frame would leave the next to be checked at the wrong offsets.
+        (self.credit, self.lacking, self.ended) = (credit, lacking, last);
 
         let rest = if self.backlog_bytes() == 0 { self.pass_on(data, to) } else { data };
         if !rest.is_empty() {
@@ -94,16 +95,17 @@ impl Inlet {
     }
 
     /// Reads the heads on arrival, so that nothing can go wrong later, in another peer's turn.
-    fn check(&mut self, mut data: &[u8], switch: &Switch) -> Result<(), Fault> {
-        while let Some(next) = data.get(self.lacking..).filter(|next| !next.is_empty()) {
+    /// Returns the bytes that the last block lacks.
+    fn check(&self, mut data: &[u8], switch: &Switch) -> Result<usize, Fault> {
+        let mut lacking = self.lacking;
+        while let Some(next) = data.get(lacking..).filter(|next| !next.is_empty()) {
             let (head, rest) = BlockHead::decode(next).ok_or("a torn head of a block")?;
             if !switch.can_route(head, self.link.1) {
                 return Err("a block that does not belong on its link");
             }
-            (self.lacking, data) = (head.bytes, rest);
+            (lacking, data) = (head.bytes, rest);
         }
-        self.lacking -= data.len();
-        Ok(())
+        Ok(lacking - data.len())
     }
 
     /// Returns what could not be passed on.

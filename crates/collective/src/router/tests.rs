@@ -190,6 +190,21 @@ fn hostile_frame() -> impl Strategy<Value = Vec<u8>> {
 }
 
 #[test]
+fn a_refused_frame_does_not_let_the_next_one_through_unchecked() {
+    let topology = Topology::new(&[3, 2, 3], &"3x2".parse().unwrap(), 1 << 15).unwrap();
+    let mut router = Router::new(Arc::new(topology), Rank(3));
+    router.begin(0).unwrap();
+    let frame = FrameHead { exchange: 0, plan: 0, stage: Stage(1), last: false, credit_bytes: 0 };
+    let block = |bytes| BlockHead { origin: Rank(0), destination: Rank(3), bytes }.encode();
+    let (frame, empty) = (frame.encode(), block(0));
+    let half_sound = [&frame[..], &block(22), &[0; 22], &empty].concat();
+    for frame in [half_sound, [&frame[..], &empty].concat()] {
+        let violation = router.handle_frame(Rank(0), &frame).unwrap_err();
+        assert_eq!(violation.what, "a block that does not belong on its link");
+    }
+}
+
+#[test]
 fn a_small_exchange_is_one_message_a_link() {
     let topology = Topology::new(&[4; 25], &"4x5x5".parse().unwrap(), 4 << 20).unwrap();
     let blocks = || (0..100).map(|rank| Block { peer: Rank(rank), bytes: vec![7; 16] }).collect();

@@ -71,8 +71,6 @@ pub struct Director {
     phase: Phase,
     /// When this epoch's last wave started.
     last_wave: Option<Duration>,
-    /// The parts of the last wave, which are too fresh to need reading again.
-    fresh_parts: usize,
     repairs: u32,
     fullest: u8,
     loading: u32,
@@ -97,8 +95,6 @@ pub enum Effect {
         phase: Phase,
         /// All parts, in key order.
         parts: Vec<SavedPart>,
-        /// How many at the end were written just now.
-        fresh: usize,
     },
     /// Append the record that decides the output, and put it in place. This ends the job.
     Seal {
@@ -152,7 +148,6 @@ impl Director {
             commands: Vec::new(),
             phase: Phase::default(),
             last_wave: None,
-            fresh_parts: 0,
             repairs: 0,
             fullest: 0,
             loading: 0,
@@ -230,7 +225,7 @@ impl Director {
         match (outcome, &self.work) {
             (Outcome::Committed, _) => self.settle(),
             (Outcome::Staged(chores), &Work::Staging(phase)) => {
-                let chores = self.crew.spread(chores);
+                let chores = self.crew.assign(chores);
                 self.commands.push(Command::Step(Step::Assemble { phase, chores }));
                 self.work = Work::Assembling(Box::default());
             }
@@ -332,7 +327,7 @@ impl Director {
             }
             Work::Nothing if self.ledger.is_finished() => {
                 let (phase, parts) = (self.phase.advance(), self.ledger.parts().to_vec());
-                self.effect = Some(Effect::Stage { phase, parts, fresh: self.fresh_parts });
+                self.effect = Some(Effect::Stage { phase, parts });
                 self.work = Work::Staging(phase);
             }
             Work::Nothing if self.ending.is_none() => {
@@ -400,7 +395,6 @@ impl Director {
                         self.work = Work::Wave(wave);
                     }
                     Next::Commit(reduced) => {
-                        self.fresh_parts = reduced.parts.len();
                         let change = Change::Reduced(reduced);
                         if wave.is_partial() {
                             self.work = Work::AwaitingSave(change, wave.unsaved().clone());

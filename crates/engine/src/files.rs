@@ -105,8 +105,8 @@ pub fn litter(view: &View, saved: &BTreeSet<String>) -> impl Fn(&str) -> bool {
     move |name| {
         let old = epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
         let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
-        let held = outlives_epochs
-            && name.split('-').nth(1).is_some_and(|writer| members.contains(writer));
+        let held =
+            outlives_epochs && writer_of(name).is_some_and(|writer| members.contains(writer));
         old && !held && !saved.contains(name)
     }
 }
@@ -150,6 +150,11 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
         Own::Part => "part",
     };
     format!("{epoch}-{node}-{serial}.{extension}")
+}
+
+/// The node in a name that [`own_name`] gave.
+pub fn writer_of(name: &str) -> Option<&str> {
+    name.split('-').nth(1)
 }
 
 /// The folder that will become the output if this phase gets that far.

@@ -62,12 +62,11 @@ impl Staged {
     }
 }
 
-/// Lets the job finish its output, and gives the chores that remain. The last `fresh` parts were
-/// written just now. A joined file's header and trailer go to the file that `pack` opens.
+/// Lets the job finish its output, and gives the chores that remain. A joined file's header and
+/// trailer go to the file that `pack` opens.
 pub fn stage(
     staging: Staging,
     parts: Vec<SavedPart>,
-    fresh: usize,
     pack: impl FnOnce() -> Result<Appender>,
 ) -> Result<(Staged, Vec<Chore>)> {
     let Staging { job, cx, layout, folder, nodes } = staging;
@@ -93,7 +92,7 @@ pub fn stage(
     let extra = |(name, bytes): (String, Vec<u8>)| write(&folder.write_from(name, 0)?, &bytes);
     let files = finish.files.into_iter().map(extra).collect::<Result<_>>()?;
     let chores = match layout {
-        Layout::Parts => chores::links(contents, fresh),
+        Layout::Parts => chores::links(contents),
         Layout::Joined(name) => {
             let pack = pack()?;
             contents.insert(0, write(&pack, &header)?);

@@ -9,7 +9,16 @@ pub fn map<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<
     if items.len() < 4 {
         return items.iter().map(work).collect();
     }
-    let shares = items.chunks(items.len().div_ceil(THREADS));
+    map_on(THREADS, items, work)
+}
+
+/// The same on at most `threads` threads, for items that keep a core busy.
+pub fn map_on<T: Sync, R: Send>(
+    threads: usize,
+    items: &[T],
+    work: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let shares = items.chunks(items.len().div_ceil(threads).max(1));
     each(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
         .into_iter()
         .flatten()

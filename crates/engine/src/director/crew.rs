@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use logstep_collective::view::{NodeId, Rank, View};
 
-use crate::budget::Budget;
+use crate::{budget::Budget, files, protocol::orders::Chore};
 
 /// The nodes of an epoch.
 pub struct Crew {
@@ -73,6 +73,26 @@ impl Crew {
     pub(super) fn reducers(&self) -> Vec<Rank> {
         let threads = |rank: Rank| std::iter::repeat_n(rank, self.threads[rank.index()].into());
         self.able().flat_map(threads).collect()
+    }
+
+    /// Gives each part to the node that wrote it, which can check it from its cache, and spreads the
+    /// other chores.
+    pub(super) fn assign(&self, chores: Vec<Chore>) -> Vec<(Rank, Chore)> {
+        let able = self.ranks.iter().filter(|(_, rank)| !self.slow.contains(rank));
+        let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
+        let (mut assigned, mut others) = (Vec::new(), Vec::new());
+        for chore in chores {
+            let writer = match &chore {
+                Chore::Link { part, .. } => files::writer_of(&part.file),
+                Chore::Copy { .. } => None,
+            };
+            match writer.and_then(|writer| ranks.get(writer)) {
+                Some(&rank) => assigned.push((rank, chore)),
+                None => others.push(chore),
+            }
+        }
+        assigned.extend(self.spread(others));
+        assigned
     }
 
     /// Gives out work evenly, in runs of consecutive items.

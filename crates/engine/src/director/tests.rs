@@ -2,11 +2,12 @@ use std::ops::Range;
 
 use logstep_collective::{
     router::Audit,
-    view::{Epoch, Host, HostId, Node, View},
+    view::{Epoch, Host, HostId, Node, NodeId, View},
 };
 
 use super::*;
 use crate::{
+    files::{Own, own_name},
     ledger::tests::{deposit, shape},
     protocol::{
         orders::Supply,
@@ -205,4 +206,18 @@ fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
     assert!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).deal.now.is_empty());
     while bench.commit().is_some() {}
     assert_eq!(bench.claim(asking(3)).deal.now, (0..3).into());
+}
+
+#[test]
+fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
+    let nodes = (0..3).map(|serial| Node { serial, port: 2 }).collect();
+    let address = ([127, 0, 0, 1], 1).into();
+    let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+    let crew = Crew::of(&View { epoch: Epoch(2), hosts: vec![host] });
+    let links = [2, 2, 9].map(|serial| {
+        let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
+        Chore::Link { part: Content { file, extents: vec![] }, name: String::new() }
+    });
+    let ranks: Vec<_> = crew.assign(links.into()).into_iter().map(|(rank, _)| rank.0).collect();
+    assert_eq!(ranks, [2, 2, 0]);
 }

@@ -23,6 +23,7 @@ use crate::{
     files,
     job::Context,
     output::chores,
+    parallel,
     protocol::{
         orders::{Chore, Phase, Step},
         report::Answer,
@@ -158,11 +159,16 @@ impl Steps {
     async fn assemble(&mut self, phase: Phase, chores: Vec<(Rank, Chore)>) -> Result<Answer> {
         let folders = self.workshop.folders.clone();
         let staging = folders.out.child(&files::staging_name(self.epoch, phase));
-        let run = move || {
-            chores.into_iter().map(|(_, chore)| chores::run(chore, &folders, &staging)).collect()
-        };
-        let assembled: Result<_, run::Error> = blocking(run).await;
-        Ok(Answer { assembled: assembled?, ..Answer::using(RangeSet::default()) })
+        let threads = self.workshop.site.budget.threads;
+        let run = move |(_, chore): &(_, Chore)| chores::run(chore.clone(), &folders, &staging);
+        let (mut assembled, mut errors) = (Vec::new(), Vec::new());
+        for done in blocking(move || parallel::map_on(threads, &chores, run)).await {
+            match done {
+                Ok(content) => assembled.push(content),
+                Err(error) => errors.push(error.into()),
+            }
+        }
+        Ok(Answer { assembled, ..failed(&self.workshop.site, errors) })
     }
 }
 

@@ -18,14 +18,10 @@ use crate::{
 /// queue for the file system's locks.
 const STRIPE_BYTES: u64 = 4 << 20;
 
-/// A name in the output for each part, of which the last `fresh` need not be read again.
-pub fn links(parts: Vec<Content>, fresh: usize) -> Vec<Chore> {
-    let (count, digits) = (parts.len(), parts.len().to_string().len().max(5));
-    let link = |(at, part)| Chore::Link {
-        part,
-        name: format!("part-{at:0digits$}"),
-        verify: at + fresh < count,
-    };
+/// A name in the output for each part.
+pub fn links(parts: Vec<Content>) -> Vec<Chore> {
+    let digits = parts.len().to_string().len().max(5);
+    let link = |(at, part)| Chore::Link { part, name: format!("part-{at:0digits$}") };
     parts.into_iter().enumerate().map(link).collect()
 }
 
@@ -60,10 +56,9 @@ pub fn copies(name: &str, contents: &[Content], nodes: usize) -> Vec<Chore> {
 /// Does a chore, and gives what it has put in the staging folder.
 pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
     match chore {
-        Chore::Link { part, name, verify: read_again } => {
-            if read_again {
-                verify(&part, &folders.out)?;
-            }
+        Chore::Link { part, name } => {
+            // However new it is, it lay on storage for as long as its reducer ran.
+            verify(&part, &folders.out)?;
             if folders.out.open(&part.file)?.size()? != part.bytes() {
                 return Err(folders.out.damaged(&part.file, "its size is wrong"));
             }

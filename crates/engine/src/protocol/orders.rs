@@ -148,14 +148,12 @@ pub struct Scope {
 /// One node's share in assembling the output.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Chore {
-    /// Give a part's file a second name in the output.
+    /// Check a part's file, and give it a second name in the output.
     Link {
         /// The part.
         part: Content,
         /// Its name there.
         name: String,
-        /// Whether it has lain long enough to be worth reading again.
-        verify: bool,
     },
     /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
     /// one page.

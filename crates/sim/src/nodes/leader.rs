@@ -130,13 +130,11 @@ impl Actor<'_> {
                 let phase = SavedPhase { change, usage, progress, unix_ms };
                 self.append(Record::Phase(phase), superseded);
             }
-            Effect::Stage { phase, parts, fresh } => {
+            Effect::Stage { phase, parts } => {
                 leader.staging = files::staging_name(epoch, phase);
-                let stale = parts.len().saturating_sub(fresh);
                 let link = |(at, part): (usize, SavedPart)| Chore::Link {
                     part: part.content,
                     name: format!("part-{at:09}"),
-                    verify: at < stale,
                 };
                 let chores = parts.into_iter().enumerate().map(link).collect();
                 let staging = self.slowly(async { Outcome::Staged(chores) });

@@ -148,9 +148,10 @@ impl Actor<'_> {
         self.work(async move {
             let mut answer = Answer::using(RangeSet::default());
             for (_, chore) in chores {
-                let Chore::Link { part, name, verify } = chore else { continue };
-                let checked = if verify { KeyRange::ALL } else { NO_KEYS };
-                mount.on_shelf(|shelf| shelf.read(&part.file, part.extents[0], &checked)).await?;
+                let Chore::Link { part, name } = chore else { continue };
+                mount
+                    .on_shelf(|shelf| shelf.read(&part.file, part.extents[0], &KeyRange::ALL))
+                    .await?;
                 mount.on_shelf(|shelf| shelf.link(&part.file, format!("{staging}/{name}"))).await?;
                 answer.assembled.push(Content { file: name, ..part });
             }

@@ -73,7 +73,7 @@ impl Clerk {
             Effect::Commit { change, progress, superseded } => {
                 self.commit(change, progress, superseded)
             }
-            Effect::Stage { phase, parts, fresh } => self.stage(phase, parts, fresh).map(Some),
+            Effect::Stage { phase, parts } => self.stage(phase, parts).map(Some),
             Effect::Seal { files, progress } => self.seal(files, progress).map(|()| None),
             Effect::Halt(halt) => {
                 self.halt(halt);
@@ -154,7 +154,7 @@ impl Clerk {
         Ok(Some(Outcome::Committed))
     }
 
-    fn stage(&mut self, phase: Phase, parts: Vec<SavedPart>, fresh: usize) -> Result<Outcome> {
+    fn stage(&mut self, phase: Phase, parts: Vec<SavedPart>) -> Result<Outcome> {
         let (workshop, epoch) = (self.workshop()?, self.view().epoch);
         let staging = Staging {
             job: workshop.job(),
@@ -163,8 +163,7 @@ impl Clerk {
             folder: workshop.folders.out.child(&files::staging_name(epoch, phase)),
             nodes: self.view().node_count(),
         };
-        let (staged, chores) =
-            output::stage(staging, parts, fresh, || Ok(workshop.pack(epoch, phase)?))?;
+        let (staged, chores) = output::stage(staging, parts, || Ok(workshop.pack(epoch, phase)?))?;
         self.staged = Some((phase, staged));
         Ok(Outcome::Staged(chores))
     }

@@ -65,17 +65,15 @@ fn a_damaged_part_gets_into_no_output() {
         vec![part]
     });
     assert!(is_damage(bench.run(copies("joined", &to_copy, 1).remove(0))));
-    assert!(is_damage(bench.run(links(to_link.clone(), 0).remove(0))));
-    // A fresh part is not read again, but it must at least be whole.
-    fs::write(out.path().join("part"), b"so").unwrap();
-    assert!(is_damage(bench.run(links(to_link, 1).remove(0))));
+    assert!(is_damage(bench.run(links(to_link.clone()).remove(0))));
+    fs::write(out.path().join("part"), b"sound and more").unwrap();
+    assert!(is_damage(bench.run(links(to_link).remove(0))));
 }
 
 #[test]
 fn part_names_sort_in_key_order_however_many_there_are() {
     let parts = vec![Content { file: String::new(), extents: vec![] }; 100_001];
-    let names = links(parts, 0)
-        .into_iter()
-        .map(|(Chore::Link { name, .. } | Chore::Copy { name, .. })| name);
+    let names =
+        links(parts).into_iter().map(|(Chore::Link { name, .. } | Chore::Copy { name, .. })| name);
     assert!(names.is_sorted());
 }

@@ -213,7 +213,11 @@ impl Director {
                 let superseded = self.ledger.apply(change.clone());
                 Effect::Commit { change, progress: self.standing(), superseded }
             }
-            None => self.effect.take()?,
+            None => match self.effect.take()? {
+                // A save that was under way may have been committed since the seal was decided.
+                Effect::Seal { files, .. } => Effect::Seal { files, progress: self.standing() },
+                effect => effect,
+            },
         };
         self.awaiting_outcome = true;
         Some(effect)

@@ -221,3 +221,21 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     let ranks: Vec<_> = crew.assign(links.into()).into_iter().map(|(rank, _)| rank.0).collect();
     assert_eq!(ranks, [2, 2, 0]);
 }
+
+#[test]
+fn the_seal_counts_a_save_that_ended_together_with_the_output() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_step(Answer::using((0..30).into()));
+    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    assert!(matches!(bench.commit(), Some(Change::Reduced(_))));
+    bench.tick(Report::default());
+    assert!(matches!(bench.director.poll_effect(), Some(Effect::Stage { .. })));
+    bench.director.handle_outcome(Outcome::Staged(Vec::new()));
+    bench.answer_save("pack", 0..30);
+    bench.answer_step(nothing());
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    let seal = bench.director.poll_effect();
+    assert!(matches!(seal, Some(Effect::Seal { progress, .. }) if progress.saved_phases == 2));
+}

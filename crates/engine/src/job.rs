@@ -8,6 +8,7 @@
 //! If what each call emits depends on its input alone, so does the output.
 
 mod context;
+mod lease;
 mod output;
 mod pairs;
 mod plan;
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
 pub use context::{Context, Counters, LargePair, Node};
+pub use lease::Lease;
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 pub(crate) use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};

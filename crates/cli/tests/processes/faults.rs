@@ -208,3 +208,23 @@ fn the_same_job_started_twice_commits_once() {
     scene.complete();
     scene.heal();
 }
+
+#[test]
+fn a_failed_task_is_not_tried_again_by_a_node_that_is_out_of_touch() {
+    let map = "echo >>ran; until [ -e fail ]; do sleep 0.1; done; [ -e mended ] && cat";
+    let job = Job::grouping(&data::skewed(MIB)).args(["--task-size", "256KiB", "--map", map]);
+    let host = job.start("--nodes 2 --threads 1 --suspect-after 2s");
+    let attempts = || job.sh("cat ran || true").len();
+    wait_until("both nodes are held up", || attempts() == 2);
+    // With their host paused too, nobody replaces the node that stops the ticks.
+    let paused = &host.nodes()[0];
+    host.signal(Signal::STOP);
+    paused.signal(Signal::STOP);
+    std::thread::sleep(ms(2000));
+    job.write("fail", "");
+    std::thread::sleep(ms(1000));
+    assert_eq!(attempts(), 2);
+    job.write("mended", "");
+    host.signal_all(Signal::CONT);
+    job.finish([host]);
+}

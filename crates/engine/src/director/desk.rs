@@ -67,12 +67,13 @@ struct Running {
 }
 
 impl Desk {
-    /// A desk for `threads` workers. Queued tasks are not started once orders have failed to come
-    /// for `lease`, since the others may by then have gone on and saved them.
-    pub fn new(threads: usize, lease: Duration) -> Self {
+    /// A desk for `threads` workers, of a node that the others leave out once it has been silent
+    /// for `suspect_after`.
+    pub fn new(threads: usize, suspect_after: Duration) -> Self {
         Self {
             threads: threads as u64,
-            lease,
+            // They count from its last heartbeat, which may be an eighth of that before its claims.
+            lease: suspect_after * 3 / 4,
             queue: RangeSet::default(),
             running: Vec::new(),
             next_batch: 0,
@@ -108,6 +109,11 @@ impl Desk {
     /// How the map is going elsewhere.
     pub fn pace(&self) -> Pace {
         self.pace
+    }
+
+    /// No task may start from this time on, since the others may have gone on and saved it.
+    pub fn lease_end(&self) -> Duration {
+        self.leased + self.lease
     }
 
     /// Whether a running batch should stop.
@@ -201,7 +207,7 @@ impl Desk {
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        if self.queue.is_empty() || now - self.leased >= self.lease {
+        if self.queue.is_empty() || now >= self.lease_end() {
             return None;
         }
         let share = self.queue.len().div_ceil(self.free_threads().max(1));

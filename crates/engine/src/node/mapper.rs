@@ -16,7 +16,7 @@ use super::{collector::Collector, feed::Feed, parcel::Parcel, site::lock, worksh
 use crate::{
     attempt,
     director::desk::{BATCH_TIME, Batch, Desk},
-    job::{Context, Counters, Pairs, Stage, TaskId},
+    job::{Context, Counters, Lease, Pairs, Stage, TaskId},
     protocol::usage::add_counters,
     shape,
 };
@@ -29,6 +29,8 @@ pub struct Mapper {
     bench: Mutex<Bench>,
     work_dealt: Condvar,
     started: Instant,
+    /// The desk's, for calls that are already under way.
+    lease: Arc<Lease>,
 }
 
 struct Bench {
@@ -38,9 +40,11 @@ struct Bench {
 }
 
 impl Mapper {
-    pub fn new(threads: usize, lease: Duration) -> Self {
-        let bench = Bench { desk: Desk::new(threads, lease), calls: Vec::new() };
-        Self { bench: Mutex::new(bench), work_dealt: Condvar::new(), started: Instant::now() }
+    pub fn new(threads: usize, suspect_after: Duration) -> Self {
+        let bench = Bench { desk: Desk::new(threads, suspect_after), calls: Vec::new() };
+        let started = Instant::now();
+        let lease = Arc::new(Lease::new(started));
+        Self { bench: Mutex::new(bench), work_dealt: Condvar::new(), started, lease }
     }
 
     /// Uses the desk, given the time. Then cancels or wakes workers to match.
@@ -48,6 +52,7 @@ impl Mapper {
         let Bench { desk, calls } = &mut *lock(&self.bench);
         let result = act(desk, self.started.elapsed());
         calls.iter().filter(|(batch, _)| desk.is_revoked(*batch)).for_each(|(_, cx)| cx.cancel());
+        self.lease.set_end(desk.lease_end());
         if desk.has_queue() {
             self.work_dealt.notify_all();
         }
@@ -111,7 +116,7 @@ impl<'a> Worker<'a> {
         let _ = rustix::process::nice(NICENESS);
         let site = &self.workshop.site;
         loop {
-            let cx = self.workshop.context();
+            let cx = self.workshop.context().under(site.mapper.lease.clone());
             let batch = site.mapper.next_batch(&cx);
             let started = Instant::now();
             let output = self.run_batch(&batch.tasks, &cx);
@@ -172,6 +177,8 @@ fn run_task(
     workshop: &Workshop,
     cx: &Context,
 ) -> Result<()> {
+    // Storage may have held up an earlier attempt, or the task before, for any length of time.
+    cx.confirm_wanted()?;
     let (job, shape) = (workshop.job(), &workshop.plan.shape);
     out.begin_task(
         task,

@@ -26,6 +26,7 @@ The cores are busy 99% of the time. The gap is CPU spent on other things than al
 the estimate from the aligner alone. By that estimate we are at 1.38 to 1.47 times the floor, and
 miss the goal. On the small cohort below, whose runs are as short as the sample, the two differ by
 3%, 14% and 2%. We do not yet know whether the short sample is too kind, or the job slows the aligner.
+It is not page faults: a profile of one such patient on 8 nodes has 2% of its samples in the kernel.
 
 ## The rival and the baseline
 

@@ -50,7 +50,10 @@ Other runs missed, or were cut short:
 - **Hot range without a warm-up:** 2.29, 1.70 and 1.72 s against 1.66, 1.83 and 1.65, so 1.38 at
   worst. At 4 GB the only round that finished took 14.3 s against 5.3. Each time the slow run was the
   first on new data, as with the giant key, and probably paid for fresh pages. The hot range and the
-  slow node above follow one untimed run, as the script now does. **4 GB has not been timed again.**
+  slow node above follow one untimed run, as the script now does.
+- **Hot range at 4 GB, after a warm-up:** 5.29, 4.77 and 8.51 s against 10.11, 5.79 and 4.36. The
+  median ratio is 0.82 and the worst 1.95, a miss. The busiest reducer got 1.05 times the mean. This
+  job writes 8 GB, and its time varies twofold whatever the keys. We have not found why.
 - **The slow node in a 4 s campaign:** 4.97, 5.17 and 4.94 s against 4.43, 4.38 and 3.66, so 1.35 at
   worst. The loss is about half a second in the long campaign too. A stopped node holds up every
   tick, and the last waves are a chain of ticks with no map to hide them.

@@ -80,6 +80,9 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
             // The pipeline runs its mapper even then.
             plan.tasks = 1;
         }
+        // All of a file's cuts move if its first line is counted with an earlier file.
+        let shifted = mid_line && matches!(size, TaskSize::Lines(_));
+        let counted_from = if shifted { " from its second line" } else { "" };
         words.extend([first, plan.tasks, stamp.bytes, stamp.modified_ns as u64, mid_line.into()]);
         if stamp.bytes > 0 {
             let mut last = [0];
@@ -90,7 +93,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
 
         // The next task skips the rest of a line that this file leaves open.
         let mut input = Input::file(path, stamp, first_reader..plan.tasks + u64::from(mid_line));
-        input.version = format!("{stamp}, in tasks of {size}");
+        input.version = format!("{stamp}, in tasks of {size}{counted_from}");
         plan.inputs.push(input);
         if !mid_line {
             first_reader = plan.tasks;

@@ -124,6 +124,18 @@ proptest! {
 }
 
 #[test]
+fn ending_a_files_last_line_changes_the_next_file_if_tasks_count_lines() {
+    let size = TaskSize::Lines(NonZeroU64::new(2).unwrap());
+    let mut fixture = Fixture::new(&[b"a".to_vec(), b"1\n2\n3\n4\n5\n".to_vec()], size, None);
+    let old = fixture.plan.inputs[1].clone();
+    assert_eq!(fixture.task_bytes(2), b"4\n5\n");
+    fs::write(&fixture.job.inputs[0], "").unwrap();
+    fixture.plan = fixture.job.plan().unwrap();
+    assert_eq!(fixture.task_bytes(2), b"5\n");
+    assert_ne!(fixture.plan.inputs[1].version, old.version);
+}
+
+#[test]
 fn the_key_ends_at_the_first_tab_which_stays_in_the_value() {
     let expected = pairs(&[("k", ""), ("k", "\t"), ("", ""), ("", "\ta\tb\r"), ("\0end", "")]);
     for map in [None, Some("cat")] {

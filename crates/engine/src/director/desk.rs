@@ -43,9 +43,11 @@ pub struct Desk {
     /// Tasks, and their seconds, with the older ones fading.
     timed: (f64, f64),
     pace: Pace,
-    last_claims: Duration,
-    /// When it made the last claims that were answered. Orders that lay waiting are no fresher.
+    /// When it made the claims before the last, and the last.
+    claims_made: [Duration; 2],
+    /// Every member has been in this node's epoch at some time since.
     leased: Duration,
+    has_failed: bool,
     last_deal: Duration,
     tick: Duration,
 }
@@ -84,8 +86,9 @@ impl Desk {
             news: Claims::default(),
             timed: (0.0, 0.0),
             pace: Pace::default(),
-            last_claims: Duration::ZERO,
+            claims_made: [Duration::ZERO; 2],
             leased: Duration::ZERO,
+            has_failed: false,
             last_deal: Duration::ZERO,
             tick: Duration::ZERO,
         }
@@ -113,7 +116,9 @@ impl Desk {
 
     /// No task may start from this time on, since the others may have gone on and saved it.
     pub fn lease_end(&self) -> Duration {
-        self.leased + self.lease
+        // It must outlast a tick, or no task would ever start.
+        let lease = self.lease.max(3 * self.pace.pause);
+        if self.has_failed { Duration::ZERO } else { self.leased + lease }
     }
 
     /// Whether a running batch should stop.
@@ -135,7 +140,8 @@ impl Desk {
 
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
-        (self.claimed, self.last_claims) = (mem::take(&mut self.finished), now);
+        self.claimed = mem::take(&mut self.finished);
+        self.claims_made = [self.claims_made[1], now];
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let usual = self.pace.task_time;
@@ -167,7 +173,10 @@ impl Desk {
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_deal(&mut self, deal: &Deal, now: Duration) -> RangeSet {
         self.tick = (now - self.last_deal).min(Duration::from_secs(1));
-        (self.pace, self.leased, self.last_deal) = (deal.pace.bounded(), self.last_claims, now);
+        // These orders, or the reports that they answer, may have lain waiting through a pause. But
+        // those reports were made after the last orders, which answered the claims before the last.
+        self.leased = self.claims_made[0];
+        (self.pace, self.last_deal) = (deal.pace.bounded(), now);
         let accepted = self.claimed.within(&deal.accepted);
         self.held.add(&accepted);
         self.revoke(&deal.decided);
@@ -202,7 +211,7 @@ impl Desk {
 
     /// Starts nothing more, since the job is about to halt.
     pub fn handle_failure(&mut self) {
-        self.lease = Duration::ZERO;
+        self.has_failed = true;
     }
 
     /// Work for a free thread.

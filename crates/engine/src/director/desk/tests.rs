@@ -84,9 +84,12 @@ fn a_node_that_wakes_to_old_orders_starts_none_of_their_tasks() {
     desk.poll_claims(Rank(0), true, NOW);
     desk.handle_deal(&dealing(0..2), 2 * SUSPECT_AFTER);
     assert!(desk.poll_batch(2 * SUSPECT_AFTER).is_none());
-    desk.poll_claims(Rank(0), true, 2 * SUSPECT_AFTER);
-    desk.handle_deal(&Deal::default(), 2 * SUSPECT_AFTER);
-    assert!(desk.poll_batch(2 * SUSPECT_AFTER).is_some());
+    // The next tick may yet be made of reports from before the pause.
+    for starts in [false, true] {
+        desk.poll_claims(Rank(0), true, 2 * SUSPECT_AFTER);
+        desk.handle_deal(&Deal::default(), 2 * SUSPECT_AFTER);
+        assert_eq!(desk.poll_batch(2 * SUSPECT_AFTER).is_some(), starts);
+    }
 }
 
 #[test]

@@ -38,15 +38,41 @@ first damage. A start is excused for a second after a save, and during a cut or 
 
 ## Findings
 
-Open at 1146046:
+Open at 1146046, and what came of each. Every fix has a regression test.
 
-- **A wrong answer, with exit status 0.** A part that is damaged while its reducer still runs is
-  published. Run with `--reduce 'cat; sleep 2'`, and change a byte of `out/*.part` in the sleep.
-- Seed 6100: phase 2 was announced or shown, but `status` later gave 1. Not yet explained.
-- Seed 6319, and 3017 at 462cb6c: saved tasks started again. In 3017 it was a host back from a cut.
-- After a 70 s cut from storage, the command took about 30 s on a finished job, in three runs of
-  four. The file system's client may be the cause.
-- Seed 3115 at 462cb6c: a shared file's link stayed in `hosts/` after completion.
+**A wrong answer, with exit status 0** (a76b2d6). A part that was damaged while its reducer still ran
+was published. The last wave's parts were thought too fresh to need checking, but a part lies on
+storage for as long as its reducer runs. Now every part is read again before it is linked, by the
+node that wrote it and so has it cached. `bench/grouping --small`, nine runs each in alternating
+threes at a load of over 130: 0.44 to 1.05 s before (median 0.53), 0.41 to 0.68 s after (0.52). That
+noise would hide a small cost. A joined file's stripes are checked as they are copied, and not read
+back: no call of the job's runs between that and the seal, and damage there is like damage after it.
+
+**`status` gave fewer phases than were announced** (seed 6100; 0869e7a). The seal's progress was
+taken when the last chore ended, and a save that was under way was committed after that. Only the
+count was wrong.
+
+**Saved tasks started again** (5cd0393, 2ed6c5b). There were three causes.
+
+- Seed 6319, by its record: attempts that had hung on storage failed, and were retried. The lease
+  was checked only when a batch left the queue. Now it is checked before each attempt at each task.
+- Seed 3017: four mappers were dealt in good time, and began 11 s later. A new process closes its
+  copies of the node's files, and on FUSE that waits for the server: on the stalled rig, `posix_spawn`
+  returned in 1 ms and the shell began 7.6 s later. Now a mapper's shell says that it is up, and
+  waits for a line that the node sends only under its lease.
+- In the simulator, a node that woke from a pause made a whole tick of reports that had lain in
+  sockets, and renewed its lease with it. Now the lease counts from the claims before the last. Starts
+  by a node that had been left out fell from 79 in 10,000 seeds to none.
+
+We first guessed that the lease was too long. Cutting it to three quarters of `--suspect-after`, to
+allow for the last heartbeat's age, is right, but did nothing to that count. What remains open is in
+[the guide](../docs/operating.md#what-is-protected-and-what-is-not).
+
+**About 30 s on a finished job, after a 70 s cut from storage** (98af33a). `strace` showed one `read`
+of the 43-byte `pulse` that took 24 s, on the host that had been writing it. The wait is the
+client's, but the read was needless: a host that finds a report now looks for the seal first.
+
+Seed 3115 at 462cb6c: a shared file's link stayed in `hosts/` after completion.
 
 Fixed, and tried again:
 

@@ -34,8 +34,8 @@ models. The dropped block and the run sent twice get past the engine's own audit
 `make simulate` on the code of 973cb48: 10,000 campaigns with 95,816 faults, 49,162 epochs, 53,526 waves (22,400 of them partial) and
 11,124 repairs. All pass. `logstep-sim replay-campaign SEED` prints one.
 
-In those runs a node that had been left out, and did not know it yet, started a batch with saved tasks 73 times. Nothing
-that it makes can count. The lease on its queue limits the waste, but cannot end it.
+In those runs a node that had been left out, and did not know it yet, started a batch with saved tasks 73 times. We took
+that for unavoidable, but it was a bug in the lease: see [the independent check](independent-check.md).
 
 ## Bugs found
 | Bug | Effect | Found by | Fix |

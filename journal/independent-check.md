@@ -62,7 +62,8 @@ count was wrong.
   waits for a line that the node sends only under its lease.
 - In the simulator, a node that woke from a pause made a whole tick of reports that had lain in
   sockets, and renewed its lease with it. Now the lease counts from the claims before the last. Starts
-  by a node that had been left out fell from 79 in 10,000 seeds to none.
+  by a node that had been left out fell from 79 in 10,000 seeds to none in 30,000, and
+  the simulator no longer excuses them.
 
 We first guessed that the lease was too long. Cutting it to three quarters of `--suspect-after`, to
 allow for the last heartbeat's age, is right, but did nothing to that count. What remains open is in

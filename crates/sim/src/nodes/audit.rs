@@ -24,19 +24,17 @@ pub(super) struct Auditor {
     saved: RangeSet,
     /// The files that it names.
     needed: HashSet<String>,
-    /// Of the latest epoch.
-    members: HashSet<NodeId>,
 }
 
 impl Auditor {
     pub fn new(job: &Job) -> Self {
-        let (log, saved, needed, members) = Default::default();
-        Self { ledger: Ledger::new(job.shape.clone()), log, saved, needed, members }
+        let (log, saved, needed) = Default::default();
+        Self { ledger: Ledger::new(job.shape.clone()), log, saved, needed }
     }
 
     fn check(&mut self, record: &Record, job: &Job, shelf: &Shelf) -> Result<()> {
         match record {
-            Record::Epoch(opening) => self.members = opening.view.node_ids().collect(),
+            Record::Epoch(_) => {}
             Record::Phase(phase) => {
                 self.ledger.apply(phase.change.clone());
                 let saved = self.ledger.saved_tasks();
@@ -146,16 +144,10 @@ impl World<Nodes> {
         self.server.borrow_mut().shelf.remove(name);
     }
 
-    /// A node that was left out and does not know it yet cannot help wasting its time.
     pub(super) fn see_started(&mut self, node: NodeId, tasks: &RangeSet) {
         self.audit();
-        let Auditor { saved, members, .. } = &self.nodes.auditor;
-        match tasks.within(saved).first() {
-            Some(task) if members.contains(&node) => {
-                self.violate(format!("task {task} was run again after it was saved"));
-            }
-            Some(_) => self.nodes.mark("saved tasks run by a node that was left out"),
-            None => {}
+        if let Some(task) = tasks.within(&self.nodes.auditor.saved).first() {
+            self.violate(format!("task {task} was run again after it was saved, by {node}"));
         }
     }
 

@@ -141,11 +141,6 @@ pub enum EventKind {
     Sealed,
 }
 
-/// Whether there is a report, which is written only once the output is sealed.
-pub(crate) fn exists(state: &Path) -> bool {
-    state.join("report.json").exists()
-}
-
 /// Writes the report of a sealed job into its state folder.
 pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) -> Result<()> {
     let report = Report::of(state, history, sealed)?;

@@ -112,14 +112,6 @@ fn a_finished_job_exits_at_once_and_changes_nothing() {
 }
 
 #[test]
-fn a_finished_job_does_not_wait_for_a_pulse_that_cannot_be_read() {
-    let job = Job::grouping(b"a\n");
-    job.finish([job.start("")]);
-    job.sh("rm -f out.state/pulse; mkfifo out.state/pulse");
-    job.finish([job.start("")]);
-}
-
-#[test]
 fn a_changed_command_is_refused_with_what_differs() {
     let mut job = Job::paced(&data::skewed(4 * MIB), TASKS).args(["--combine", "cat -u"]);
     start_and_save(&job, 2).kill();

@@ -35,7 +35,6 @@ use crate::{
         record::{Halt, Opening},
         waiting::Waiting,
     },
-    report,
 };
 
 /// How long an exiting host waits for storage.
@@ -141,14 +140,6 @@ impl Registry {
     pub fn look(&mut self) -> Result<Sighting<Opened, Ending>> {
         if self.work.is_benchmark() {
             return self.sighting(None);
-        }
-        // A finished job has no use for the pulse. If this machine was writing it when it lost its
-        // storage, its client may hold up a read for long after.
-        if self.registrar.opened().is_none() && report::exists(self.work.state()) {
-            block_on(self.registrar.look(None))?;
-            if self.registrar.sealed().is_some() {
-                return self.sighting(None);
-            }
         }
         let pulse = self.pulse()?;
         block_on(self.registrar.look(pulse.as_ref()))?;

@@ -69,9 +69,10 @@ We first guessed that the lease was too long. Cutting it to three quarters of `-
 allow for the last heartbeat's age, is right, but did nothing to that count. What remains open is in
 [the guide](../docs/operating.md#what-is-protected-and-what-is-not).
 
-**About 30 s on a finished job, after a 70 s cut from storage** (98af33a). `strace` showed one `read`
-of the 43-byte `pulse` that took 24 s, on the host that had been writing it. The wait is the
-client's, but the read was needless: a host that finds a report now looks for the seal first.
+**About 30 s on a finished job, after a 70 s cut from storage.** This is MooseFS's client. `strace`
+showed one `read` of the 43-byte `pulse` that took 24 s. We guessed that the host's own unfinished
+write held it up, and skipped the pulse (98af33a, since removed). Then the first `read` of the log
+took 28 s instead, and no host can do without that. The check still fails on such a schedule.
 
 Seed 3115 at 462cb6c: a shared file's link stayed in `hosts/` after completion.
 

@@ -72,7 +72,8 @@ allow for the last heartbeat's age, is right, but did nothing to that count. Wha
 **About 30 s on a finished job, after a 70 s cut from storage.** This is MooseFS's client. `strace`
 showed one `read` of the 43-byte `pulse` that took 24 s. We guessed that the host's own unfinished
 write held it up, and skipped the pulse (98af33a, since removed). Then the first `read` of the log
-took 28 s instead, and no host can do without that. The check still fails on such a schedule.
+took 28 s instead, and no host can do without that. The check still fails on such a schedule,
+but the host now says what it waits for.
 
 Seed 3115 at 462cb6c: a shared file's link stayed in `hosts/` after completion.
 

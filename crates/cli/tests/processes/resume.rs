@@ -112,6 +112,15 @@ fn a_finished_job_exits_at_once_and_changes_nothing() {
 }
 
 #[test]
+fn a_host_whose_first_read_hangs_says_so() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start("")]);
+    job.sh("rm -f out.state/pulse; mkfifo out.state/pulse");
+    let _host = job.start("");
+    wait_until("it says so", || job.sh("cat host-1.log").contains("waiting for the file system"));
+}
+
+#[test]
 fn a_changed_command_is_refused_with_what_differs() {
     let mut job = Job::paced(&data::skewed(4 * MIB), TASKS).args(["--combine", "cat -u"]);
     start_and_save(&job, 2).kill();

@@ -3,7 +3,10 @@
 use std::{
     io::{self, ErrorKind, IsTerminal},
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     time::{Duration, Instant},
 };
 
@@ -40,6 +43,8 @@ use crate::{
 const PORT_WAIT: Duration = Duration::from_secs(2);
 /// For how long storage may fail, as opposed to hang, before a starting host gives up.
 const STORAGE_WAIT: Duration = Duration::from_secs(30);
+/// After this long, a person wonders why nothing happens.
+const SILENT_WAIT: Duration = Duration::from_secs(5);
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
 
@@ -119,7 +124,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 
 /// `None` if the job is finished already.
 fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Findings>> {
-    let sighting = first_look(&mut registry)?;
+    let sighting = explaining_delay(work.options().quiet, || first_look(&mut registry))?;
     if sighting.ending == Some(Ending::Complete) {
         return Ok(None);
     }
@@ -131,6 +136,17 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
         secret::obtain(work.state())?
     };
     Ok(Some(Findings { registry, sighting, placement, secret }))
+}
+
+/// Says what a slow call to storage waits for, since there is no console yet.
+fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
+    let (_calling, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(SILENT_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
+            eprintln!("logstep: waiting for the file system to answer");
+        }
+    });
+    call()
 }
 
 /// A host may be started while its file server is coming back.

@@ -241,6 +241,7 @@ impl Director {
     pub fn progress(&self) -> Progress {
         let activity = match &self.work {
             _ if self.ending.is_some() => "saving before it stops".to_owned(),
+            _ if self.loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
             Work::Wave(wave) => wave.activity(self.crew.nodes()),
             Work::Staging(_) | Work::Assembling(_) | Work::Over => "writing the output".to_owned(),

@@ -75,7 +75,7 @@ impl Desk {
         Self {
             threads: threads as u64,
             // They count from its last heartbeat, which may be an eighth of that before its claims.
-            lease: suspect_after * 3 / 4,
+            lease: suspect_after / 4 * 3,
             queue: RangeSet::default(),
             running: Vec::new(),
             next_batch: 0,

@@ -89,14 +89,14 @@ fn a_request_to_stop_saves_and_exits_with_75() {
         |host| host.signal_all(Signal::TERM),
     ];
     for request in requests {
-        let job = job();
+        let job = job().unbatched();
         job.allow(20);
         let host = job.start("--nodes 3 --threads 1 --save-every 1h");
         wait_until("every node is held up", || job.attempts().len() >= 23);
         request(&host);
         host.wait().assert_code(75);
         assert_eq!(job.status()["state"], "stopped");
-        assert!(job.count("saved_tasks") >= 17, "{}", job.status());
+        assert_eq!(job.count("saved_tasks"), 20, "{}", job.status());
         assert_resumes(&job, 2);
     }
 }

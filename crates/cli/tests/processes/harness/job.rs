@@ -90,6 +90,13 @@ impl Job {
         job.args(["--map", PACED_MAP, "--reduce", PACED_REDUCE])
     }
 
+    /// Makes each task of a paced job outlast a batch. Quicker tasks count only when their batch
+    /// ends, so some would be held up along with the task after them.
+    pub fn unbatched(mut self) -> Self {
+        self.set("--map", &format!("sleep 0.1; {PACED_MAP}"));
+        self
+    }
+
     /// A `call` job on a small simulated cohort in `data`. The serial run gives its answer.
     pub fn call(data: &Path, simulate_options: &str) -> Self {
         let data = data.to_str().unwrap();

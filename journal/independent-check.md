@@ -1,6 +1,6 @@
 # The independent check
 
-`check/` was written from the brief, the interface and the guides, without sight of the code.
+`check/` was written from the requirements, the interface and the guides, without sight of the code.
 
     sudo check/check.py --seed 1 --count 10
 

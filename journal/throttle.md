@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief warns of 8,000 nodes reading the index at once. We had not seen that reading the *input*
+We had planned for 8,000 nodes reading the index at once. We had not seen that reading the *input*
 is the same failure. It showed in the first fault run on 16 machines, with 128 nodes and a server
 held to 200 Mbit/s. The answer was right, but
 

@@ -14,6 +14,8 @@ kills something checks a different moment on every machine, and on a busy one it
 At f64b0d7, seeds 6 to 37 passed for both `stream` and `call`: 64 schedules, 373 epochs in all, on a machine whose load
 was between 90 and 440. To repeat: `LOGSTEP_SEEDS=6..38 cargo test -p logstep --test processes schedules`.
 
+At 093a3bd, seeds 0 to 99 passed for both at the first try: 200 schedules, at a load of up to 780.
+
 **What was found.** The held jobs found that the serial run left a failed command's children running. The first 44
 schedules found two faults, neither a wrong answer:
 

@@ -45,6 +45,10 @@ genotype concordance, in percent, at QUAL 20.
 | | built-in | 99.94, 100.00, 100.00 | 99.82, 99.82, 99.94 |
 | | `--caller bcftools` | 99.94, 99.97, 100.00 | 99.88, 99.76, 100.00 |
 
+A second seed, 973918 at b6625b8, is in [`bench/results`](../bench/results/accuracy.json), and says the
+same. The built-in caller met every goal, and was at most 0.42 points behind (SNP concordance at 6x).
+`--caller bcftools` missed that one figure again, by being 3.09 points behind.
+
 The lead in recall at 6x is mostly the scale of QUAL. On the tuning data with no cut, SNP recall was
 71.9% against 69.0%. dwgsim's errors are independent and as frequent as their qualities say, which is
 just what our model assumes. On real reads bcftools' caution may pay.

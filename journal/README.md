@@ -1,0 +1,38 @@
+# The journal
+
+Why logstep is as it is: each problem, the options with their figures, and the wrong guesses. A hash
+names a commit on main, which is often where the option that lost can still be built.
+
+## Design
+
+- [The shuffle](shuffle.md): one streaming router, how many rounds, and where direct wins.
+- [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
+- [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
+- [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
+- [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
+- [Membership](membership.md): who takes part, with no master and no full mesh.
+- [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
+- [Not swamping the file system](throttle.md): congestion control for the map's reads.
+- [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
+- [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
+
+## Genomics
+
+- [How a read crosses the first shuffle](read-format.md): the packed format, and what it loses.
+- [What is saved between the two stages](evidence.md): evidence small enough to keep.
+- [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
+
+## Measurements
+
+- [The baseline](baseline.md): the first commit that ran a campaign.
+- [The campaign](campaign.md): against its floor, and against bwa + samtools + bcftools.
+- [Grouping, and tiny tasks](grouping.md): the engine alone, against MR-MPI and Spark.
+- [What a failure costs](recovery.md): how long work stops after each kind of fault.
+- [Many nodes on one machine](many-on-one-machine.md): 2,048 processes, and what broke.
+- [Many machines](scale.md): the same questions across a network.
+
+## Testing
+
+- [Simulating whole jobs](simulator.md): seeded faults that can be replayed, and fuzzing.
+- [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
+- [The independent check](independent-check.md): the promises, checked without sight of the code.

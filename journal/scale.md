@@ -1,0 +1,117 @@
+# On many machines
+
+**The run on 8,000 nodes has not been made.** The most so far is 2,403 nodes on 300 machines. The
+request for 699 more did not finish, and the 300 were lost with it, along with their logs and the
+second half of the rehearsal. The figures here, and in `bench/results/scale.json`, are copied from
+what the runs had printed. Most are of one or two runs, not three, on commits between 80f637b and
+e9cc0a5.
+
+The hosts were one-core virtual machines with 8 nodes each, whose links go through a tunnel on the
+same core. Their speeds differ by up to a factor of two. One MooseFS server held everything.
+`bench/scale/host` is the script, and `bench/scale/plot` draws the results. The earlier steps are in
+[simulator.md](simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
+
+## 16 hosts: faults
+
+A campaign of 48 patients, the server at 200 Mbit/s, `--suspect-after 4s`. In two minutes: three
+hosts cut off with the leader, the next leader paused, the next one's power cut, a host destroyed,
+the server killed and restarted, a one-way cut, and the leader cut from storage. The VCF equalled
+the serial run's both times, but the first run was slow, for two reasons.
+
+- **Readers swamped the server.** See [throttle.md](throttle.md).
+- **One dead leader took eight more with it.** It was cut off in the middle of writing the pulse
+  file, and MooseFS kept that file locked for two minutes. Each next leader blocked on it. Its
+  storage probe opened the same file, so it was dropped as cut off from storage. Now each epoch's
+  pulse is a new file, and the probe asks for a name that does not exist.
+
+In the second run a new epoch opened 4 to 6 s after each pause or cut between hosts, and 8 s after
+the cut from storage, where the goal is 7. Evicted hosts were slow to get back in, because waves
+followed each other with no gap. That was mended afterwards.
+
+**Power cuts with the state on the machine's own disk** (`bench/scale/power-cut`): five cuts on each
+of 16 machines. No announced phase was missing, and all 187 outputs checked after a cut were right.
+
+## 128 hosts
+
+![The shuffle by block size](../bench/results/scale-shuffle.svg)
+
+| Bytes a pair | `auto`, two launches | Its rounds | Bare sockets, best radix | Ratio | Direct |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 0.051, 0.057 s | 8x6x5x5 | 0.051 | 1.0, 1.1 | |
+| 256 | 0.093, 0.092 | 8x12x11 | 0.086 | 1.1, 1.1 | 1.26 |
+| 2 KiB | 0.43, 0.58 | 8x128 | 0.45 | 1.0, 1.3 | |
+| 8 KiB | 1.48, 1.60 | 8x128 | 1.00 | 1.5, **1.6** | 6.0 |
+| 32 KiB | 5.6 | 8x128 | 6.1 | 0.9 | 23.3 |
+| 128 KiB | 21.3 | 8x128 | did not finish | | |
+
+The goal of 1.5 is missed at 8 KiB. Neither fixed radix that we tried beat `auto` by more than 3%.
+Direct won nowhere; its 1,023 links share one node's buffers, so it sends many small frames. More
+machines were being added during the second launch and the direct one.
+
+**The 2 GB index** reached every host in 23.0, 23.2 and 24.7 s, against a floor of 20.4 s: at most
+1.21x. The engine counted each byte read once. A file of 8 MiB took 0.21 s, and 31.2 s when every
+node read it.
+
+**The campaign:** 1,000 patients, 20 Gbases in 10.5 GB, that index, and a region at 50x the depth.
+Every VCF equalled the serial run's. Storage traffic was 1.02x the input, index and output.
+
+| Server | Floor | Until sealed | Until the command ends | Goal 1.3x |
+| --- | --- | --- | --- | --- |
+| 800 Mbit/s | 126 s | 169.5, 161.0 s | 176.6, 166.3 s | **missed**: 1.40x, 1.32x |
+| Not throttled | 71 to 78 s | 107.2 s | 111.9 s | **missed**: 1.4x to 1.6x |
+
+The second floor is 58 s of alignment, and the index at 0.8 to 1.3 Gbit/s; the link was not measured
+apart. What broke:
+
+- **Planning took 20 s**, five requests for each of 27,792 files, while every host waited. One
+  request a file made it 8 s. Only the unthrottled run has that fix. Loading the index meanwhile
+  would hide the rest.
+- **Three healthy hosts were dropped** in the first run. See "A wrong guess" in
+  [throttle.md](throttle.md).
+- With the cores as the limit, the map took 1.27x the alignment's CPU time. The FUSE client and the
+  tunnel run on the same core.
+- Writing the report and deleting the runs takes 4 to 7 s after the seal.
+
+Ten million tiny tasks took 1.6 s on 128 nodes and 5.5 s on 1,024. Their output was not checked here.
+
+## 300 hosts
+
+![The campaign](../bench/results/scale-campaign.svg)
+
+The same campaign on 2,403 nodes, with `--suspect-after 15s`. All had joined 10 s after the launch,
+and had the index 24.6 s later. No node sent to more than 130 peers, or saw itself hold more than
+16 MiB. No healthy host was dropped, and the VCF equalled the serial run's.
+
+| Fault | Work went on after |
+| --- | --- |
+| 10 hosts killed | 2.6 s |
+| 10 paused for 28 s | 17.4 s |
+| 50 cut off for 35 s | 18.3 s |
+
+It took 209 s, 1.26x the better fault-free run on 128 hosts; storage is the limit in both. The
+fault-free run on 300 was lost. No phase was saved for 110 s, because each epoch restarted the clock
+for the next wave. Work now keeps its age ([recovery.md](recovery.md)).
+
+## The real campaign
+
+1 PB on 8,000 hosts of 32 cores, with links of 10 Gbit/s, storage that reads 100 GB/s, and a failure
+every hour. The costs are those measured above, on simulated reads, which align faster than real ones.
+
+| Part | Measured cost | Time |
+| --- | --- | --- |
+| Reading and writing | 1.02 bytes a byte of input, at about 85% of the server's rate | **3.3 h** |
+| Mapping | 605 core-seconds a GB, times 1.27 | 50 min |
+| Shuffling | 0.55 bytes a byte, over 1.94 links | 2 min |
+| The index | 1.2x its size over the link | seconds |
+| Failures | 18 s and a wave each | under 1% |
+
+They overlap, so it is about 3.4 hours, and storage is the bottleneck. With one core a host it is
+27 hours of alignment. How far this model misses at 8,000 nodes is not known. At 128 hosts, the
+floor plus the time to plan was 9% and 13% short of the time until sealed.
+
+Two things would break first, and are not mended:
+
+- **The plan lists every FASTQ file, in one process.** Twenty million would take it over an hour and
+  several GB, and every host would hold the table. Patterns should be stamped by folder.
+- **The leader keeps an entry for each node's run in each phase,** and a new leader reads the whole
+  log. A phase's record is 428 KB at 8,000 nodes, so a thousand phases want a snapshot.

@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use rustix::fs::{Advice, fadvise};
@@ -211,6 +212,15 @@ impl Reader {
     /// The file's size.
     pub fn size(&self) -> Result<u64, Error> {
         Ok(self.file.metadata().map_err(self.folder.unreadable(&self.name))?.len())
+    }
+
+    /// Has later reads go to storage if the file was written longer ago than `age`, since this
+    /// host's cache would hide what has happened to it there. It is only advice to the kernel.
+    pub fn distrust_cache_after(&self, age: Duration) {
+        let written = self.file.metadata().and_then(|metadata| metadata.modified());
+        if !written.is_ok_and(|written| written.elapsed().unwrap_or_default() < age) {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 
     /// Reads an extent, and checks it.

@@ -32,8 +32,7 @@ the goal. Two, three and four rounds cannot be told apart for small blocks in th
 **Direct wins from about 16 KiB a pair** at this size. Seven exchanges, start-up included, cost 8.5 to 9.0 s of CPU
 direct against 5.8 to 6.3 s in two rounds at 8 KiB, and 10.2 to 11.1 against 10.0 to 10.6 at 16 KiB. So `auto` keeps
 several plans over the same links, and picks one for each exchange by a model in which a message costs as much as
-moving 16,000 bytes. That figure was 20,000 for the table above, and was lowered because of it. The table has not been
-rerun since.
+moving 16,000 bytes. That figure was 20,000 for the table above, and was lowered because of it.
 
 **We are at about twice the floor on loopback**, where only CPU counts. With 16 hosts of 8 nodes, each pinned to a core:
 
@@ -44,6 +43,30 @@ rerun since.
 
 The floor writes zeros from one cached buffer and reads into another. We make, pack, relay, checksum and compare every
 byte. In a profile at 16 KiB, 57% of our time was in the kernel, 14% in copies and 8% in checksums.
+
+## Again, with the new constant
+
+The same command at b6625b8 ([figures](../bench/results/shuffle.json), [plot](../bench/results/shuffle.svg)), at a load
+of 223 to 367, which swung as it ran. Milliseconds: the median, and the worst, of three alternating launches. The counts
+hardly depend on the load. `auto` now takes four rounds, two and one at these three sizes.
+
+| | Peers | Messages: 64 B | 1 KiB | 16 KiB | Time: 64 B | 1 KiB | 16 KiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| auto | 10, 21, 127 | 1,280 | 2,688 | 16,256 | 95 (100) | 157 (187) | 583 (758) |
+| 2 | 7 | 896 | 896 | 18,480 | 65 (94) | 136 (183) | 1423 (1532) |
+| 4x4x3x3 | 10 | 1,280 | 1,280 | 14,976 | 59 (108) | 94 (214) | 776 (2082) |
+| 6x5x5 | 13 | 1,664 | 1,664 | 13,384 | 100 (161) | 129 (259) | 773 (1706) |
+| 12x11 | 21 | 2,688 | 2,688 | 9,957 | 98 (184) | 132 (215) | 500 (1256) |
+| direct | 127 | 16,256 | 16,256 | 16,256 | 226 (587) | 286 (484) | 559 (664) |
+| Bare sockets, best radix | | | | | 58 (107) | 92 (145) | 274 (382) |
+| Open MPI, its better algorithm | 127 | | | | 152 (298) | 197 (210) | 286 (428) |
+| **Speed of auto over Open MPI** | | | | | 2.99x (1.35x) | 1.12x (0.85x) | 0.38x (0.35x) |
+| The goal, for the worst round | | | | | 3x: **missed** | 3x: **missed** | 1x: **missed** |
+
+**All three goals are missed here, and there is no table from a quiet machine.** Our one try there
+reached its time limit of 280 s in the second round, during Open MPI's turn. It left only each launch's sum over these
+sizes and 128 KiB, which the last dominates: auto 0.27 and 0.23 s, direct 0.31 and 0.27, 12x11 0.33 and 0.32, radix 2
+0.61 and 0.56, bare sockets 0.20 and 0.16, and Open MPI 0.22 (one launch). For large blocks Open MPI is probably ahead.
 
 ## Signed steps against Bruck's own
 

@@ -4,7 +4,7 @@
 request for 699 more did not finish, and the 300 were lost with it, along with their logs and the
 second half of the rehearsal. The figures here, and in `bench/results/scale.json`, are copied from
 what the runs had printed. Most are of one or two runs, not three, on commits between 80f637b and
-e9cc0a5.
+17a9abe.
 
 The hosts were one-core virtual machines with 8 nodes each, whose links go through a tunnel on the
 same core. Their speeds differ by up to a factor of two. One MooseFS server held everything.

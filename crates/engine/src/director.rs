@@ -45,6 +45,9 @@ use crate::{
 /// After this many rounds of damage in one epoch, storage is not worth trusting with another.
 const MAX_REPAIRS: u32 = 20;
 
+/// How long a stop waits for a task that does not heed its cancellation.
+const DRAIN: Duration = Duration::from_secs(2);
+
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
@@ -75,6 +78,8 @@ pub struct Director {
     fullest: u8,
     loading: u32,
     ending: Option<Halt>,
+    /// While the job ends, until when cancelled batches may hand in the tasks that they finished.
+    drain_until: Option<Duration>,
 }
 
 /// Something to do on shared storage.
@@ -152,6 +157,7 @@ impl Director {
             fullest: 0,
             loading: 0,
             ending: None,
+            drain_until: None,
         };
         director.settle();
         director
@@ -177,6 +183,7 @@ impl Director {
         report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.crew.set_slow(&report.claims.slow);
+        let at_work = report.claims.outstanding > 0;
         self.dealer.handle_claims(report.claims, now);
         if report.stop {
             // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
@@ -187,6 +194,8 @@ impl Director {
         }
         self.handle_save(report.save);
         self.handle_step(report.step, now);
+        self.drain_until =
+            (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
     }
 
     /// Gives the orders that answer the last report.
@@ -284,7 +293,8 @@ impl Director {
     }
 
     fn start_save(&mut self, now: Duration) {
-        if self.save.is_some() || matches!(self.work, Work::Over) {
+        let draining = self.drain_until.is_some_and(|until| now < until);
+        if self.save.is_some() || draining || matches!(self.work, Work::Over) {
             return;
         }
         let held = self.dealer.held();

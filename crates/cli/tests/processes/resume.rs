@@ -88,15 +88,17 @@ fn a_request_to_stop_saves_and_exits_with_75() {
         |host| host.signal_all(Signal::INT),
         |host| host.signal_all(Signal::TERM),
     ];
-    for request in requests {
-        let job = job().unbatched();
+    // Quick tasks share batches, and slow ones do not.
+    for (request, unbatched) in requests.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let job = if unbatched { job().unbatched() } else { job() };
         job.allow(20);
         let host = job.start("--nodes 3 --threads 1 --save-every 1h");
         wait_until("every node is held up", || job.attempts().len() >= 23);
         request(&host);
         host.wait().assert_code(75);
         assert_eq!(job.status()["state"], "stopped");
-        assert_eq!(job.count("saved_tasks"), 20, "{}", job.status());
+        let least = if unbatched { 20 } else { 17 };
+        assert!((least..=20).contains(&job.count("saved_tasks")), "{}", job.status());
         assert_resumes(&job, 2);
     }
 }

@@ -123,7 +123,8 @@ impl Desk {
 
     /// Whether a running batch should stop.
     pub fn is_revoked(&self, batch: u64) -> bool {
-        self.running.iter().any(|running| running.batch.id == batch && !running.revoked.is_empty())
+        let revoked = |running: &Running| running.batch.id == batch && !running.revoked.is_empty();
+        self.pace.supply == Supply::Closed || self.running.iter().any(revoked)
     }
 
     /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
@@ -187,7 +188,8 @@ impl Desk {
                 let kept = self.queue.take(self.free_threads());
                 self.news.returned.add(&mem::replace(&mut self.queue, kept));
             }
-            Supply::Closed => self.revoke(&(0..u64::MAX).into()),
+            // Running batches are cancelled, but what they have finished still counts.
+            Supply::Closed => self.queue = RangeSet::default(),
         }
         self.queue.add(&deal.now.plus(&deal.ahead));
         mem::take(&mut self.claimed).minus(&accepted)
@@ -248,7 +250,9 @@ impl Desk {
             self.timed =
                 (self.timed.0 * kept + tasks as f64, self.timed.1 * kept + time.as_secs_f64());
         }
-        self.queue.add(&batch.tasks.minus(done).minus(&revoked));
+        if self.pace.supply != Supply::Closed {
+            self.queue.add(&batch.tasks.minus(done).minus(&revoked));
+        }
         // Two attempts at a task can meet on one node, and it must keep the pairs of only one.
         let known = self.finished.plus(&self.claimed).plus(&self.held);
         let kept = done.minus(&revoked).minus(&known);

@@ -86,3 +86,28 @@ Fixed, and tried again:
 - On the rig, hosts took 30 s or more to exit.
 
 Fixed by 2db2523, not tried again: a stray file in a sealed staging folder was published.
+
+## The last check
+
+The promises were listed afresh, and a second recorder ran `stream` and `call` on four rig hosts
+through kills, stops, pauses, cuts and stalls. It judged the output, exit statuses, saved counts,
+reruns of saved tasks (`stream` only) and memory. It damaged no files. Load averages were 16 to 240.
+
+| Build | `check.py` | Failed | Second recorder | Failed |
+| --- | --- | --- | --- | --- |
+| b6625b8 | 239, seeds from 20000 | 2 | 160 | 0 |
+| 49ce0cb | 45, seeds from 22000 | 1 | 29 | 0 |
+
+**Open: a wrong answer with exit status 0**, in seeds 20323, 20328 and 22308. In each, a bit of a
+part was flipped 30 to 100 ms before the job completed. The guide excepts such damage, but the
+checker does not, so it can fail by chance. 22308 is on ext4 and after 2e750ed, which therefore does
+not close the gap. By hand at b6625b8, 24 of 26 damaged parts came out right; the other two were
+damaged in the last quarter of a second. No seed was run again, and the checker is unchanged.
+
+Three changed tests were judged by reading them:
+
+- 5c16836, the simulator's audit: stricter. It drops an excuse and adds none.
+- 2ed6c5b, the desk's wake test: stricter. It forbids a start for one more tick, and still needs one.
+- 06e52ee, the stop test: stricter in its bound (20 of 20 tasks, not 17), but **not as strict
+  overall**. Its tasks are now slower, so it no longer covers a stop among quick, batched tasks.
+  That case should come back, with a bound of its own.

@@ -111,3 +111,6 @@ Three changed tests were judged by reading them:
 - 06e52ee, the stop test: stricter in its bound (20 of 20 tasks, not 17), but **not as strict
   overall**. Its tasks are now slower, so it no longer covers a stop among quick, batched tasks.
   That case should come back, with a bound of its own.
+
+That case is back in 7b69508, with its first bound, beside the slower one. The system was mended
+instead: a stop now saves what a cancelled batch had finished.

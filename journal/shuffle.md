@@ -68,6 +68,19 @@ reached its time limit of 280 s in the second round, during Open MPI's turn. It 
 sizes and 128 KiB, which the last dominates: auto 0.27 and 0.23 s, direct 0.31 and 0.27, 12x11 0.33 and 0.32, radix 2
 0.61 and 0.56, bare sockets 0.20 and 0.16, and Open MPI 0.22 (one launch). For large blocks Open MPI is probably ahead.
 
+## On a quiet machine
+
+128 nodes on 32 idle cores at 7b69508, in turn with Open MPI's better algorithm (linear; pairwise was
+slower at every size). Milliseconds, each the median of five exchanges. There are two rounds, because
+Open MPI ran out of local ports in the third. In that round and three more launches, ours took 3.1 to
+4.7, 5.9 to 7.4 and 31 to 37.
+
+| Bytes a pair | logstep | Its rounds | Open MPI | Speed over it | Goal |
+| --- | --- | --- | --- | --- | --- |
+| 64 | 4.4, 3.7 | 2x4x4x4 | 15.3, 12.8 | 3.5x, 3.5x | 3x |
+| 1 KiB | 7.7, 7.4 | 12x11 | 16.0, 14.8 | 2.1x, 2.0x | 3x, **missed** |
+| 16 KiB | 39.5, 33.1 | direct | 38.8, 43.1 | 0.98x, 1.30x | 1x, **missed** in one round |
+
 ## Signed steps against Bruck's own
 
 Bruck steps forwards, so a node hears from other nodes than it sends to. A grid uses each link both ways, but needs a

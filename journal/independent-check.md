@@ -114,3 +114,7 @@ Three changed tests were judged by reading them:
 
 That case is back in 7b69508, with its first bound, beside the slower one. The system was mended
 instead: a stop now saves what a cancelled batch had finished.
+
+A further check of that commit found no violation in 135 schedules from seed 30000, nor in 633 jobs
+that were stopped 1,279 times in all. It judged the restored test as strict as the first. The
+finding about parts that are damaged at the last moment is still open.

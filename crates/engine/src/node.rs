@@ -55,6 +55,7 @@ pub async fn run(assignment: Assignment, berth: Berth) {
             }
             Some(ToNode::Loaded(loaded)) => Workshop::open_in_background(site.clone(), loaded),
             Some(ToNode::Stop) => site.request_stop(),
+            Some(ToNode::Wrote(write)) => site.handle_write(write),
             Some(ToNode::Reserved { offset }) => site.handle_reserved(offset),
             None => return,
         }

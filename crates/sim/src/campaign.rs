@@ -4,6 +4,7 @@
 //! user keeps running the command, and the job must finish on every host.
 
 pub mod scale;
+mod strays;
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -22,6 +23,7 @@ const MACHINES: Machine = 12;
 pub struct Campaign {
     /// Open to changes before it runs.
     pub world: World<Nodes>,
+    storm: fn(&mut Self),
     command: Command,
     /// Counts whole restarts, each of which calls off the remedies that were planned.
     launches: Rc<Cell<u32>>,
@@ -55,12 +57,13 @@ impl Campaign {
         world.nodes.save_every = Duration::from_millis(pick(rng, [300, 2000, 8000, 60_000]));
         world.nodes.radix = pick(rng, ["auto", "2", "3", "direct"]).parse().expect("it is a radix");
         world.trace(format_args!("{job:?}, saving every {:?}", world.nodes.save_every));
-        Self { world, command: Command::new(0..1), launches: Rc::default(), faults: 0 }
+        let (command, launches) = (Command::new(0..1), Rc::default());
+        Self { world, storm: Self::random_storm, command, launches, faults: 0 }
     }
 
     /// Runs it. An error says which promise was broken.
     pub fn run(&mut self) -> Result<Counts> {
-        self.storm();
+        (self.storm)(self);
         let liveness = self.calm();
         self.world.audit();
         self.world.check_safety().context("safety")?;
@@ -70,7 +73,7 @@ impl Campaign {
         Ok(self.world.nodes.marks.clone().into_iter().chain(totals).collect())
     }
 
-    fn storm(&mut self) {
+    fn random_storm(&mut self) {
         {
             let (rng, server) = (&mut self.world.rng, &mut *self.world.server.borrow_mut());
             server.error_rate = pick(rng, [0.0, 0.0, 0.02]);

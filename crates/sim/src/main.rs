@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use clap::Parser;
+use clap::{Args, Parser};
 use logstep_sim::{
     campaign::{self, Campaign, Counts},
     scale::{self, Stretch},
@@ -39,15 +39,35 @@ enum Cli {
         /// The first
         #[arg(long, default_value_t = 0)]
         first: u64,
+        #[command(flatten)]
+        weather: Weather,
     },
     /// Run one seed's job, and print what happens
-    ReplayCampaign { seed: u64 },
+    ReplayCampaign {
+        seed: u64,
+        #[command(flatten)]
+        weather: Weather,
+    },
     /// Measure a job on many hosts of eight nodes
     ScaleCampaign {
         hosts: u32,
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+}
+
+#[derive(Clone, Copy, Args)]
+struct Weather {
+    /// Only faults that leave nodes at work after the job has gone on without them
+    #[arg(long)]
+    strays: bool,
+}
+
+impl Weather {
+    fn run(self, seed: u64, trace: bool) -> Result<Counts> {
+        let draw = if self.strays { Campaign::with_strays } else { Campaign::new };
+        draw(seed, trace).run()
+    }
 }
 
 fn main() -> ExitCode {
@@ -58,8 +78,8 @@ fn main() -> ExitCode {
             println!("{}", Stretch::HEADING);
             stretches.iter().for_each(|stretch| println!("{stretch}"));
         }),
-        Cli::Campaigns { count, first } => campaigns(first, count),
-        Cli::ReplayCampaign { seed } => Campaign::new(seed, true).run().map(print_table),
+        Cli::Campaigns { count, first, weather } => campaigns(first, count, weather),
+        Cli::ReplayCampaign { seed, weather } => weather.run(seed, true).map(print_table),
         Cli::ScaleCampaign { hosts, seed } => campaign::scale::run(hosts, seed).map(print_table),
     };
     outcome.map_or_else(
@@ -82,12 +102,9 @@ fn seeds(first: u64, count: u64) -> Result<()> {
     conclude(passed.len(), count, "replay")
 }
 
-fn campaigns(first: u64, count: u64) -> Result<()> {
+fn campaigns(first: u64, count: u64, weather: Weather) -> Result<()> {
     let passed = logstep_sim::on_all_cores(first..first + count, |seed| {
-        Campaign::new(seed, false)
-            .run()
-            .inspect_err(|error| println!("seed {seed}: {error:#}"))
-            .ok()
+        weather.run(seed, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
     });
     let mut totals = Counts::new();
     passed.iter().flatten().for_each(|(what, count)| *totals.entry(what).or_default() += count);

@@ -20,3 +20,4 @@ mod resume;
 mod scale;
 mod schedules;
 mod strangers;
+mod strays;

@@ -10,7 +10,7 @@ use std::{mem, time::Duration};
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
-use super::ages::Ages;
+use super::{ages::Ages, lease::Lessee};
 use crate::protocol::{
     orders::{Deal, Pace, Supply},
     report::{Claims, Demand},
@@ -25,8 +25,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// One node's map tasks.
 pub struct Desk {
     threads: u64,
-    /// How long the queue stays good without orders.
-    lease: Duration,
+    lease: Lessee,
     queue: RangeSet,
     running: Vec<Running>,
     next_batch: u64,
@@ -43,10 +42,6 @@ pub struct Desk {
     /// Tasks, and their seconds, with the older ones fading.
     timed: (f64, f64),
     pace: Pace,
-    /// When it made the claims before the last, and the last.
-    claims_made: [Duration; 2],
-    /// Every member has been in this node's epoch at some time since.
-    leased: Duration,
     has_failed: bool,
     last_deal: Duration,
     tick: Duration,
@@ -74,8 +69,7 @@ impl Desk {
     pub fn new(threads: usize, suspect_after: Duration) -> Self {
         Self {
             threads: threads as u64,
-            // They count from its last heartbeat, which may be an eighth of that before its claims.
-            lease: suspect_after / 4 * 3,
+            lease: Lessee::new(suspect_after),
             queue: RangeSet::default(),
             running: Vec::new(),
             next_batch: 0,
@@ -86,8 +80,6 @@ impl Desk {
             news: Claims::default(),
             timed: (0.0, 0.0),
             pace: Pace::default(),
-            claims_made: [Duration::ZERO; 2],
-            leased: Duration::ZERO,
             has_failed: false,
             last_deal: Duration::ZERO,
             tick: Duration::ZERO,
@@ -99,9 +91,9 @@ impl Desk {
         &self.held
     }
 
-    /// Whether no task is queued or running.
+    /// Whether it waits for nothing: neither for a task, nor for the end of an earlier epoch's leases.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.running.is_empty()
+        self.queue.is_empty() && self.running.is_empty() && !self.lease.old_leases_run()
     }
 
     /// Whether a task waits for a thread.
@@ -116,9 +108,7 @@ impl Desk {
 
     /// No task may start from this time on, since the others may have gone on and saved it.
     pub fn lease_end(&self) -> Duration {
-        // It must outlast a tick, or no task would ever start.
-        let lease = self.lease.max(3 * self.pace.pause);
-        if self.has_failed { Duration::ZERO } else { self.leased + lease }
+        if self.has_failed { Duration::ZERO } else { self.lease.end() }
     }
 
     /// Whether a running batch should stop.
@@ -129,6 +119,7 @@ impl Desk {
 
     /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
     pub fn handle_epoch(&mut self) {
+        self.lease.handle_epoch();
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.queue = RangeSet::default();
         let inherited =
@@ -142,7 +133,7 @@ impl Desk {
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
         self.claimed = mem::take(&mut self.finished);
-        self.claims_made = [self.claims_made[1], now];
+        self.lease.handle_claims(now);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let usual = self.pace.task_time;
@@ -167,6 +158,7 @@ impl Desk {
             outstanding: self.queue.len() + self.running.len() as u64,
             demand: if wanted { self.demand() } else { Demand::default() },
             slow: slow.then_some(me).into_iter().collect(),
+            old_leases_run: self.lease.old_leases_run(),
             ..mem::take(&mut self.news)
         }
     }
@@ -174,9 +166,7 @@ impl Desk {
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_deal(&mut self, deal: &Deal, now: Duration) -> RangeSet {
         self.tick = (now - self.last_deal).min(Duration::from_secs(1));
-        // These orders, or the reports that they answer, may have lain waiting through a pause. But
-        // those reports were made after the last orders, which answered the claims before the last.
-        self.leased = self.claims_made[0];
+        self.lease.handle_grant(deal.pace.grant);
         (self.pace, self.last_deal) = (deal.pace.bounded(), now);
         let accepted = self.claimed.within(&deal.accepted);
         self.held.add(&accepted);

@@ -30,7 +30,7 @@ use super::{
 use crate::{
     launcher::Placement,
     protocol::{
-        local::Ending,
+        local::{Ending, uptime},
         pulse::Pulse,
         record::{Halt, Opening},
         waiting::Waiting,
@@ -83,23 +83,26 @@ impl Clerk {
             }
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
-        let work = Arc::clone(&registry.work);
+        let (work, replies) = (Arc::clone(&registry.work), events.clone());
         let mut led = None;
         serve("pulse", sign_queue, move |sign| {
-            let written = match sign {
-                _ if work.is_benchmark() => Ok(()),
+            let began = uptime();
+            let written = match &sign {
+                _ if work.is_benchmark() => return,
                 Sign::Pulse(pulse) if led.replace(pulse.epoch) != Some(pulse.epoch) => {
                     pulse.start(work.state())
                 }
                 Sign::Pulse(pulse) => pulse.write(work.state()),
                 Sign::Waiting(waiting) => waiting.write(work.state()),
             };
-            if let Err(error) = written {
-                tracing::debug!(%error, "cannot write a sign of life");
+            match (written, sign) {
+                (Ok(()), Sign::Pulse(_)) => drop(replies.send(Event::Pulsed(began))),
+                (Ok(()), Sign::Waiting(_)) => {}
+                (Err(error), _) => tracing::debug!(%error, "cannot write a sign of life"),
             }
         })?;
         serve("registry", errand_queue, move |errand| {
-            let _ = events.send(match registry.run(errand) {
+            let _ = events.send(match registry.run(errand, &events) {
                 Ok(None) => return,
                 Ok(Some(reply)) => Event::Reply(reply),
                 Err(error) if may_pass(&error) => {
@@ -151,11 +154,11 @@ impl Registry {
         self.sighting(pulse.as_ref())
     }
 
-    fn run(&mut self, errand: Errand) -> Result<Option<Reply<Opened, Ending>>> {
+    fn run(&mut self, errand: Errand, events: &Events) -> Result<Option<Reply<Opened, Ending>>> {
         match errand {
             Errand::Learn(opened) => self.registrar.learn(opened),
             Errand::Look => return Ok(Some(Reply::Looked(Some(self.look()?)))),
-            Errand::Propose(view) => return self.propose(view).map(Some),
+            Errand::Propose(view) => return self.propose(view, events).map(Some),
             Errand::Halt { epoch, halt, done } => {
                 block_on(self.registrar.halt(epoch, halt))?;
                 let _ = done.send(());
@@ -164,7 +167,7 @@ impl Registry {
         Ok(None)
     }
 
-    fn propose(&mut self, view: View) -> Result<Reply<Opened, Ending>> {
+    fn propose(&mut self, view: View, events: &Events) -> Result<Reply<Opened, Ending>> {
         let (pulse, next) = if self.work.is_benchmark() {
             (None, Next::Launch)
         } else {
@@ -185,7 +188,10 @@ impl Registry {
             Some(opening) if self.work.is_benchmark() => {
                 self.registrar.learn(Opened { opening: Arc::new(opening), position: 0 });
             }
-            Some(opening) => block_on(self.registrar.open(opening, &next))?,
+            Some(opening) => {
+                let _ = events.send(Event::Opening(opening.view.epoch, uptime()));
+                block_on(self.registrar.open(opening, &next))?;
+            }
             None => {}
         }
         Ok(Reply::Looked(Some(self.sighting(pulse.as_ref())?)))

@@ -1,6 +1,6 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
@@ -33,7 +33,7 @@ use super::{
     vigil::alive_period,
 };
 use crate::protocol::{
-    local::{Ending, ToHost, ToNode, Welcome},
+    local::{Ending, ToHost, ToNode, Welcome, Write},
     record::Halt,
 };
 
@@ -45,6 +45,10 @@ pub(super) enum Event {
     Reply(Reply<Opened, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
+    /// This host starts to write the record that opens an epoch, at this uptime.
+    Opening(Epoch, Duration),
+    /// It has written a pulse, which it started at this uptime.
+    Pulsed(Duration),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }
@@ -71,6 +75,8 @@ pub(super) struct EventLoop {
     membership: Membership<Opened, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<Opened>,
+    /// The latest epoch that it has tried to open, and when it first did.
+    opening: (Epoch, Duration),
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
@@ -111,6 +117,7 @@ impl EventLoop {
             events,
             membership: Membership::new(config, started.elapsed(), sighting),
             entered: None,
+            opening: Default::default(),
             stopping: false,
             interrupted: false,
             clerk: Clerk::start(registry, sender.clone(), console.clone())?,
@@ -215,6 +222,9 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
+            Event::Opening(epoch, began) if epoch > self.opening.0 => self.opening = (epoch, began),
+            Event::Opening(..) => {}
+            Event::Pulsed(began) => self.nodes.tell_first(&ToNode::Wrote(Write::Pulse { began })),
             Event::Fatal(error) => return Err(error),
         }
         Ok(())
@@ -303,11 +313,12 @@ impl EventLoop {
         self.work.check_settings(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
-            if index == 0 {
-                self.herald.lead(self.entered.as_ref(), &opened);
-            }
             self.nodes
                 .enter(&host.nodes, &ToNode::Epoch { opening: Arc::clone(&opening), position });
+            if index == 0 {
+                self.herald.lead(self.entered.as_ref(), &opened);
+                self.nodes.tell_first(&ToNode::Wrote(Write::Record { began: self.opening.1 }));
+            }
         }
         self.follow(&opened)?;
         if self.stopping {

@@ -102,6 +102,7 @@ impl Leader {
         if let Some(delay) = self.gauge.as_ref().and_then(Gauge::read) {
             director.handle_storage_delay(delay, now);
         }
+        director.handle_tenure(self.site.has_tenure());
         director.handle_report(report, now);
         let orders = director.poll_orders(now);
         if let Some(effect) = director.poll_effect()

@@ -18,9 +18,10 @@ use super::{holdings::Holdings, leader::Books, mapper::Mapper, workshop::Worksho
 use crate::{
     Assignment,
     budget::Budget,
+    director::Tenure,
     files::{self, Own},
     protocol::{
-        local::{ToHost, Welcome},
+        local::{ToHost, Welcome, Write, uptime},
         usage::Usage,
     },
 };
@@ -47,6 +48,7 @@ pub struct Site {
     stop: AtomicBool,
     failure: Mutex<Option<String>>,
     usage: Mutex<Usage>,
+    tenure: Mutex<Tenure>,
 }
 
 impl Site {
@@ -74,6 +76,7 @@ impl Site {
             stop: AtomicBool::new(false),
             failure: Mutex::default(),
             usage: Mutex::default(),
+            tenure: Mutex::new(Tenure::new(assignment.options.suspect_after)),
             assignment,
         }
     }
@@ -112,6 +115,14 @@ impl Site {
         if let Some(answer) = lock(&self.reservations).pop_front() {
             let _ = answer.send(offset);
         }
+    }
+
+    pub fn handle_write(&self, write: Write) {
+        lock(&self.tenure).handle_write(write, uptime());
+    }
+
+    pub fn has_tenure(&self) -> bool {
+        lock(&self.tenure).holds(uptime())
     }
 
     pub fn request_stop(&self) {

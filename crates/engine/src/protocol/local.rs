@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::view::{Epoch, NodeId};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -42,10 +43,27 @@ pub enum ToNode {
     Loaded(Loaded),
     /// The user wants the job to save and stop.
     Stop,
+    /// For the leader: its host has shown outsiders that the launch lives.
+    Wrote(Write),
     /// Answers [`ToHost::Reserve`]. Answers come in the order of the questions.
     Reserved {
         /// Where the extent starts.
         offset: u64,
+    },
+}
+
+/// A sign of life that has reached storage.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Write {
+    /// A pulse.
+    Pulse {
+        /// The [`uptime`] before it was written.
+        began: Duration,
+    },
+    /// A record that won its place in the log.
+    Record {
+        /// The [`uptime`] before it was written.
+        began: Duration,
     },
 }
 
@@ -110,4 +128,9 @@ pub enum Ending {
     Measured(String),
     /// The job is unfinished.
     Halted(Halt),
+}
+
+/// A clock that a host shares with its nodes, and that runs on while the machine is suspended.
+pub fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }

@@ -1,6 +1,6 @@
 //! The file that the leader's host rewrites each second.
 //!
-//! It is only a hint, and nothing's safety rests on it. It tells a starting host where the log
+//! It is only a hint, and no saved work rests on it. It tells a starting host where the log
 //! ends, an outsider whether the job is alive, and `logstep status` what the job is doing.
 
 use std::{

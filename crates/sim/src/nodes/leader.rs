@@ -7,7 +7,7 @@ use logstep_engine::{
     files,
     ledger::Ledger,
     protocol::{
-        local::{Ending, ToHost},
+        local::{Ending, ToHost, Write},
         orders::{Chore, Orders},
         record::{Record, SavedPhase, Sealed},
         report::Report,
@@ -79,9 +79,13 @@ impl Actor<'_> {
     }
 
     /// Answers the sum of all reports.
-    pub fn decide(&mut self, report: Report) -> Orders {
+    pub fn decide(&mut self, mut report: Report) -> Orders {
+        let (time, plant) = (self.world.now(), self.world.nodes.plant);
+        report.claims.old_leases_run &= plant != Some(Plant::EagerSave);
+        let has_tenure = self.node().tenure.holds(time) || plant == Some(Plant::EndlessTenure);
+        self.leader().director.handle_tenure(has_tenure);
         let heard = self.world.nodes.transcript.is_some().then(|| report.clone());
-        let now = self.world.now() - self.leader().started;
+        let now = time - self.leader().started;
         if self.world.nodes.job.task_bytes > 0 {
             let delay = self.world.up_to(2 * CONGESTED);
             self.leader().director.handle_storage_delay(delay, now);
@@ -152,7 +156,7 @@ impl Actor<'_> {
 
     fn append(&mut self, record: Record, superseded: Vec<String>) {
         let (epoch, position) = (self.epoch(), self.leader().log_len);
-        let (log, mount) = (self.log(), self.mount());
+        let (log, mount, began) = (self.log(), self.mount(), self.world.now());
         let bytes = postcard::to_stdvec(&record).expect("it is plain data");
         let appending = self.slowly(async move {
             mount.on_shelf(|shelf| shelf.sync_names()).await;
@@ -167,6 +171,8 @@ impl Actor<'_> {
                 node.world.nodes.mark("leaders fenced");
                 return node.tell_host(ToHost::Fenced);
             }
+            let now = node.world.now();
+            node.node().tenure.handle_write(Write::Record { began }, now);
             node.world.see_committed(epoch, position, &record);
             node.world.audit();
             node.delete(superseded);

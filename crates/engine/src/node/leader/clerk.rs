@@ -19,7 +19,7 @@ use crate::{
     },
     output::{self, Staged, Staging},
     protocol::{
-        local::{Ending, ToHost},
+        local::{Ending, ToHost, Write, uptime},
         orders::Phase,
         progress::Progress,
         record::{Halt, Opening, Record, SavedPhase, Sealed},
@@ -203,10 +203,13 @@ impl Clerk {
 
     /// Says whether the record is durable. If not, a later epoch has fenced this one.
     fn append(&mut self, record: &Record) -> Result<bool> {
+        let began = uptime();
         let won = self.history()?.append(self.next, record)?;
-        match won {
-            true => self.next += 1,
-            false => self.site.tell_host(ToHost::Fenced),
+        if won {
+            self.next += 1;
+            self.site.handle_write(Write::Record { began });
+        } else {
+            self.site.tell_host(ToHost::Fenced);
         }
         Ok(won)
     }

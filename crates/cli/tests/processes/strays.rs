@@ -1,0 +1,72 @@
+//! A node that has been left out, and has no way to know, starts no task that is saved.
+//!
+//! A stray's attempts hang until the test fails them. It would then try again at once.
+
+use std::thread::sleep;
+
+use crate::harness::{Host, Job, MIB, Signal, data, ms, wait_until};
+
+const TASKS: usize = 16;
+const MAP: &str = r#"[ -z "$STRAY" ] && { until [ -e go ]; do sleep 0.1; done; exec cat; }
+echo >>strayed; until [ -e fail ]; do sleep 0.02; done; false"#;
+/// Keeps the job from ending.
+const REDUCE: &str = "until [ -e end ]; do sleep 0.1; done; cat";
+
+#[test]
+fn a_host_is_dropped_long_before_suspect_after() {
+    let job = job();
+    let options = "--nodes 1 --threads 1 --save-every 10ms --suspect-after 60s";
+    let addresses = Job::loopback_hosts(7);
+    let start = |index| {
+        let wrapper: &[_] = if index == 2 { &["env", "STRAY=1"] } else { &[] };
+        job.start_under(wrapper, &format!("{addresses} --host-index {index} {options}"))
+    };
+    let mut hosts: Vec<_> = (0..7).map(start).collect();
+    wait_until("the stray is at work", || attempts(&job) == 1);
+    // With its neighbours dead, nobody vouches for it.
+    hosts[2].signal(Signal::STOP);
+    [3, 1].into_iter().for_each(|neighbour| hosts.remove(neighbour).kill());
+    save_every_task(&job);
+    expect_no_further_attempt(&job, 1, hosts);
+}
+
+#[test]
+fn a_whole_launch_wakes_after_another_has_taken_over() {
+    let job = job();
+    let options = "--nodes 2 --threads 1 --save-every 10ms --suspect-after 2s";
+    let stray = job.start_under(&["env", "STRAY=1"], options);
+    wait_until("both strays are at work", || attempts(&job) == 2);
+    stray.signal_all(Signal::STOP);
+    let second = job.start(&format!("{} --host-index 0 {options}", Job::loopback_hosts(1)));
+    save_every_task(&job);
+    // Their host stays asleep, as if it were slow to read the log.
+    let woken = stray.processes().into_iter().filter(|it| it.parent != std::process::id());
+    woken.for_each(|process| process.signal(Signal::CONT));
+    expect_no_further_attempt(&job, 2, vec![stray, second]);
+}
+
+fn job() -> Job {
+    let input = data::skewed(MIB);
+    let task_size = input.len().div_ceil(TASKS).to_string();
+    Job::grouping(&input).args(["--task-size", &task_size, "--map", MAP, "--reduce", REDUCE])
+}
+
+fn attempts(job: &Job) -> usize {
+    job.sh("cat strayed || true").len()
+}
+
+fn save_every_task(job: &Job) {
+    job.write("go", "");
+    job.await_saved_over(TASKS - 1);
+}
+
+#[track_caller]
+fn expect_no_further_attempt(job: &Job, so_far: usize, hosts: Vec<Host>) {
+    job.write("fail", "");
+    sleep(ms(2000));
+    assert_eq!(attempts(job), so_far);
+    job.write("end", "");
+    wait_until("the output appears", || job.output().exists());
+    hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
+    job.finish(hosts);
+}

@@ -44,6 +44,10 @@ impl Host {
     /// Its node processes.
     pub fn nodes(&self) -> Vec<Process> {
         let mut processes = self.processes();
+        // On a busy machine it may still be the rig's script, whose helpers are no nodes.
+        if processes.iter().any(|it| it.pid == self.child.id() && it.name == "rig.sh") {
+            return Vec::new();
+        }
         processes.retain(|process| process.parent == self.child.id() && process.name != "sh");
         processes
     }

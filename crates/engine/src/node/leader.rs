@@ -98,6 +98,9 @@ impl Leader {
         self.take_outcome();
         let Some(director) = &mut self.director else { return Orders::default() };
         let now = self.started.elapsed();
+        if self.told_host.is_none() {
+            tracing::info!("every node has reported, and work goes on");
+        }
         self.usage.add(mem::take(&mut report.usage));
         if let Some(delay) = self.gauge.as_ref().and_then(Gauge::read) {
             director.handle_storage_delay(delay, now);

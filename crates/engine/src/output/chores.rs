@@ -78,9 +78,7 @@ pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content,
             let file = staging.write_from(name, offset)?;
             let mut writer = ContentWriter::new(&file, 1 << 20);
             for sources in batches(&sources) {
-                let read = |(file, extent, _): &Source| folders.runs.open(file)?.read(*extent);
-                for ((_, _, wanted), bytes) in sources.iter().zip(parallel::map(sources, read)) {
-                    let bytes = bytes?;
+                for ((_, _, wanted), bytes) in sources.iter().zip(read(sources, &folders.runs)?) {
                     writer.push(
                         bytes
                             .get(wanted.start as usize..wanted.end as usize)
@@ -103,6 +101,17 @@ pub fn verify(content: &Content, folder: &Folder) -> Result<(), Error> {
 }
 
 type Source = (String, Extent, Range<u64>);
+
+/// The parts of a host's nodes follow each other, and their file is opened once for all of them.
+fn read(sources: &[Source], folder: &Folder) -> Result<Vec<Vec<u8>>, Error> {
+    let files: Vec<_> = sources.chunk_by(|(file, ..), (next, ..)| file == next).collect();
+    let read = |sources: &&[Source]| {
+        let file = folder.open(&sources[0].0)?;
+        sources.iter().map(|(_, extent, _)| file.read(*extent)).collect::<Result<Vec<_>, _>>()
+    };
+    let read: Result<Vec<_>, _> = parallel::map(&files, read).into_iter().collect();
+    Ok(read?.into_iter().flatten().collect())
+}
 
 /// A large cluster leaves thousands of small parts, which are read a few megabytes at a time.
 fn batches(sources: &[Source]) -> impl Iterator<Item = &[Source]> {

@@ -16,6 +16,7 @@ mod peers;
 mod pipe;
 pub mod registrar;
 mod roll_call;
+mod scribe;
 pub(crate) mod secret;
 mod signals;
 mod start;

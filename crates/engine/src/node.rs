@@ -14,6 +14,7 @@ mod leader;
 mod mapper;
 mod member;
 mod outbox;
+mod pack;
 mod parcel;
 mod parking;
 mod reducer;
@@ -56,7 +57,7 @@ pub async fn run(assignment: Assignment, berth: Berth) {
             Some(ToNode::Loaded(loaded)) => Workshop::open_in_background(site.clone(), loaded),
             Some(ToNode::Stop) => site.request_stop(),
             Some(ToNode::Wrote(write)) => site.handle_write(write),
-            Some(ToNode::Reserved { offset }) => site.handle_reserved(offset),
+            Some(ToNode::Answer { ticket, answer }) => site.favours.handle_answer(ticket, answer),
             None => return,
         }
     }

@@ -161,7 +161,7 @@ impl<N: NodeSide> World<N> {
                 Local::Busy(busy)
             }
             ToHost::Ended(ending) => Local::Ended(ending),
-            ToHost::Listening(_) | ToHost::Alive | ToHost::Reserve { .. } => return,
+            ToHost::Listening(_) | ToHost::Alive | ToHost::Ask { .. } => return,
         };
         self.tell(pid, local);
     }

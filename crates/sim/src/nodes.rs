@@ -169,7 +169,7 @@ impl NodeSide for Nodes {
                     all[first].tenure.handle_write(write, now);
                 }
             }
-            ToNode::Loaded(_) | ToNode::Reserved { .. } => {}
+            ToNode::Loaded(_) | ToNode::Answer { .. } => {}
         }
     }
 }

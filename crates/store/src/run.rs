@@ -25,7 +25,9 @@ use std::sync::Arc;
 
 pub use builder::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
 use bytes::Bytes;
-pub use folder::{Appender, Error, Extent, Folder, OwnedFile, Reader, Space, Traffic};
+pub use folder::{
+    Appender, Error, Extent, Folder, Medium, OwnedFile, Reader, Traffic, open_to_write,
+};
 pub use keys::{KeyList, KeyRange, KeyReader};
 pub use large::{LargeWriter, Resolved};
 pub use merge::{Encoded, Merge, MergeLimits};

@@ -242,7 +242,7 @@ impl EventLoop {
                 self.tell(Local::Busy(busy));
             }
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
-            ToHost::Listening(_) | ToHost::Alive | ToHost::Reserve { .. } => {}
+            ToHost::Listening(_) | ToHost::Alive | ToHost::Ask { .. } => {}
         }
     }
 
@@ -313,8 +313,8 @@ impl EventLoop {
         self.work.check_settings(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
-            self.nodes
-                .enter(&host.nodes, &ToNode::Epoch { opening: Arc::clone(&opening), position });
+            let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
+            self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
             if index == 0 {
                 self.herald.lead(self.entered.as_ref(), &opened);
                 self.nodes.tell_first(&ToNode::Wrote(Write::Record { began: self.opening.1 }));

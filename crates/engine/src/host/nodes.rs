@@ -1,11 +1,6 @@
 //! This host's nodes: which are up, what they are told, and when one is replaced.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    net::SocketAddr,
-    os::unix::net,
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::SocketAddr, os::unix::net, time::Duration};
 
 use anyhow::{Result, bail};
 use logstep_collective::view::{Node, NodeId};
@@ -20,6 +15,7 @@ use super::{
     event_loop::{Event, Events},
     janitor::{Chore, Janitor},
     pipe::{self, Frame},
+    scribe::{Asker, Scribe},
     vigil::{Vigil, alive_period},
 };
 use crate::{
@@ -55,8 +51,7 @@ pub(super) struct Nodes {
     now: Duration,
     last_loss: Duration,
     changed: bool,
-    /// The end of each file that the nodes write together.
-    extents: HashMap<String, u64>,
+    scribe: Scribe,
     janitor: Janitor,
     events: Events,
     console: Console,
@@ -107,7 +102,7 @@ impl Nodes {
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
             changed: false,
-            extents: HashMap::new(),
+            scribe: Scribe::start(),
             janitor,
             events,
             console,
@@ -138,10 +133,10 @@ impl Nodes {
             ) => {
                 bail!(cause)
             }
-            (NodeEvent::Said(ToHost::Reserve { file, bytes }), Stage::Working { .. }) => {
-                let end = self.extents.entry(file).or_default();
-                process.send(&pipe::encode(&ToNode::Reserved { offset: *end }));
-                *end = end.saturating_add(bytes);
+            (NodeEvent::Said(ToHost::Ask { ticket, path, favour }), Stage::Working { .. }) => {
+                if let Some(outbox) = process.outbox.clone() {
+                    self.scribe.handle(path, favour, Asker { ticket, outbox });
+                }
             }
             (NodeEvent::Said(message), Stage::Working { .. }) => return Ok(Some(message)),
             (NodeEvent::Said(_), _) => {}
@@ -185,7 +180,8 @@ impl Nodes {
     }
 
     /// Tells those of `members` that are still alive of their new epoch.
-    pub fn enter(&mut self, members: &[Node], epoch: &ToNode) {
+    pub fn enter(&mut self, members: &[Node], hosts: usize, epoch: &ToNode) {
+        self.scribe.enter(hosts, members.len());
         let frame = pipe::encode(epoch);
         for member in members {
             let process = self.processes.get_mut(&member.serial);

@@ -72,7 +72,7 @@ impl Parcel {
         let (site, memory) = (&workshop.site, self.take_memory());
         let mut deposit = Deposit::default();
         if !memory.is_empty() {
-            let pack = workshop.pack(epoch, phase)?;
+            let pack = workshop.pack(epoch, phase);
             let merge = Merge::open(
                 &memory,
                 KeyRange::ALL,

@@ -87,7 +87,7 @@ impl Reduction<'_> {
                 .on_each_range(&delivery, |place, feed, cx| self.write_own_file(place, feed, cx))?;
             answer.parts.extend(parts.into_iter().flatten());
         } else {
-            let pack = workshop.pack(epoch, phase)?;
+            let pack = workshop.pack(epoch, phase);
             let write = |place, feed: &mut Feed, cx: &Context| {
                 self.has_part(feed)?.then(|| self.write_part(place, feed, &pack, cx)).transpose()
             };

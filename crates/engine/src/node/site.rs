@@ -1,20 +1,15 @@
 //! What a node knows from its start, and its line to its host.
 
-use std::{
-    collections::VecDeque,
-    io,
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
-        mpsc,
-    },
+use std::sync::{
+    Arc, Mutex, MutexGuard, PoisonError,
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use logstep_collective::view::{Epoch, NodeId};
-use logstep_store::run::{Space, Traffic};
+use logstep_store::run::Traffic;
 use tokio::sync::{Notify, SetOnce, mpsc::UnboundedSender};
 
-use super::{holdings::Holdings, leader::Books, mapper::Mapper, workshop::Workshop};
+use super::{holdings::Holdings, leader::Books, mapper::Mapper, pack::Favours, workshop::Workshop};
 use crate::{
     Assignment,
     budget::Budget,
@@ -40,9 +35,9 @@ pub struct Site {
     /// Tells the event loop that it may have something to report.
     pub news: Notify,
     pub traffic: Arc<Traffic>,
+    pub favours: Favours,
     host_name: String,
     to_host: UnboundedSender<ToHost>,
-    reservations: Mutex<VecDeque<mpsc::Sender<u64>>>,
     epoch: AtomicU32,
     files_made: AtomicU64,
     stop: AtomicBool,
@@ -70,7 +65,7 @@ impl Site {
             traffic: Arc::default(),
             host_name: welcome.host_name.clone(),
             to_host,
-            reservations: Mutex::default(),
+            favours: Favours::default(),
             epoch: AtomicU32::new(0),
             files_made: AtomicU64::new(0),
             stop: AtomicBool::new(false),
@@ -95,26 +90,6 @@ impl Site {
     pub fn file_name(&self, kind: Own) -> String {
         let epoch = Epoch(self.epoch.load(Relaxed));
         files::own_name(epoch, self.id, self.files_made.fetch_add(1, Relaxed), kind)
-    }
-
-    /// Room in a file that the host's nodes share, as the host hands it out.
-    pub fn space_in(self: &Arc<Self>, file: String) -> Space {
-        let site = self.clone();
-        Arc::new(move |bytes| {
-            let (answer, answered) = mpsc::channel();
-            // Held while asking, since answers come in the order of the questions.
-            let mut waiting = lock(&site.reservations);
-            waiting.push_back(answer);
-            site.tell_host(ToHost::Reserve { file: file.clone(), bytes });
-            drop(waiting);
-            answered.recv().map_err(io::Error::other)
-        })
-    }
-
-    pub fn handle_reserved(&self, offset: u64) {
-        if let Some(answer) = lock(&self.reservations).pop_front() {
-            let _ = answer.send(offset);
-        }
     }
 
     pub fn handle_write(&self, write: Write) {

@@ -9,7 +9,7 @@ use logstep_store::{
     run::{Appender, Error, KeyRange, Merge, MergeLimits, Piece, Run},
 };
 
-use super::{mapper, site::Site};
+use super::{mapper, pack::Pack, site::Site};
 use crate::{
     Job,
     files::{self, Folders, Own},
@@ -54,9 +54,10 @@ impl Workshop {
     }
 
     /// Joins the host's file of a phase.
-    pub fn pack(&self, epoch: Epoch, phase: Phase) -> Result<Appender, Error> {
+    pub fn pack(&self, epoch: Epoch, phase: Phase) -> Appender {
         let name = files::pack_name(epoch, phase, self.site.id.host);
-        self.folders.runs.join(name.clone(), self.site.space_in(name))
+        let pack = Pack::new(self.site.clone(), self.folders.runs.path().join(&name));
+        self.folders.runs.write_through(name, pack)
     }
 
     /// Merges the pieces' records within `keys` into a file of their own.

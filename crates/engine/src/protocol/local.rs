@@ -45,10 +45,12 @@ pub enum ToNode {
     Stop,
     /// For the leader: its host has shown outsiders that the launch lives.
     Wrote(Write),
-    /// Answers [`ToHost::Reserve`]. Answers come in the order of the questions.
-    Reserved {
-        /// Where the extent starts.
-        offset: u64,
+    /// Answers [`ToHost::Ask`].
+    Answer {
+        /// The question's.
+        ticket: Ticket,
+        /// The offset, if one was asked for, or the system's number for what went wrong.
+        answer: Result<u64, i32>,
     },
 }
 
@@ -98,12 +100,14 @@ pub enum ToHost {
     },
     /// The leader found a record in the log that it did not write.
     Fenced,
-    /// Asks for an extent of a file that all nodes of this host write.
-    Reserve {
-        /// The file's name.
-        file: String,
-        /// The extent's size.
-        bytes: u64,
+    /// Asks for help with a file that all nodes of this host write.
+    Ask {
+        /// Comes back with the answer.
+        ticket: Ticket,
+        /// The file.
+        path: PathBuf,
+        /// What to do.
+        favour: Favour,
     },
     /// From the leader, a few times a second and after each commit.
     Progress {
@@ -117,6 +121,28 @@ pub enum ToHost {
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has
     /// written the record.
     Ended(Ending),
+}
+
+/// Tells one node's questions apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// What a host does to a file for its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Favour {
+    /// Set aside room for so many bytes, and say where.
+    Reserve(u64),
+    /// Write into such room, and answer once it is durable.
+    Write(Vec<Passage>),
+}
+
+/// Bytes for a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Passage {
+    /// Where they go.
+    pub offset: u64,
+    /// What they are.
+    pub bytes: Vec<u8>,
 }
 
 /// How a launch ended.

@@ -71,16 +71,29 @@ pub struct Extent {
     pub checksum: u64,
 }
 
-/// Hands out the offsets of a file that several processes of one host write: given a size, where
-/// that many bytes may go.
-pub type Space = Arc<dyn Fn(u64) -> io::Result<u64> + Send + Sync>;
+/// The way into a file that is being written.
+pub trait Medium: Send + Sync {
+    /// Takes `bytes` in one piece, and says where they will lie.
+    fn append(&self, bytes: &[u8]) -> io::Result<u64>;
+
+    /// Makes all that it has taken durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The file, if this process has it open.
+    fn file(&self) -> Option<&File>;
+}
 
 /// A file being written.
 pub struct Appender {
     folder: Folder,
     name: String,
+    medium: Box<dyn Medium>,
+}
+
+/// A stretch of a file that nobody else writes.
+struct Stretch {
     file: File,
-    space: Space,
+    end: AtomicU64,
 }
 
 /// A file being read.
@@ -95,6 +108,11 @@ pub struct OwnedFile {
     folder: Folder,
     name: String,
     kept: AtomicBool,
+}
+
+/// Starts a file, or joins its other writers.
+pub fn open_to_write(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)
 }
 
 impl Folder {
@@ -116,8 +134,8 @@ impl Folder {
 
     /// Starts or joins a file, to write a stretch of it that nobody else does.
     pub fn write_from(&self, name: String, offset: u64) -> Result<Appender, Error> {
-        let end = AtomicU64::new(offset);
-        self.join(name, Arc::new(move |bytes| Ok(end.fetch_add(bytes, Relaxed))))
+        let file = open_to_write(&self.path.join(&name)).map_err(self.failed("create", &name))?;
+        Ok(self.write_through(name, Stretch { file, end: AtomicU64::new(offset) }))
     }
 
     /// A folder within this one.
@@ -126,13 +144,9 @@ impl Folder {
         Self::new(&self.path.join(name), self.traffic.clone())
     }
 
-    /// Starts or joins a file that the nodes of one host write together. They share a page cache,
-    /// so this is sound even where two hosts could not do the same.
-    pub fn join(&self, name: String, space: Space) -> Result<Appender, Error> {
-        let opened =
-            OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(&name));
-        let file = opened.map_err(self.failed("create", &name))?;
-        Ok(Appender { folder: self.clone(), name, file, space })
+    /// Writes a file in the caller's own way.
+    pub fn write_through(&self, name: String, medium: impl Medium + 'static) -> Appender {
+        Appender { folder: self.clone(), name, medium: Box::new(medium) }
     }
 
     /// Opens a file that should be there.
@@ -183,9 +197,7 @@ impl Appender {
 
     /// Writes `bytes` in one piece, and says where.
     pub fn append(&self, bytes: &[u8]) -> Result<u64, Error> {
-        let failed = self.folder.failed("write", &self.name);
-        let offset = (self.space)(bytes.len() as u64).map_err(&failed)?;
-        self.file.write_all_at(bytes, offset).map_err(&failed)?;
+        let offset = self.medium.append(bytes).map_err(self.folder.failed("write", &self.name))?;
         self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
         Ok(offset)
     }
@@ -193,13 +205,30 @@ impl Appender {
     /// Has the kernel start to write out some bytes that will not be read here again, so that a
     /// later sync finds little left to do.
     pub fn start_writeback(&self, extent: Extent) {
-        let _ = fadvise(&self.file, extent.offset, NonZero::new(extent.bytes), Advice::DontNeed);
+        if let Some(file) = self.medium.file() {
+            let _ = fadvise(file, extent.offset, NonZero::new(extent.bytes), Advice::DontNeed);
+        }
     }
 
     /// Makes what was written durable. After a failure the file must not be used, since the kernel
     /// may have dropped the pages and a second call would succeed.
     pub fn sync(&self) -> Result<(), Error> {
-        self.file.sync_all().map_err(self.folder.failed("sync", &self.name))
+        self.medium.sync().map_err(self.folder.failed("write", &self.name))
+    }
+}
+
+impl Medium for Stretch {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let offset = self.end.fetch_add(bytes.len() as u64, Relaxed);
+        self.file.write_all_at(bytes, offset).map(|()| offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_all()
+    }
+
+    fn file(&self) -> Option<&File> {
+        Some(&self.file)
     }
 }
 

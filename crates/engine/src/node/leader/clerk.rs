@@ -163,7 +163,7 @@ impl Clerk {
             folder: workshop.folders.out.child(&files::staging_name(epoch, phase)),
             nodes: self.view().node_count(),
         };
-        let (staged, chores) = output::stage(staging, parts, || Ok(workshop.pack(epoch, phase)?))?;
+        let (staged, chores) = output::stage(staging, parts, || Ok(workshop.pack(epoch, phase)))?;
         self.staged = Some((phase, staged));
         Ok(Outcome::Staged(chores))
     }

@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::HashMap, io, net::Ipv4Addr, time::Duration
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -63,6 +64,18 @@ impl<'a> Rounds<'a> {
         };
         let links = schedule.iter().map(|round| round.iter().map(&mut claim).collect());
         Ok(Self { links: links.collect::<Result<_>>()?, scratch: vec![0; CHUNK_BYTES].into() })
+    }
+
+    /// Shares so many bytes of the kernel's buffers among the links of each round.
+    pub fn limit_buffers(&self, bytes: usize) -> io::Result<()> {
+        for round in &self.links {
+            for (_, stream) in round {
+                let share = (bytes / round.len()).max(CHUNK_BYTES);
+                set_socket_send_buffer_size(stream, share)?;
+                set_socket_recv_buffer_size(stream, share)?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn exchange(&mut self, bytes: usize) -> io::Result<()> {

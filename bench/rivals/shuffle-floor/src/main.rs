@@ -19,6 +19,13 @@ use serde_json::json;
 
 use crate::{link::Rounds, schedule::Shape};
 
+/// Left to grow, the buffers of a host's thousand sockets take all that the kernel allows TCP. It
+/// then drops packets, and the exchange crawls.
+const HOST_BUFFER_BYTES: usize = 64 << 20;
+
+/// What a node sends to warm its sockets up, at most.
+const WARM_UP_BYTES: usize = 4 << 20;
+
 /// Run the same command on each host. Host 0 prints a JSON line for each size.
 #[derive(Parser)]
 struct Options {
@@ -80,23 +87,27 @@ async fn measure(options: &Options, slot: usize) -> Result<()> {
         (hosts[rank / options.nodes].as_str(), options.port + (rank % options.nodes) as u16)
     };
     let mut rounds = Rounds::connect(address(me), &schedule, address).await?;
+    if hosts.len() > 1 {
+        rounds.limit_buffers(HOST_BUFFER_BYTES / options.nodes)?;
+    }
 
     for &bytes in &options.bytes_per_pair {
         let mut times = Vec::new();
-        // The first exchange warms the sockets up, and is dropped.
-        for _ in 0..=options.repeats {
+        rounds.exchange((bytes as usize).min(WARM_UP_BYTES / shape.nodes())).await?;
+        for _ in 0..options.repeats {
             rounds.slowest(Duration::ZERO).await?;
             let start = Instant::now();
             rounds.exchange(bytes as usize).await?;
             times.push(rounds.slowest(start.elapsed()).await?);
         }
-        let times = &mut times[1..];
         times.sort();
         if me == 0 {
             let peers = schedule.iter().flatten().filter(|link| link.blocks_out > 0).count();
+            let radix: Vec<_> = options.radix.iter().map(usize::to_string).collect();
             let line = json!({
                 "nodes": shape.nodes(),
                 "bytes_per_pair": bytes,
+                "radix": radix.join("x"),
                 "seconds": times[times.len() / 2].as_secs_f64(),
                 "rounds": schedule.len(),
                 "max_peers": peers,

@@ -109,7 +109,8 @@ pub enum Effect {
         /// All parts, in key order.
         parts: Vec<SavedPart>,
     },
-    /// Append the record that decides the output, and put it in place. This ends the job.
+    /// Append the record that decides the output, and put it in place. This ends the job, unless
+    /// the last check finds damage.
     Seal {
         /// What the nodes put in the folder.
         files: Vec<Content>,
@@ -127,6 +128,8 @@ pub enum Outcome {
     Committed,
     /// The folder is ready for these chores.
     Staged(Vec<Chore>),
+    /// The sealed folder of this name was damaged in this way, and is not to be the output.
+    Withdrawn(String, String),
 }
 
 /// What the nodes' steps are for.
@@ -262,6 +265,10 @@ impl Director {
                 self.work = Work::Assembling(Box::default());
             }
             (Outcome::Staged(_), _) => {}
+            (Outcome::Withdrawn(folder, problem), _) => {
+                self.work = Work::Nothing;
+                self.repair(vec![(folder, problem)]);
+            }
         }
     }
 

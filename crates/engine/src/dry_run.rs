@@ -24,6 +24,7 @@ use crate::{
         resources::{PROGRAM_BYTES, Resources},
     },
     options::format_size,
+    output,
     protocol::{progress::Progress, record::Record},
 };
 
@@ -93,7 +94,7 @@ fn standing(assignment: &Assignment, history: &History) -> Result<(Progress, boo
     history.replay(0..history.count()?, |record| match record {
         Record::Epoch(opening) => launch = Some(opening.launch),
         Record::Phase(phase) => saved = phase.progress,
-        Record::Sealed(_) => sealed = true,
+        Record::Sealed(seal) => sealed = !output::is_withdrawn(&seal),
         Record::Halt(_) => {}
     })?;
     launch.map_or(Ok(()), |launch| launch::check_settings(assignment, &launch))?;

@@ -21,6 +21,9 @@ use logstep_store::{
 
 use crate::{parallel, protocol::orders::Phase};
 
+/// The extension of a staging folder that was found damaged after its seal.
+pub(crate) const WITHDRAWN: &str = "withdrawn";
+
 /// The two folders that a job writes in.
 #[derive(Clone)]
 pub(crate) struct Folders {
@@ -81,21 +84,25 @@ impl Folders {
         self.paths().into_iter().for_each(|path| _ = fs::remove_dir(path));
     }
 
-    /// A failure here costs only space, and the next sweep tries again.
     fn delete_if(&self, doomed: impl Fn(&str) -> bool) {
-        let entries = self.paths().into_iter().flat_map(fs::read_dir).flatten().flatten();
-        let paths: Vec<PathBuf> = entries
-            .filter(|entry| entry.file_name().to_str().is_some_and(&doomed))
-            .map(|e| e.path())
-            .collect();
-        parallel::map(&paths, |path| {
-            _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path))
-        });
+        delete_all(&self.paths().map(|folder| list(folder, &doomed)).concat());
     }
 
     fn paths(&self) -> [&Path; 2] {
         [self.runs.path(), self.out.path()]
     }
+}
+
+/// What a folder holds under some names. Nothing, if it cannot be read.
+pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let entries = entries.filter(|entry| entry.file_name().to_str().is_some_and(&wanted));
+    entries.map(|entry| entry.path()).collect()
+}
+
+/// A failure here costs only space, and the next sweep tries again.
+pub(crate) fn delete_all(paths: &[PathBuf]) {
+    parallel::map(paths, |path| _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)));
 }
 
 /// Tells the names that earlier epochs left, that are not `saved` at the start of this one, and that
@@ -107,7 +114,7 @@ pub fn litter(view: &View, saved: &BTreeSet<String>) -> impl Fn(&str) -> bool {
         let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
         let held =
             outlives_epochs && writer_of(name).is_some_and(|writer| members.contains(writer));
-        old && !held && !saved.contains(name)
+        old && !held && !name.ends_with(WITHDRAWN) && !saved.contains(name)
     }
 }
 
@@ -166,5 +173,7 @@ pub fn staging_name(epoch: Epoch, phase: Phase) -> String {
 fn epoch_of(name: &str) -> Option<Epoch> {
     let (_, extension) = name.rsplit_once('.')?;
     let epoch = name.split('-').next()?.parse().ok()?;
-    ["pack", "spill", "large", "part", "staging"].contains(&extension).then_some(Epoch(epoch))
+    ["pack", "spill", "large", "part", "staging", WITHDRAWN]
+        .contains(&extension)
+        .then_some(Epoch(epoch))
 }

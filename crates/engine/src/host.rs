@@ -71,9 +71,9 @@ pub trait Work: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Makes sure that a sealed output is in place.
-    fn check_finished(&self, _sealed: &Sealed) -> Result<()> {
-        Ok(())
+    /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
+    fn finish(&self, _sealed: &Sealed) -> Result<bool> {
+        Ok(true)
     }
 }
 

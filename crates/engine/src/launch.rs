@@ -21,7 +21,7 @@ use crate::{
     history::History,
     host::unix_ms,
     job::{FileStamp, Input, Plan, Setting},
-    output,
+    output::{self, Fate},
     protocol::record::{Launch, Sealed, SharedFile},
     shape::Shape,
     shared,
@@ -73,12 +73,17 @@ pub fn check_settings(assignment: &Assignment, launch: &Launch) -> Result<()> {
     resume::refuse(&assignment.state, differences.collect())
 }
 
-/// Makes sure that a sealed job is the one asked for, and that its output is in place.
-pub fn check_finished(assignment: &Assignment, sealed: &Sealed) -> Result<()> {
+/// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
+/// that has been withdrawn.
+pub fn finish(assignment: &Assignment, sealed: &Sealed) -> Result<bool> {
     let state = &assignment.state;
     let history = History::open(state, "finisher")?;
     resume::check(state, &history, history.count()?, &plan(assignment)?.1)?;
-    output::finish_for_leader(state, &history, sealed).inspect(|()| shared::sweep(state, &[]))
+    let published = output::finish_for_leader(state, &history, sealed)? == Fate::Published;
+    if published {
+        shared::sweep(state, &[]);
+    }
+    Ok(published)
 }
 
 /// Refuses an output folder that is there already.

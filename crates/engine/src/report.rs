@@ -186,9 +186,8 @@ impl Report {
                 let failure = if let Halt::Failed(failure) = halt { Some(failure) } else { None };
                 reader.event(reader.unix_ms, EventKind::Halt { failure });
             }
-            Record::Sealed(_) => {}
+            Record::Sealed(sealed) => reader.add_usage(&sealed.usage),
         })?;
-        reader.add_usage(&sealed.usage);
         reader.event(sealed.unix_ms, EventKind::Sealed);
 
         let Reader { mut report, opening, saved_before_launch, .. } = reader;

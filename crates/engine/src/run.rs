@@ -58,7 +58,7 @@ impl Work for Assignment {
         launch::check_settings(self, launch)
     }
 
-    fn check_finished(&self, sealed: &Sealed) -> Result<()> {
-        launch::check_finished(self, sealed)
+    fn finish(&self, sealed: &Sealed) -> Result<bool> {
+        launch::finish(self, sealed)
     }
 }

@@ -21,6 +21,7 @@ use serde::Serialize;
 use self::liveness::Life;
 use crate::{
     host::registrar::Registrar,
+    output,
     protocol::{
         local::Ending,
         progress::Progress,
@@ -165,6 +166,9 @@ impl History {
         let mut registrar =
             Registrar::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
         block_on(registrar.look(pulse.as_ref()))?;
+        if registrar.sealed().is_some_and(output::is_withdrawn) {
+            registrar.void_seal();
+        }
         let (opened, sealed) = (registrar.opened(), registrar.sealed().cloned());
         let saved = match &sealed {
             Some(sealed) => sealed.progress.clone(),

@@ -19,5 +19,6 @@ mod memory;
 mod resume;
 mod scale;
 mod schedules;
+mod sealing;
 mod strangers;
 mod strays;

@@ -1,4 +1,4 @@
-use std::ops::Range;
+use std::{ops::Range, time::UNIX_EPOCH};
 
 use logstep_collective::{
     router::Audit,
@@ -241,7 +241,11 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     let crew = Crew::of(&View { epoch: Epoch(2), hosts: vec![host] });
     let links = [2, 2, 9].map(|serial| {
         let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
-        Chore::Link { part: Content { file, extents: vec![] }, name: String::new() }
+        Chore::Link {
+            part: Content { file, extents: vec![] },
+            name: String::new(),
+            date: UNIX_EPOCH,
+        }
     });
     let ranks: Vec<_> = crew.assign(links.into()).into_iter().map(|(rank, _)| rank.0).collect();
     assert_eq!(ranks, [2, 2, 0]);

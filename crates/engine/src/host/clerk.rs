@@ -203,12 +203,14 @@ impl Registry {
         call(&*self.work)
     }
 
-    fn sighting(&self, pulse: Option<&Pulse>) -> Result<Sighting<Opened, Ending>> {
+    fn sighting(&mut self, pulse: Option<&Pulse>) -> Result<Sighting<Opened, Ending>> {
         if let Some(opened) = self.registrar.opened() {
             self.work.check_settings(&opened.opening.launch)?;
         }
-        if let Some(sealed) = self.registrar.sealed() {
-            self.call(|work| work.check_finished(sealed))?;
+        if let Some(sealed) = self.registrar.sealed()
+            && !self.call(|work| work.finish(sealed))?
+        {
+            self.registrar.void_seal();
         }
         Ok(self.registrar.sighting(pulse))
     }

@@ -148,6 +148,11 @@ impl<S: Storage> Registrar<S> {
         if let Last::Sealed(sealed) = &self.last { Some(sealed) } else { None }
     }
 
+    /// Takes in that the sealed folder has been withdrawn, so that records may follow.
+    pub fn void_seal(&mut self) {
+        self.last = Last::Open;
+    }
+
     /// What membership needs to know.
     pub fn sighting(&self, pulse: Option<&Pulse>) -> Sighting<Opened, Ending> {
         let ending = match &self.last {

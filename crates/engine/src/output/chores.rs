@@ -3,9 +3,14 @@
 #[cfg(test)]
 mod tests;
 
-use std::{fs, ops::Range, time::Duration};
+use std::{
+    fs,
+    io::ErrorKind,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
 
-use logstep_store::run::{Error, Extent, Folder};
+use logstep_store::run::{Error, Extent, Folder, Reader};
 
 use super::writer::ContentWriter;
 use crate::{
@@ -19,12 +24,12 @@ use crate::{
 const STRIPE_BYTES: u64 = 4 << 20;
 
 /// A part younger than this is checked from its writer's cache, which spares a short job the reads.
-const FRESH: Duration = Duration::from_secs(5);
+pub(super) const FRESH: Duration = Duration::from_secs(5);
 
 /// A name in the output for each part.
-pub fn links(parts: Vec<Content>) -> Vec<Chore> {
+pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<Chore> {
     let digits = parts.len().to_string().len().max(5);
-    let link = |(at, part)| Chore::Link { part, name: format!("part-{at:0digits$}") };
+    let link = |(at, part)| Chore::Link { part, name: format!("part-{at:0digits$}"), date };
     parts.into_iter().enumerate().map(link).collect()
 }
 
@@ -59,16 +64,22 @@ pub fn copies(name: &str, contents: &[Content], nodes: usize) -> Vec<Chore> {
 /// Does a chore, and gives what it has put in the staging folder.
 pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
     match chore {
-        Chore::Link { part, name } => {
+        Chore::Link { part, name, date } => {
+            let file = folders.out.open(&part.file)?;
+            file.distrust_cache_after(FRESH);
+            file.set_date(date);
             // However new it is, it lay on storage for as long as its reducer ran.
-            verify(&part, &folders.out)?;
-            if folders.out.open(&part.file)?.size()? != part.bytes() {
+            verify(&part, &file)?;
+            if file.size()? != part.bytes() {
                 return Err(folders.out.damaged(&part.file, "its size is wrong"));
             }
             let path = staging.path().join(&name);
             match fs::hard_link(folders.out.path().join(&part.file), &path) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound => {
+                    Err(folders.out.damaged(&part.file, "it is missing"))
+                }
                 // Nobody else makes this name, so it is a repeated request that found it.
-                Err(cause) if cause.kind() != std::io::ErrorKind::AlreadyExists => {
+                Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
                     Err(Error::Io { action: "create", path, cause })
                 }
                 _ => Ok(Content { file: name, extents: part.extents }),
@@ -94,9 +105,7 @@ pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content,
 }
 
 /// Reads content again, and checks it.
-pub fn verify(content: &Content, folder: &Folder) -> Result<(), Error> {
-    let file = folder.open(&content.file)?;
-    file.distrust_cache_after(FRESH);
+pub fn verify(content: &Content, file: &Reader) -> Result<(), Error> {
     content.extents.iter().try_for_each(|&extent| file.read(extent).map(drop))
 }
 

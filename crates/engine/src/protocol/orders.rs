@@ -3,7 +3,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{fmt, ops::Range, time::Duration};
+use std::{
+    fmt,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
 
 use logstep_collective::view::Rank;
 use logstep_store::{
@@ -165,6 +169,8 @@ pub enum Chore {
         part: Content,
         /// Its name there.
         name: String,
+        /// To date it with before the check, so that any later write shows.
+        date: SystemTime,
     },
     /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
     /// one page.

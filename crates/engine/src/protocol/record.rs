@@ -22,7 +22,7 @@ pub enum Record {
     Phase(SavedPhase),
     /// Ends a launch with the job unfinished.
     Halt(Halt),
-    /// Decides the output. Nothing follows it.
+    /// Decides the output. Nothing follows it, unless its folder is found damaged and withdrawn.
     Sealed(Sealed),
 }
 

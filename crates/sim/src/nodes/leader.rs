@@ -139,6 +139,7 @@ impl Actor<'_> {
                 let link = |(at, part): (usize, SavedPart)| Chore::Link {
                     part: part.content,
                     name: format!("part-{at:09}"),
+                    date: std::time::UNIX_EPOCH,
                 };
                 let chores = parts.into_iter().enumerate().map(link).collect();
                 let staging = self.slowly(async { Outcome::Staged(chores) });

@@ -148,7 +148,7 @@ impl Actor<'_> {
         self.work(async move {
             let mut answer = Answer::using(RangeSet::default());
             for (_, chore) in chores {
-                let Chore::Link { part, name } = chore else { continue };
+                let Chore::Link { part, name, .. } = chore else { continue };
                 mount
                     .on_shelf(|shelf| shelf.read(&part.file, part.extents[0], &KeyRange::ALL))
                     .await?;

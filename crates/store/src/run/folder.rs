@@ -10,7 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use rustix::fs::{Advice, fadvise};
@@ -241,6 +241,18 @@ impl Reader {
     /// The file's size.
     pub fn size(&self) -> Result<u64, Error> {
         Ok(self.file.metadata().map_err(self.folder.unreadable(&self.name))?.len())
+    }
+
+    /// The file's size, and when it was last written.
+    pub fn size_and_date(&self) -> Result<(u64, SystemTime), Error> {
+        let metadata = self.file.metadata();
+        let found = metadata.and_then(|metadata| Ok((metadata.len(), metadata.modified()?)));
+        found.map_err(self.folder.unreadable(&self.name))
+    }
+
+    /// Sets when the file was last written, if the file system allows it.
+    pub fn set_date(&self, date: SystemTime) {
+        let _ = self.file.set_modified(date);
     }
 
     /// Has later reads go to storage if the file was written longer ago than `age`, since this

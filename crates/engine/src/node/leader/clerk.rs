@@ -17,7 +17,7 @@ use crate::{
         site::{Site, lock},
         workshop::Workshop,
     },
-    output::{self, Staged, Staging},
+    output::{self, Fate, Staged, Staging},
     protocol::{
         local::{Ending, ToHost, Write, uptime},
         orders::Phase,
@@ -74,7 +74,7 @@ impl Clerk {
                 self.commit(change, progress, superseded)
             }
             Effect::Stage { phase, parts } => self.stage(phase, parts).map(Some),
-            Effect::Seal { files, progress } => self.seal(files, progress).map(|()| None),
+            Effect::Seal { files, progress } => self.seal(files, progress),
             Effect::Halt(halt) => {
                 self.halt(halt);
                 Ok(None)
@@ -168,15 +168,18 @@ impl Clerk {
         Ok(Outcome::Staged(chores))
     }
 
-    fn seal(&mut self, mut files: Vec<Content>, progress: Progress) -> Result<()> {
+    fn seal(&mut self, mut files: Vec<Content>, progress: Progress) -> Result<Option<Outcome>> {
         let (phase, staged) = self.staged.take().context("nothing has been staged")?;
         let (workshop, history) = (self.workshop()?, self.history()?);
-        let staging =
-            workshop.folders.out.path().join(files::staging_name(self.view().epoch, phase));
-        staged.touch(&staging)?;
+        let name = files::staging_name(self.view().epoch, phase);
+        let folder = workshop.folders.out.child(&name);
+        staged.date_the_rest(&folder);
+        let staging = folder.path().to_owned();
         sync_dir(&staging).with_context(|| format!("cannot sync {}", staging.display()))?;
         workshop.folders.sync()?;
-        files.extend(staged.files);
+        files.extend_from_slice(&staged.files);
+        // Counted ahead, since the seal is the last record.
+        self.usage.storage_read_bytes += staged.unchecked_bytes(&files);
         let (output, usage) =
             (self.site.assignment.output.clone(), std::mem::take(&mut self.usage));
         let sealed = Sealed {
@@ -188,17 +191,19 @@ impl Clerk {
             tables: staged.tables,
             unix_ms: unix_ms(),
         };
-        if self.append(&Record::Sealed(sealed.clone()))? {
-            // Nothing may follow that record, not even word of a failure.
-            let state = &self.site.assignment.state;
-            let ending = match output::publish(state, &history, &sealed) {
-                Ok(()) => Ending::Complete,
-                Err(error) => Ending::Halted(Halt::Failed(self.site.describe(&error))),
-            };
-            shared::sweep(state, &self.view().hosts);
-            self.site.tell_host(ToHost::Ended(ending));
+        if !self.append(&Record::Sealed(sealed.clone()))? {
+            return Ok(None);
         }
-        Ok(())
+        let state = &self.site.assignment.state;
+        let ending = match output::publish(state, &history, &sealed, Some(staged.dates.checked)) {
+            Ok(Fate::Published) => Ending::Complete,
+            Ok(Fate::Withdrawn(problem)) => return Ok(Some(Outcome::Withdrawn(name, problem))),
+            // Nothing may follow a seal that stands, not even word of a failure.
+            Err(error) => Ending::Halted(Halt::Failed(self.site.describe(&error))),
+        };
+        shared::sweep(state, &self.view().hosts);
+        self.site.tell_host(ToHost::Ended(ending));
+        Ok(None)
     }
 
     /// Says whether the record is durable. If not, a later epoch has fenced this one.

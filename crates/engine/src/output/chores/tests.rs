@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use super::*;
 
@@ -43,7 +43,7 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let chores = copies("joined", &parts.iter().enumerate().map(write).collect::<Vec<_>>(), 64);
     assert_eq!(chores.len(), 3);
     for chore in chores.into_iter().rev() {
-        verify(&bench.run(chore).unwrap(), &bench.staging).unwrap();
+        verify(&bench.run(chore).unwrap(), &bench.staging.open("joined").unwrap()).unwrap();
     }
     assert!(fs::read(bench.staging.path().join("joined")).unwrap() == parts.concat());
 }
@@ -65,15 +65,16 @@ fn a_damaged_part_gets_into_no_output() {
         vec![part]
     });
     assert!(is_damage(bench.run(copies("joined", &to_copy, 1).remove(0))));
-    assert!(is_damage(bench.run(links(to_link.clone()).remove(0))));
+    assert!(is_damage(bench.run(links(to_link.clone(), UNIX_EPOCH).remove(0))));
     fs::write(out.path().join("part"), b"sound and more").unwrap();
-    assert!(is_damage(bench.run(links(to_link).remove(0))));
+    assert!(is_damage(bench.run(links(to_link, UNIX_EPOCH).remove(0))));
 }
 
 #[test]
 fn part_names_sort_in_key_order_however_many_there_are() {
     let parts = vec![Content { file: String::new(), extents: vec![] }; 100_001];
-    let names =
-        links(parts).into_iter().map(|(Chore::Link { name, .. } | Chore::Copy { name, .. })| name);
+    let names = links(parts, UNIX_EPOCH)
+        .into_iter()
+        .map(|(Chore::Link { name, .. } | Chore::Copy { name, .. })| name);
     assert!(names.is_sorted());
 }

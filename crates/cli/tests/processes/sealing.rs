@@ -1,0 +1,129 @@
+//! Damage at the last moment: the output is sealed, and not yet in place.
+
+use std::{fs, io::Write, path::PathBuf};
+
+use rustix::fs::{Mode, OFlags};
+use tempfile::TempDir;
+
+use crate::harness::{Host, Job, MIB, Signal, data, wait_until};
+
+const OPTIONS: &str = "--threads 1 --save-every 100ms";
+
+const OVERWRITE: &str = "printf damage | dd conv=notrunc bs=1 seek=9 of=$file";
+const DAMAGES: [&str; 4] = [OVERWRITE, "truncate -s -1 $file", "echo more >>$file", "rm $file"];
+
+/// Holds the leader up after the seal. It then reads the whole log for the report, and finds a pipe
+/// in the place of a record that nobody else needs any more.
+struct Gate {
+    pipe: fs::File,
+    record: Vec<u8>,
+}
+
+impl Gate {
+    /// Lets a job that has been held up since its second phase run on to the gate.
+    fn reach(job: &Job, go_on: impl FnOnce()) -> Self {
+        let path = PathBuf::from(job.sh("ls $PWD/out.state/log/[0-9]* | sed -n 2p").trim());
+        let record = fs::read(&path).unwrap();
+        job.sh(&format!("cd out.state; mkfifo pipe; cp {0} record; mv pipe {0}", path.display()));
+        go_on();
+        // The leader reads to the end, so no command that is started meanwhile may inherit it.
+        let (flags, mut pipe) = (OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, None);
+        wait_until("the leader reads the log", || {
+            pipe = rustix::fs::open(&path, flags, Mode::empty()).ok();
+            pipe.is_some()
+        });
+        fs::rename(job.state().join("record"), path).unwrap();
+        job.assert_no_output();
+        Self { pipe: pipe.unwrap().into(), record }
+    }
+
+    fn open(mut self) {
+        self.pipe.write_all(&self.record).unwrap();
+    }
+}
+
+/// A `stream` job on two hosts, at the gate.
+fn sealed_job() -> (Job, Vec<Host>, Gate) {
+    let job = Job::paced(&data::skewed(2 * MIB), 12).unbatched();
+    job.allow(4);
+    let hosts = job.start_hosts(&[1, 2], OPTIONS);
+    job.await_saved_over(0);
+    job.allow(8);
+    job.await_saved_over(4);
+    let gate = Gate::reach(&job, || job.allow_all());
+    (job, hosts, gate)
+}
+
+fn damage(job: &Job, name: &str, how: &str) {
+    job.sh(&format!("file=$(ls out.state/out/*.staging/{name}) && {how}"));
+}
+
+#[test]
+fn a_part_that_is_damaged_after_the_seal_is_made_again() {
+    for how in DAMAGES {
+        let (job, hosts, gate) = sealed_job();
+        damage(&job, "part-00001", how);
+        gate.open();
+        job.finish(hosts);
+        assert_eq!(job.status()["state"], "complete");
+        assert!(!job.state().join("out").exists());
+    }
+}
+
+#[test]
+fn the_output_has_no_second_name_when_it_is_last_checked() {
+    let (job, hosts, gate) = sealed_job();
+    assert_eq!(job.sh("find out.state/out -type f -links +1"), "");
+    gate.open();
+    job.finish(hosts);
+}
+
+#[test]
+fn a_survivor_finds_damage_that_the_leader_did_not_live_to_see() {
+    let (job, mut hosts, _gate) = sealed_job();
+    damage(&job, "part-00001", OVERWRITE);
+    hosts.remove(0).kill();
+    job.finish(hosts);
+}
+
+#[test]
+fn so_does_the_next_launch_even_if_the_date_hides_it() {
+    let (job, hosts, _gate) = sealed_job();
+    hosts.iter().for_each(|host| host.signal_all(Signal::STOP));
+    hosts.into_iter().for_each(Host::kill);
+    damage(&job, "part-00001", &format!("cp -p $file old && {OVERWRITE} && touch -r old $file"));
+    job.finish([job.start("--nodes 2")]);
+}
+
+#[test]
+fn a_leader_whose_seal_was_withdrawn_by_another_launch_goes_on() {
+    let (job, hosts, gate) = sealed_job();
+    damage(&job, "part-00001", OVERWRITE);
+    let second = job.start("--nodes 1");
+    let is_withdrawn = || !job.sh("find out.state/out -name '*.withdrawn'").is_empty();
+    wait_until("the folder is withdrawn", is_withdrawn);
+    assert_eq!(job.status()["state"], "running");
+    gate.open();
+    job.finish(hosts.into_iter().chain([second]));
+}
+
+#[test]
+fn a_vcf_that_is_damaged_after_the_seal_is_joined_again() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 4 --genome-size 300k --depth 20 --task-pairs 500");
+    let host = job.start(&format!("--nodes 1 {OPTIONS}"));
+    // Paused for each look, so that it cannot finish first.
+    wait_until("two phases are saved", || {
+        host.signal_all(Signal::STOP);
+        let saved = job.sh("ls out.state/log/[0-9]* | wc -l").trim().parse::<u32>().unwrap() > 2;
+        if !saved {
+            host.signal_all(Signal::CONT);
+        }
+        saved
+    });
+    let gate = Gate::reach(&job, || host.signal_all(Signal::CONT));
+    damage(&job, "cohort.vcf.gz", OVERWRITE);
+    gate.open();
+    job.finish([host]);
+    job.sh("test ! out/cohort.vcf.gz -nt out/cohort.vcf.gz.tbi");
+}

@@ -1,0 +1,105 @@
+//! The last check of an output, between its seal and its rename.
+//!
+//! Reading every byte takes time, and a file may change while the others are read. So the check ends
+//! with a look at nothing but sizes and dates. A file is dated in the past before it is read, and
+//! any later write then shows, however coarse the file system's clock is.
+
+use std::{
+    collections::HashMap,
+    fs,
+    path::Path,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use logstep_store::run::{Error, Folder};
+
+use super::chores;
+use crate::{parallel, protocol::saved::Content};
+
+/// A file that has changed at each of so many looks counts as damaged.
+const LOOKS: usize = 4;
+
+/// The dates that the files of one staging folder are given.
+#[derive(Clone, Copy)]
+pub struct Dates {
+    /// Of a part that its node has checked.
+    pub checked: SystemTime,
+    /// Of the rest. An index must not be older than its data, or readers distrust it.
+    pub unchecked: SystemTime,
+}
+
+impl Dates {
+    /// Whole seconds before a new folder was made, by the clock of its own file system.
+    pub fn before(folder: &Path) -> std::io::Result<Self> {
+        let made = fs::metadata(folder)?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let back =
+            |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
+        Ok(Self { checked: back(2), unchecked: back(1) })
+    }
+}
+
+/// Makes sure that a folder holds `contents`. A file that bears the date `checked` is not read.
+pub fn inspect(
+    contents: &[Content],
+    folder: &Folder,
+    checked: Option<SystemTime>,
+) -> Result<(), Error> {
+    let mut sizes: HashMap<&str, u64> = HashMap::new();
+    for Content { file, extents } in contents {
+        let size = sizes.entry(file).or_default();
+        *size = extents.last().map_or(0, |last| last.end()).max(*size);
+    }
+    let sizes: Vec<_> = sizes.into_iter().collect();
+    let look = |&(name, size): &(&str, u64)| match folder.open(name)?.size_and_date()? {
+        (found, date) if found == size => Ok((name.to_owned(), date)),
+        _ => Err(folder.damaged(name, "its size is wrong")),
+    };
+
+    let mut sound: HashMap<String, SystemTime> = HashMap::new();
+    let mut unread = Vec::new();
+    for _ in 0..LOOKS {
+        let dates: HashMap<_, _> =
+            parallel::map(&sizes, look).into_iter().collect::<Result<_, _>>()?;
+        let is_unread = |Content { file, .. }: &&Content| {
+            sound.get(file).copied().or(checked) != dates.get(file).copied()
+        };
+        unread = contents.iter().filter(is_unread).collect();
+        if unread.is_empty() {
+            break;
+        }
+        let verify = |content: &&Content| {
+            let file = folder.open(&content.file)?;
+            file.distrust_cache_after(chores::FRESH);
+            chores::verify(content, &file)
+        };
+        parallel::map(&unread, verify).into_iter().collect::<Result<(), _>>()?;
+        sound = dates;
+    }
+    unread.first().map_or(Ok(()), |content| Err(folder.damaged(&content.file, "it keeps changing")))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+    use logstep_store::run::{Extent, Traffic};
+
+    use super::*;
+
+    #[test]
+    fn a_checked_file_is_read_again_only_if_it_has_been_written_to() {
+        let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
+        let (folder, path) = (Folder::new(dir.path(), traffic.clone()), dir.path().join("part"));
+        let checked = Dates::before(dir.path()).unwrap().checked;
+        let contents = [Content { file: "part".into(), extents: vec![Extent::of(b"sound", 0)] }];
+        let inspect = || (inspect(&contents, &folder, Some(checked)), traffic.read.load(Relaxed));
+
+        fs::write(&path, "sound").unwrap();
+        folder.open("part").unwrap().set_date(checked);
+        assert!(matches!(inspect(), (Ok(()), 0)));
+        fs::write(&path, "sound").unwrap();
+        assert!(matches!(inspect(), (Ok(()), 5)));
+        fs::write(&path, "s0und").unwrap();
+        assert!(matches!(inspect(), (Err(Error::Damaged { .. }), 10)));
+    }
+}

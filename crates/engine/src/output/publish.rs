@@ -1,0 +1,139 @@
+//! From a sealed folder to the output, or back to work if it has been damaged.
+//!
+//! A sealed folder is renamed once: to the output, or else out of the way. The file system lets
+//! only one of those happen, so any number of processes may be at it.
+
+use std::{
+    collections::HashSet,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_store::{
+    run::{Error, Folder},
+    storage::sync_dir,
+};
+
+use super::inspection::inspect;
+use crate::{
+    files::{self, Folders},
+    history::History,
+    launch,
+    protocol::{record::Sealed, saved::Content},
+    report,
+};
+
+/// What has become of a sealed folder.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is the output.
+    Published,
+    /// It never will be, for this reason. Its seal is void, and the job goes on.
+    Withdrawn(String),
+}
+
+/// Writes the report, checks a sealed folder, puts it in place, and deletes the work behind it.
+/// `checked` is the date of the files that need not be read again.
+pub fn publish(
+    state: &Path,
+    history: &History,
+    sealed: &Sealed,
+    checked: Option<SystemTime>,
+) -> Result<Fate> {
+    let Sealed { staging, output, .. } = sealed;
+    let folders = Folders::new(state, parent(staging), Arc::default());
+    if let Err(error) = put_in_place(state, history, sealed, checked) {
+        let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
+        let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
+        // Another process may have been quicker, and NFS may fail a rename that it has carried out.
+        if is_withdrawn(sealed) {
+            folders.sync()?;
+            files::delete_all(&files::list(&withdrawn(sealed), |_| true));
+            return Ok(Fate::Withdrawn(error.to_string()));
+        }
+        if !is_in_place(sealed) {
+            check_not_removed(state, sealed)?;
+            moved.with_context(|| format!("{error}, and cannot rename {}", staging.display()))?;
+            return Err(error);
+        }
+    }
+    sync_dir(parent(output))
+        .with_context(|| format!("cannot sync {}", parent(output).display()))?;
+    folders.remove();
+    Ok(Fate::Published)
+}
+
+/// Does whatever the leader that sealed the output may not have lived to do.
+pub fn finish_for_leader(state: &Path, history: &History, sealed: &Sealed) -> Result<Fate> {
+    if is_in_place(sealed) && !state.join("runs").exists() {
+        return Ok(Fate::Published);
+    }
+    publish(state, history, sealed, None)
+}
+
+/// Whether a seal is void. The emptied folder says so until the job is complete.
+pub fn is_withdrawn(sealed: &Sealed) -> bool {
+    exists(&withdrawn(sealed))
+}
+
+fn put_in_place(
+    state: &Path,
+    history: &History,
+    sealed: &Sealed,
+    checked: Option<SystemTime>,
+) -> Result<()> {
+    let Sealed { staging, output, files, .. } = sealed;
+    // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
+    let parts = files::list(parent(staging), |name| name.ends_with(".part"));
+    let entries =
+        fs::read_dir(staging).with_context(|| format!("cannot read {}", staging.display()))?;
+    let names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
+    for entry in entries.flatten() {
+        let stray = !names.contains(&*entry.file_name().to_string_lossy());
+        ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
+    }
+    // No second name may lead to the output's bytes after their last check.
+    files::delete_all(&parts);
+    report::write(state, history, sealed)?;
+    launch::check_output_is_free(output)?;
+    inspect(files, &Folder::new(staging, Arc::default()), checked)?;
+    fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))
+}
+
+/// Whether the folder at the output's place is the one that was sealed.
+fn is_in_place(sealed: &Sealed) -> bool {
+    let Sealed { staging, output, files, .. } = sealed;
+    let is_there = |file: &Content| output.join(&file.file).exists();
+    // The staging folder is never deleted, so that it has gone nowhere else is the proof.
+    let renamed = || !exists(staging) && !is_withdrawn(sealed);
+    files.first().is_some_and(is_there) && files.last().is_some_and(is_there) && renamed()
+}
+
+fn check_not_removed(state: &Path, Sealed { staging, output, .. }: &Sealed) -> Result<()> {
+    if exists(staging) {
+        return Ok(());
+    }
+    launch::check_output_is_free(output)?;
+    bail!(
+        "the job in {} is finished, but its output {} has been removed: \
+         remove the state folder too, to run it again",
+        state.display(),
+        output.display()
+    )
+}
+
+fn withdrawn(sealed: &Sealed) -> PathBuf {
+    sealed.staging.with_extension(files::WITHDRAWN)
+}
+
+/// Opening a folder, unlike a look at its name, gets past a client's cache.
+fn exists(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}

@@ -10,6 +10,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
+- [The last check of the output](last-check.md): damage between the seal and the rename.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.

@@ -1,0 +1,49 @@
+# The last check of the output
+
+Code: `crates/engine/src/output/publish.rs` and `inspection.rs`.
+
+## The problem
+The independent check got a wrong answer with exit status 0 in 3 of 284 schedules. Each flipped a bit
+in a saved part 30 to 100 ms before the job completed. A part was checked by its node and linked into
+the staging folder. Then came a tick, two syncs, the seal, the report and the rename, and all that
+while the saved name led to the output's bytes. On a cluster that is seconds.
+
+Our wrong guess was that some such window exists in any design, so that it was enough to document it.
+That is true of the instant before the rename. It was no reason to leave the window a hundred times
+as long, nor to let saved data and the output be one file.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| Copy parts, and do not link them | Not built. It writes the output twice, and the copy has the same window. |
+| Move parts into the staging folder | Not built. A node that wakes late would take a part from the new epoch. And the window only gets another name. |
+| The leader reads everything again after the seal | Not built. A terabyte of parts would pass through one host, and the first would be stale before the last was read. |
+| Check after the seal, and refuse | What a successor did before. It told the user to start a job of days from scratch. |
+| Look at dates after the seal, and go back to work if need be | Chosen. |
+
+## How it works
+A node dates a part two seconds in the past, and then checks it. Any later write moves the date, even
+where the clock ticks once a second. After the seal and the report, the leader deletes the parts' saved
+names, looks at each file's size and date, and renames. A file with another date is read by checksum,
+and then all are looked at again. So a joined file, which was never read back before, now is: once, by
+the leader. Whoever finishes for a dead leader trusts no date and reads everything.
+
+If the check fails, the folder is renamed to `.withdrawn`. A folder can be renamed only once, so the
+file system decides between a process that publishes and one that withdraws, with no record. A withdrawn
+seal is void, and the job goes on as after any damage: a joined file is joined again, and parts are
+reduced again.
+
+## Measured
+A 9 MB `stream` job on two nodes, on a busy machine. A byte was overwritten at a random moment in the
+60 ms after the staging folder appeared. There were 200 jobs for each cell, old and new alternately;
+shown are the wrong answers among those in which the file was still there to damage.
+
+| Damaged by way of | Before (8c6b4ab) | After |
+| --- | --- | --- |
+| Its saved name | 87 of 95 | 0 of 53 |
+| Its name in the staging folder | 71 of 71 | 3 of 90 |
+
+The three fell between the last look and the rename, about a millisecond. That cannot be closed: it is
+damage to the output itself, a moment before it has its name. With thousands of parts the look takes
+longer, as it is two requests a part. `crates/cli/tests/processes/sealing.rs` holds a leader just after
+its seal, and damages files there. `check/` is unchanged by this.

@@ -23,8 +23,37 @@ const SHOWN: usize = 5;
 /// differently. Inputs that no saved task has read may change, which is how a bad file is mended.
 pub fn check(state: &Path, history: &History, records: u64, new: &Basis) -> Result<()> {
     let Some(launch) = last_launch_to_save(history, records)? else { return Ok(()) };
-    let old = plans::read_basis(state, launch)?;
-    if old == *new {
+    compare(state, history, records, &plans::read_basis(state, launch)?, new)
+}
+
+/// The same for a launch that has been planned. Its plan, which names every input, is read only
+/// until it has saved something of its own, and only if there is earlier work.
+pub fn check_launch(state: &Path, history: &History, records: u64, launch: u64) -> Result<()> {
+    let earlier = last_launch_to_save(history, records)?.filter(|&last| last != launch);
+    let Some(earlier) = earlier else { return Ok(()) };
+    let (old, new) = (plans::read_basis(state, earlier)?, plans::read_basis(state, launch)?);
+    compare(state, history, records, &old, &new)
+}
+
+/// Fails unless there are no differences.
+pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
+    if differences.is_empty() {
+        return Ok(());
+    }
+    if differences.len() > SHOWN {
+        let more = differences.split_off(SHOWN).len();
+        differences.push(format!("and {more} more"));
+    }
+    bail!(
+        "cannot resume from {}, because the job has changed:\n  {}\n\
+         Undo that, or start again with another --output and --state, or with that folder removed.",
+        state.display(),
+        differences.join("\n  ")
+    )
+}
+
+fn compare(state: &Path, history: &History, records: u64, old: &Basis, new: &Basis) -> Result<()> {
+    if old == new {
         return Ok(());
     }
     let mut ledger = Ledger::new(old.shape.clone());
@@ -43,23 +72,6 @@ pub fn check(state: &Path, history: &History, records: u64, new: &Basis) -> Resu
         differences.push("the input is cut into other tasks or groups than it was".to_owned());
     }
     refuse(state, differences)
-}
-
-/// Fails unless there are no differences.
-pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
-    if differences.is_empty() {
-        return Ok(());
-    }
-    if differences.len() > SHOWN {
-        let more = differences.split_off(SHOWN).len();
-        differences.push(format!("and {more} more"));
-    }
-    bail!(
-        "cannot resume from {}, because the job has changed:\n  {}\n\
-         Undo that, or start again with another --output and --state, or with that folder removed.",
-        state.display(),
-        differences.join("\n  ")
-    )
 }
 
 /// Each launch was checked against the one before, so the last that saved anything speaks for all.

@@ -11,7 +11,7 @@ use crate::{
     files,
     history::History,
     host::unix_ms,
-    launch::{plans, resume},
+    launch::resume,
     ledger::Ledger,
     node::{
         site::{Site, lock},
@@ -106,12 +106,7 @@ impl Clerk {
             Some(books) => books,
             None => {
                 // The launch was checked before its first epoch, but the last may have saved since.
-                resume::check(
-                    state,
-                    &history,
-                    self.next,
-                    &plans::read_basis(state, self.opening.launch.id)?,
-                )?;
+                resume::check_launch(state, &history, self.next, self.opening.launch.id)?;
                 Books { ledger: Ledger::new(workshop.plan.shape.clone()), records: 0 }
             }
         };

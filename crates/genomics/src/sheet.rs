@@ -1,12 +1,13 @@
 //! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
 
 mod pattern;
+mod stamps;
 #[cfg(test)]
 mod tests;
 
 use std::{
     collections::{HashMap, HashSet},
-    fmt, fs,
+    fmt, fs, iter,
     path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering},
     thread,
@@ -48,29 +49,15 @@ impl Sheet {
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
         let (names, rows) = read_rows(text)?;
         let (samples, patients) = names.into_iter().unzip();
-        let folders = Folders::new(folder);
-        let matches = in_parallel(&rows, |row| row.expand(&folders))?;
-        let mut found: Vec<(&Row, Vec<PathBuf>)> = Vec::new();
-        for (row, lanes) in rows.iter().zip(matches) {
-            found.extend(lanes.into_iter().map(|paths| (row, paths)));
-        }
-
-        let mut seen = HashSet::new();
-        for (row, paths) in &found {
-            for (path, cell) in paths.iter().zip(&row.files) {
-                let new = seen.insert(folder.join(path));
-                ensure!(new, "{}: {} is listed twice", cell.place, path.display());
-            }
-        }
+        let mut found = find_lanes(&rows, folder)?;
+        refuse_twins(&found, folder)?;
         found.sort_by(|(a, left), (b, right)| (a.sample, left).cmp(&(b.sample, right)));
-        // Every host waits for this, and it is all round trips to the server.
-        let stamp = if found.len() > 500 { FileStamp::at_a_glance } else { FileStamp::of };
-        let lanes = in_parallel(&found, |(row, paths)| {
-            let files = paths.iter().zip(&row.files).map(|(path, cell)| {
-                Ok((path.clone(), stamp(&folder.join(path)).context(cell.place)?))
-            });
-            Ok(Lane { sample: row.sample, files: files.collect::<Result<_>>()? })
-        })?;
+        let mut stamps = stamps::of_all(&files_of(&found).collect::<Vec<_>>(), folder)?.into_iter();
+        let lane = |(row, paths): Found| Lane {
+            sample: row.sample,
+            files: paths.into_iter().zip(&mut stamps).collect(),
+        };
+        let lanes = found.into_iter().map(lane).collect();
         Ok(Self { samples, patients, lanes })
     }
 }
@@ -128,6 +115,28 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "line {}, column {} ({})", self.line, self.column + 1, self.heading)
     }
+}
+
+/// A lane's paths, and the row that stands for it.
+type Found<'r> = (&'r Row, Vec<PathBuf>);
+
+fn find_lanes<'r>(rows: &'r [Row], folder: &Path) -> Result<Vec<Found<'r>>> {
+    let folders = Folders::new(folder);
+    let matches = rows.iter().zip(in_parallel(rows, |row| row.expand(&folders))?);
+    Ok(matches.flat_map(|(row, lanes)| iter::repeat(row).zip(lanes)).collect())
+}
+
+fn refuse_twins(found: &[Found], folder: &Path) -> Result<()> {
+    let mut seen = HashSet::new();
+    for (path, place) in files_of(found) {
+        ensure!(seen.insert(folder.join(path)), "{place}: {} is listed twice", path.display());
+    }
+    Ok(())
+}
+
+fn files_of<'f>(found: &'f [Found]) -> impl Iterator<Item = (&'f Path, &'f Place)> {
+    let files = found.iter().flat_map(|(row, paths)| paths.iter().zip(&row.files));
+    files.map(|(path, cell)| (path.as_path(), &cell.place))
 }
 
 /// A sample's name, and its patient's.
@@ -219,7 +228,7 @@ fn in_parallel<T: Sync, U: Send>(
     let mut results = Vec::with_capacity(items.len());
     thread::scope(|scope| {
         let threads: Vec<_> = (0..REQUESTS_IN_FLIGHT.min(items.len()))
-            .map(|_| scope.spawn(|| std::iter::from_fn(take).collect::<Vec<_>>()))
+            .map(|_| scope.spawn(|| iter::from_fn(take).collect::<Vec<_>>()))
             .collect();
         for thread in threads {
             results.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
@@ -122,21 +123,19 @@ impl FileStamp {
         }
     }
 
-    /// Like [`of`](Self::of), for one of thousands of files: a settled file that anyone or its
-    /// owner may read costs one request instead of five, since it is not opened.
+    /// Like [`of`](Self::of), for one of thousands of files: one that has
+    /// [settled](Self::if_settled) costs one request instead of five, since it is not opened.
     pub fn at_a_glance(path: &Path) -> Result<Self> {
-        let is_plain = |metadata: &fs::Metadata| {
-            let mine = metadata.uid() == rustix::process::geteuid().as_raw();
-            let age = Self::from(metadata).modified().elapsed();
-            metadata.is_file()
-                && metadata.len() > 0
-                && metadata.mode() & if mine { 0o400 } else { 0o004 } != 0
-                && age.is_ok_and(|age| age > Duration::from_secs(60))
-        };
-        fs::metadata(path)
-            .ok()
-            .filter(is_plain)
-            .map_or_else(|| Self::of(path), |it| Ok((&it).into()))
+        let settled = fs::metadata(path).ok().and_then(|metadata| Self::if_settled(&metadata));
+        settled.map_or_else(|| Self::of(path), Ok)
+    }
+
+    /// The stamp of a file that need not be opened: a regular one that has not been written for a
+    /// minute, and whose mode lets this user read it.
+    pub fn if_settled(metadata: &fs::Metadata) -> Option<Self> {
+        let stamp = Self::from(metadata);
+        let is_old = stamp.modified().elapsed().is_ok_and(|age| age > Duration::from_secs(60));
+        (metadata.is_file() && stamp.bytes > 0 && is_old && is_readable(metadata)).then_some(stamp)
     }
 
     /// When the file was last written.
@@ -183,4 +182,18 @@ impl fmt::Display for FileStamp {
         let modified = humantime::format_rfc3339_nanos(self.modified());
         write!(f, "{} bytes, modified {modified}", self.bytes)
     }
+}
+
+/// Going by its mode alone. Reads are often another user's, and shared through a group.
+fn is_readable(metadata: &fs::Metadata) -> bool {
+    let is_in_group = || {
+        let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
+        groups.any(|group| group.as_raw() == metadata.gid())
+    };
+    let bit = match metadata.uid() == geteuid().as_raw() {
+        true => 0o400,
+        false if is_in_group() => 0o040,
+        false => 0o004,
+    };
+    metadata.mode() & bit != 0
 }

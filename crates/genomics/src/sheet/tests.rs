@@ -1,3 +1,8 @@
+use std::{
+    os::unix::fs::symlink,
+    time::{Duration, UNIX_EPOCH},
+};
+
 use tempfile::TempDir;
 
 use super::*;
@@ -66,4 +71,44 @@ fn each_mistake_is_refused_with_its_line_and_column() {
     }
     let error = parse(&[], "patient,sample,lane,fastq_1,fastq2\n").unwrap_err();
     assert!(error.to_string().starts_with("line 1 has no column `fastq_2`"));
+}
+
+/// Enough old files for their folders to be listed, no two alike. Gives the sheet.
+fn many_files(folder: &Path) -> String {
+    let mut sheet = HEADER.to_owned();
+    for number in 0..stamps::FEW_FILES + 1 {
+        let name = format!("{}/{number}", number % 7);
+        fs::create_dir_all(folder.join(&name).parent().unwrap()).unwrap();
+        let file = fs::File::create(folder.join(&name)).unwrap();
+        file.set_len(number as u64 + 1).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(number as u64)).unwrap();
+        sheet += &format!("p,S{},1,{name},\n", number % 3);
+    }
+    sheet
+}
+
+#[test]
+fn a_long_sheet_has_the_stamps_that_opening_each_file_gives() {
+    let folder = TempDir::new().unwrap();
+    let at = |name| folder.path().join(name);
+    let text = many_files(folder.path()) + "p,T,1,0/link,0/new\np,T,2,lone,\n";
+    symlink("../1/8", at("0/link")).unwrap();
+    fs::write(at("0/new"), "new").unwrap();
+    fs::write(at("lone"), "").unwrap();
+    let sheet = Sheet::parse(text.as_bytes(), folder.path()).unwrap();
+    let files: Vec<_> = sheet.lanes.iter().flat_map(|lane| &lane.files).collect();
+    assert_eq!(files.len(), stamps::FEW_FILES + 4);
+    for (path, stamp) in files {
+        assert_eq!(*stamp, FileStamp::of(&folder.path().join(path)).unwrap(), "{path:?}");
+    }
+}
+
+#[test]
+fn a_long_sheet_names_its_missing_file() {
+    let folder = TempDir::new().unwrap();
+    let text = many_files(folder.path());
+    fs::remove_file(folder.path().join("3/500")).unwrap();
+    let error = format!("{:#}", Sheet::parse(text.as_bytes(), folder.path()).unwrap_err());
+    assert!(error.starts_with("line 502, column 4 (fastq_1): cannot read"), "{error}");
+    assert!(error.contains("3/500"), "{error}");
 }

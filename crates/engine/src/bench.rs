@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::view::Rank;
-use logstep_net::{LinkError, MeshError, Switchboard, Tree, TreeError};
+use logstep_net::{BrokenLink, LinkError, Switchboard, Tree};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -180,9 +180,7 @@ impl Work for Trial {
 
 /// Whether an error says only that some other node has gone.
 fn is_echo(error: &anyhow::Error) -> bool {
-    let of_mesh = error.downcast_ref().map(|MeshError { error, .. }| error);
-    let link = of_mesh.or(error.downcast_ref().map(|TreeError { error, .. }| error));
-    link.is_some_and(|link| {
+    error.downcast_ref().is_some_and(|BrokenLink { error: link, .. }| {
         matches!(link, LinkError::Closed | LinkError::Io(_)) && !link.timed_out()
     })
 }

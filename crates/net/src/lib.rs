@@ -12,7 +12,7 @@ mod switchboard;
 mod tree;
 
 pub use label::{Channel, Label, identity};
-pub use link::{Link, LinkError, Receiver, Sender};
-pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, MeshError, Tally};
+pub use link::{BrokenLink, Link, LinkError, Receiver, Sender};
+pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, Tally};
 pub use switchboard::{Secret, Switchboard};
-pub use tree::{Tree, TreeError};
+pub use tree::Tree;

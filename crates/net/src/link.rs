@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 
+use logstep_collective::view::Rank;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -57,6 +58,16 @@ pub enum LinkError {
     /// A sound frame says something that its protocol does not allow.
     #[error("the peer broke the protocol: {0}")]
     Protocol(&'static str),
+}
+
+/// A link of a tree or a mesh has failed, and left that of no more use.
+#[derive(Debug, thiserror::Error)]
+#[error("the link to rank {peer} failed: {error}")]
+pub struct BrokenLink {
+    /// The node at the other end.
+    pub peer: Rank,
+    /// What happened.
+    pub error: LinkError,
 }
 
 impl Link {

@@ -16,7 +16,7 @@ use logstep_collective::{
 use tokio::sync::mpsc;
 
 use self::{dialer::Dialer, sockets::Sockets};
-use crate::{LinkError, Switchboard, frame::HEADER_BYTES};
+use crate::{BrokenLink, LinkError, Switchboard, frame::HEADER_BYTES};
 
 /// One node's links for the shuffles of one epoch.
 ///
@@ -28,16 +28,6 @@ pub struct Mesh {
     router: Router,
     dialer: Dialer,
     sockets: Sockets,
-}
-
-/// A link failed. The mesh is of no more use.
-#[derive(Debug, thiserror::Error)]
-#[error("the shuffle's link to node {peer} failed: {error}")]
-pub struct MeshError {
-    /// Who was at the other end.
-    pub peer: Rank,
-    /// What happened.
-    pub error: LinkError,
 }
 
 impl Mesh {
@@ -68,7 +58,7 @@ impl Mesh {
 
     /// Opens the links that the first exchange would otherwise wait for. It returns once all
     /// neighbours have called it too. Cancelling loses nothing.
-    pub async fn connect(&mut self) -> Result<(), MeshError> {
+    pub async fn connect(&mut self) -> Result<(), BrokenLink> {
         while let Some((peer, link)) = self.dialer.next().await? {
             self.sockets.insert(peer, link);
         }
@@ -86,7 +76,7 @@ impl Mesh {
         bytes_per_pair_hint: u64,
         mut source: mpsc::Receiver<Vec<Block>>,
         sink: mpsc::Sender<Vec<Block>>,
-    ) -> Result<Tally, MeshError> {
+    ) -> Result<Tally, BrokenLink> {
         self.connect().await?;
         let Self { router, sockets, .. } = self;
         router.begin(bytes_per_pair_hint)?;
@@ -122,7 +112,7 @@ impl Mesh {
     }
 }
 
-impl From<Violation> for MeshError {
+impl From<Violation> for BrokenLink {
     fn from(Violation { peer, what }: Violation) -> Self {
         Self { peer, error: LinkError::Protocol(what) }
     }

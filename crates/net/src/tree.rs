@@ -11,7 +11,7 @@ use logstep_collective::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Channel, Label, Link, LinkError, Receiver, Sender, Switchboard, identity};
+use crate::{BrokenLink, Channel, Label, Link, LinkError, Receiver, Sender, Switchboard, identity};
 
 /// Far above the largest message, which has a few dozen bytes for each node of the job.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -21,16 +21,6 @@ pub struct Tree {
     parent: Option<Edge>,
     children: Vec<Edge>,
     stretches: Vec<Range<u32>>,
-}
-
-/// A link to another node failed.
-#[derive(Debug, thiserror::Error)]
-#[error("the link to rank {peer} failed: {error}")]
-pub struct TreeError {
-    /// The node at the other end.
-    pub peer: Rank,
-    /// What happened.
-    pub error: LinkError,
 }
 
 struct Edge {
@@ -47,7 +37,7 @@ impl Tree {
         view: &View,
         me: Rank,
         patience: Duration,
-    ) -> Result<Self, TreeError> {
+    ) -> Result<Self, BrokenLink> {
         let place = Place::of(me, view.node_count() as u32);
         let label =
             |from: Rank| Label { epoch: view.epoch, channel: Channel::Tree, from: from.0.into() };
@@ -56,7 +46,7 @@ impl Tree {
             && let Some((id, address)) = view.node_at(peer)
         {
             let link = switchboard.dial(address, Some(identity(id)), label(me), patience).await;
-            parent = Some(Edge::new(peer, link.map_err(|error| TreeError { peer, error })?));
+            parent = Some(Edge::new(peer, link.map_err(|error| BrokenLink { peer, error })?));
         }
         let mut children = Vec::new();
         for peer in place.children.iter().map(|stretch| Rank(stretch.start)) {
@@ -77,7 +67,7 @@ impl Tree {
 
     /// Takes one message from each child. All are read at once, since a sender that is kept
     /// waiting takes the link for cut.
-    pub async fn gather<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, TreeError> {
+    pub async fn gather<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, BrokenLink> {
         try_join_all(self.children.iter_mut().map(Edge::receive)).await
     }
 
@@ -85,7 +75,7 @@ impl Tree {
     pub async fn ask_parent<T: DeserializeOwned>(
         &mut self,
         message: &impl Serialize,
-    ) -> Result<Option<T>, TreeError> {
+    ) -> Result<Option<T>, BrokenLink> {
         let Some(parent) = &mut self.parent else { return Ok(None) };
         parent.send(message).await?;
         parent.receive().await.map(Some)
@@ -95,7 +85,7 @@ impl Tree {
     pub async fn scatter<T: Serialize>(
         &mut self,
         messages: impl IntoIterator<Item = T>,
-    ) -> Result<(), TreeError> {
+    ) -> Result<(), BrokenLink> {
         let send = async |(child, message): (&mut Edge, T)| child.send(&message).await;
         try_join_all(self.children.iter_mut().zip(messages).map(send)).await.map(drop)
     }
@@ -105,7 +95,7 @@ impl Tree {
         &mut self,
         own: T,
         add: impl FnMut(T, T) -> T,
-    ) -> Result<T, TreeError> {
+    ) -> Result<T, BrokenLink> {
         let below = self.gather().await?.into_iter().fold(own, add);
         let sum = self.ask_parent(&below).await?.unwrap_or(below);
         self.scatter(std::iter::repeat(&sum)).await?;
@@ -119,15 +109,15 @@ impl Edge {
         Self { peer, sender, receiver }
     }
 
-    async fn send(&mut self, message: &impl Serialize) -> Result<(), TreeError> {
+    async fn send(&mut self, message: &impl Serialize) -> Result<(), BrokenLink> {
         let bytes = postcard::to_stdvec(message).expect("a message can always be encoded");
-        self.sender.send(&bytes).await.map_err(|error| TreeError { peer: self.peer, error })
+        self.sender.send(&bytes).await.map_err(|error| BrokenLink { peer: self.peer, error })
     }
 
-    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, TreeError> {
+    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, BrokenLink> {
         let malformed = |_| LinkError::Protocol("a malformed message on the control tree");
         let bytes = self.receiver.recv().await;
         let message = bytes.and_then(|bytes| postcard::from_bytes(&bytes).map_err(malformed));
-        message.map_err(|error| TreeError { peer: self.peer, error })
+        message.map_err(|error| BrokenLink { peer: self.peer, error })
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use logstep_collective::view::{Epoch, Rank, View};
-use logstep_net::{LinkError, Mesh, Switchboard, Tree, TreeError};
+use logstep_net::{BrokenLink, Mesh, Switchboard, Tree};
 use logstep_store::ranges::RangeSet;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -68,11 +68,11 @@ pub async fn take_part(
         let workshop = site.workshop.wait().await.clone();
         Steps::new(workshop, view.epoch, me).serve(mesh, ordered, answers).await
     };
-    let (peer, error) = tokio::select! {
-        Err(TreeError { peer, error }) = ticking => (peer, error),
-        Err(broken) = stepping => (broken.peer, broken.error),
+    let broken = tokio::select! {
+        Err(broken) = ticking => broken,
+        Err(broken) = stepping => broken,
     };
-    report_broken_link(&site, &view, peer, &error).await;
+    report_broken_link(&site, &view, broken).await;
     pending().await
 }
 
@@ -90,7 +90,7 @@ fn open_mesh(
         .ok()
 }
 
-async fn report_broken_link(site: &Site, view: &View, peer: Rank, error: &LinkError) {
+async fn report_broken_link(site: &Site, view: &View, BrokenLink { peer, error }: BrokenLink) {
     tracing::debug!(epoch = %view.epoch, %peer, %error, "a link broke");
     let timed_out = error.timed_out();
     if !timed_out {
@@ -118,7 +118,7 @@ struct Awaited {
 }
 
 impl Member<'_> {
-    async fn tick(mut self, tree: &mut Tree) -> Result<std::convert::Infallible, TreeError> {
+    async fn tick(mut self, tree: &mut Tree) -> Result<std::convert::Infallible, BrokenLink> {
         let mut due = Instant::now();
         loop {
             let (children, ()) = tokio::try_join!(tree.gather::<Report>(), async {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use logstep_collective::view::{Epoch, Rank};
-use logstep_net::{Mesh, MeshError};
+use logstep_net::{BrokenLink, Mesh};
 use logstep_store::{
     ranges::RangeSet,
     run::{self, KeyList, Resolution},
@@ -65,7 +65,7 @@ impl Steps {
         mesh: &mut Mesh,
         mut orders: UnboundedReceiver<Order>,
         answers: UnboundedSender<Answer>,
-    ) -> Result<(), MeshError> {
+    ) -> Result<(), BrokenLink> {
         let workshop = self.workshop.clone();
         while let Some((step, tasks, unsaved)) = orders.recv().await {
             let answer = match step {
@@ -122,7 +122,7 @@ impl Steps {
         cuts: KeyList,
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
-    ) -> Result<Result<Answer>, MeshError> {
+    ) -> Result<Result<Answer>, BrokenLink> {
         let (mut ranges, nodes) = (cuts.reader(), mesh.topology().node_count() as u64);
         if std::iter::from_fn(|| ranges.advance()).any(|rank| rank >= nodes) {
             return Ok(Err(anyhow::anyhow!("the leader gave keys to a node that does not exist")));

@@ -5,8 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use logstep_collective::view::{Rank, View};
 use tokio::task::JoinSet;
 
-use super::MeshError;
-use crate::{Channel, Label, Link, Switchboard, identity};
+use crate::{BrokenLink, Channel, Label, Link, Switchboard, identity};
 
 /// More at once would only lengthen the queues of switches and listeners.
 const CONCURRENT_DIALS: usize = 16;
@@ -19,7 +18,7 @@ pub(super) struct Dialer {
     patience: Duration,
     /// The next is last.
     to_dial: Vec<Rank>,
-    dialling: JoinSet<Result<(Rank, Link), MeshError>>,
+    dialling: JoinSet<Result<(Rank, Link), BrokenLink>>,
     to_answer: BTreeSet<u64>,
 }
 
@@ -41,7 +40,7 @@ impl Dialer {
     }
 
     /// The next link to open, until all are. Cancelling loses nothing.
-    pub async fn next(&mut self) -> Result<Option<(Rank, Link)>, MeshError> {
+    pub async fn next(&mut self) -> Result<Option<(Rank, Link)>, BrokenLink> {
         while self.dialling.len() < CONCURRENT_DIALS
             && let Some(peer) = self.to_dial.pop()
         {
@@ -68,7 +67,7 @@ impl Dialer {
         let (switchboard, patience) = (self.switchboard.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = switchboard.dial(address, Some(identity(id)), label, patience).await;
-            dialled.map(|link| (peer, link)).map_err(|error| MeshError { peer, error })
+            dialled.map(|link| (peer, link)).map_err(|error| BrokenLink { peer, error })
         });
     }
 }

@@ -17,9 +17,8 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::MeshError;
 use crate::{
-    Link, LinkError,
+    BrokenLink, Link, LinkError,
     frame::{self, Decoded, HEADER_BYTES},
 };
 
@@ -47,9 +46,9 @@ impl Sockets {
     }
 
     /// Never waits. The router's credit bounds what can pile up.
-    pub fn send(&mut self, Transmit { peer, frame }: &Transmit) -> Result<(), MeshError> {
+    pub fn send(&mut self, Transmit { peer, frame }: &Transmit) -> Result<(), BrokenLink> {
         let socket = self.sockets.get_mut(peer).expect("routes lead only to neighbours");
-        socket.send(frame).map_err(|error| MeshError { peer: *peer, error })?;
+        socket.send(frame).map_err(|error| BrokenLink { peer: *peer, error })?;
         if !socket.unsent.is_empty() && self.backed_up.insert(*peer) {
             socket.waker.wake_by_ref();
         }
@@ -65,10 +64,10 @@ impl Sockets {
         &mut self,
         cx: &mut Context<'_>,
         router: &mut Router,
-    ) -> Poll<Result<(), MeshError>> {
+    ) -> Poll<Result<(), BrokenLink>> {
         while let Some(peer) = self.ready.pop_or_wait(cx) {
             let Some(socket) = self.sockets.get_mut(&peer) else { continue };
-            let blame = |error| MeshError { peer, error };
+            let blame = |error| BrokenLink { peer, error };
             let cleared = socket.flush().map_err(blame)? && self.backed_up.remove(&peer);
             let read = router.expects(peer)
                 && socket.receive(&mut self.scratch, peer, router).map_err(blame)?;

@@ -7,6 +7,7 @@ mod assignment;
 mod attempt;
 pub mod bench;
 pub mod budget;
+pub mod bundle;
 pub mod director;
 mod dry_run;
 pub mod files;

@@ -10,6 +10,7 @@ use logstep_store::{
 
 use super::workshop::Workshop;
 use crate::{
+    bundle::Bundle,
     job::Stage,
     protocol::{
         orders::Phase,
@@ -18,38 +19,16 @@ use crate::{
 };
 
 /// Pairs of one stage, in memory or in this node's own spills.
-#[derive(Clone, Default)]
-pub struct Parcel {
-    pub pieces: Vec<Piece>,
-    /// The files of large pairs that they point to, and the units that made them.
-    pub large: Vec<(Arc<OwnedFile>, RangeSet)>,
-}
+pub type Parcel = Bundle<Piece, Arc<OwnedFile>>;
 
 impl Parcel {
-    pub fn append(&mut self, other: Self) {
-        self.pieces.extend(other.pieces);
-        self.large.extend(other.large);
-    }
-
-    /// Keeps only what these units made.
-    pub fn keep(&mut self, units: &RangeSet) {
-        self.narrow(|own| own.within(units));
-    }
-
-    /// Leaves out what these units made.
-    pub fn remove(&mut self, units: &RangeSet) {
-        if !units.is_empty() {
-            self.narrow(|own| own.minus(units));
-        }
-    }
-
     /// Takes out the pieces that are in memory.
-    pub fn take_memory(&mut self) -> Vec<Piece> {
+    pub(super) fn take_memory(&mut self) -> Vec<Piece> {
         self.pieces.extract_if(.., |piece| piece.run.in_memory()).collect()
     }
 
     /// The units whose pairs depend on any of these files.
-    pub fn units_in(&self, files: &[String]) -> RangeSet {
+    pub(super) fn units_in(&self, files: &[String]) -> RangeSet {
         let spills = self.pieces.iter().filter_map(|piece| match &piece.run {
             Run::Stored { run, .. } => Some((run.file.as_str(), &piece.units)),
             Run::Memory(_) => None,
@@ -62,7 +41,7 @@ impl Parcel {
 
     /// Makes the pairs durable. Those in memory become one run in the host's file of the phase, and
     /// stay at hand while there is room. Spills are durable already, and are not written again.
-    pub fn save(
+    pub(super) fn save(
         mut self,
         stage: Stage,
         epoch: Epoch,
@@ -97,14 +76,5 @@ impl Parcel {
             deposit.large.push((file.name().to_owned(), units));
         }
         Ok(deposit)
-    }
-
-    fn narrow(&mut self, narrowed: impl Fn(&RangeSet) -> RangeSet) {
-        let survives = |own: &mut RangeSet| {
-            *own = narrowed(own);
-            !own.is_empty()
-        };
-        self.pieces.retain_mut(|piece| survives(&mut piece.units));
-        self.large.retain_mut(|(_, own)| survives(own));
     }
 }

@@ -9,7 +9,10 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::job::Stage;
+use crate::{
+    bundle::{Bundle, HasUnits},
+    job::Stage,
+};
 
 /// What one phase does to the saved work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,13 +48,7 @@ pub struct Reduced {
 }
 
 /// Pairs on storage.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Deposit {
-    /// Their runs.
-    pub pieces: Vec<SavedPiece>,
-    /// The files of large pairs that those runs point to, and the units that made them.
-    pub large: Vec<(String, RangeSet)>,
-}
+pub type Deposit = Bundle<SavedPiece, String>;
 
 /// The records of a stored run that count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,26 +99,16 @@ pub struct WaveMeasures {
 }
 
 impl Deposit {
-    /// Takes in another.
-    pub fn append(&mut self, other: Self) {
-        self.pieces.extend(other.pieces);
-        self.large.extend(other.large);
-    }
-
-    /// Leaves out what these units made.
-    pub fn remove(&mut self, units: &RangeSet) {
-        let survives = |own: &mut RangeSet| {
-            own.remove(units);
-            !own.is_empty()
-        };
-        self.pieces.retain_mut(|piece| survives(&mut piece.units));
-        self.large.retain_mut(|(_, own)| survives(own));
-    }
-
     /// Each file, perhaps more than once, with units that depend on it.
     pub fn files(&self) -> impl Iterator<Item = (&String, &RangeSet)> {
         let runs = self.pieces.iter().map(|piece| (&piece.run.file, &piece.units));
         runs.chain(self.large.iter().map(|(file, units)| (file, units)))
+    }
+}
+
+impl HasUnits for SavedPiece {
+    fn units_mut(&mut self) -> &mut RangeSet {
+        &mut self.units
     }
 }
 

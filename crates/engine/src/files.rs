@@ -6,7 +6,8 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    fs,
+    ffi::OsStr,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -142,6 +143,20 @@ pub fn check_state_is_free(state: &Path) -> Result<()> {
         ),
         _ => Ok(()),
     }
+}
+
+/// Removes a state folder that holds only what hosts need to find each other.
+pub fn remove_unused_state(state: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(state)? {
+        let name = entry?.file_name();
+        if !["rendezvous", "secret", "waiting"].map(OsStr::new).contains(&&*name) {
+            return Ok(());
+        }
+    }
+    // At one stroke, since a part of it would be refused as somebody else's folder.
+    let doomed = state.with_added_extension(format!("{:x}", fastrand::u64(..)));
+    fs::rename(state, &doomed)?;
+    fs::remove_dir_all(doomed)
 }
 
 /// The file that all nodes of a host write in one phase.

@@ -25,6 +25,20 @@ fn a_missing_file_is_named() {
 }
 
 #[test]
+fn a_refused_job_leaves_no_state_folder_unless_it_found_one() {
+    let job = small().args(["--input", "absent.txt"]);
+    job.run("--nodes 2").assert_refused(&["absent.txt"]);
+    assert_eq!(job.sh("find . -name 'out*'"), "");
+    for host in job.start_hosts(&[1, 1, 1], "") {
+        host.wait().assert_refused(&["absent.txt"]);
+    }
+    assert_eq!(job.sh("find . -name 'out*'"), "");
+    job.sh("mkdir out.state");
+    job.run("--nodes 2").assert_refused(&["absent.txt"]);
+    assert!(job.state().exists());
+}
+
+#[test]
 fn a_folder_or_a_pipe_is_no_input() {
     for make in ["mkdir odd", "mkfifo odd"] {
         let job = small().args(["--input", "odd"]);

@@ -131,23 +131,21 @@ impl EventLoop {
         })
     }
 
-    pub async fn run(mut self, signals: StopSignals) -> Ending {
-        let (ending, is_ours_alone) = match self.turn(signals).await {
-            Ok(ending) => (ending, false),
-            Err(error) => (failure(&error), true),
-        };
+    /// An error ends this host alone, and an ending the whole launch.
+    pub async fn run(mut self, signals: StopSignals) -> Result<Ending> {
+        let ending = self.turn(signals).await;
         self.peers.close().await;
         self.janitor.kill_all().await;
-        if let (Ending::Halted(halt @ Halt::Failed(_)), true) = (&ending, is_ours_alone) {
-            self.record_if_last(halt.clone()).await;
+        if let Err(error) = &ending {
+            self.record_if_last(Halt::Failed(format!("{error:#}"))).await;
         }
         self.files.close().await;
         match &ending {
-            Ending::Complete if self.herald.is_leading() => {
+            Ok(Ending::Complete) if self.herald.is_leading() => {
                 let seconds = self.started.elapsed().as_secs_f64();
                 self.console.say(format!("complete after {seconds:.1} s"));
             }
-            Ending::Halted(Halt::Stopped)
+            Ok(Ending::Halted(Halt::Stopped))
                 if self.herald.is_leading() || !self.membership.is_member() =>
             {
                 self.console.say("stopped; run the same command to go on".into());
@@ -155,7 +153,7 @@ impl EventLoop {
             _ => {}
         }
         self.console.close().await;
-        if let (Ending::Measured(line), Seat(0)) = (&ending, self.seat) {
+        if let (Ok(Ending::Measured(line)), Seat(0)) = (&ending, self.seat) {
             println!("{line}");
         }
         ending

@@ -17,11 +17,12 @@ use logstep_collective::{
 };
 use logstep_net::{Secret, Switchboard};
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Work,
-    clerk::{Registry, detached, may_pass},
+    clerk::{LAST_WAIT, Registry, detached, may_pass},
     event_loop::{EventLoop, Parts},
     janitor::Truce,
     registrar::Opened,
@@ -30,6 +31,7 @@ use super::{
     signals::StopSignals,
 };
 use crate::{
+    files,
     launcher::{self, Placement},
     process,
     protocol::{
@@ -54,6 +56,7 @@ struct Findings {
     sighting: Sighting<Opened, Ending>,
     placement: Placement,
     secret: Secret,
+    state_is_new: bool,
 }
 
 pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
@@ -69,7 +72,7 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
         findings = consulting => findings??,
         _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
     };
-    let Some(Findings { registry, sighting, placement, secret }) = findings else {
+    let Some(findings) = findings else {
         // Not in a log, where every host of a large job would say so.
         if io::stderr().is_terminal() && !work.options().quiet {
             eprintln!("logstep: this job is complete already");
@@ -77,6 +80,26 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
         return Ok(Ending::Complete);
     };
 
+    let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
+    let ending = take_part(Arc::clone(&work), id, findings, truce, signals).await;
+    // Other hosts need the secret, unless the launch has failed for all.
+    let has_failed =
+        ending.as_ref().map_or(is_alone, |it| matches!(it, Ending::Halted(Halt::Failed(_))));
+    if state_is_new && has_failed {
+        let _ =
+            timeout(LAST_WAIT, detached(move || files::remove_unused_state(work.state()))).await;
+    }
+    ending
+}
+
+async fn take_part(
+    work: Arc<dyn Work>,
+    id: HostId,
+    findings: Findings,
+    truce: Truce,
+    signals: StopSignals,
+) -> Result<Ending> {
+    let Findings { registry, sighting, placement, secret, .. } = findings;
     check_room(&placement)?;
     let switchboard = listen(placement.address(), id.0, secret).await?;
     let config = configure(&*work, &placement, id, switchboard.port());
@@ -92,7 +115,7 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
     let roll_call = RollCall::new(placement.roster.into_iter().zip(placement.names));
     let parts =
         Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes, roll_call };
-    Ok(EventLoop::new(parts)?.run(signals).await)
+    EventLoop::new(parts)?.run(signals).await
 }
 
 /// Opens the port of a host or a node.
@@ -128,6 +151,7 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
     if sighting.ending == Some(Ending::Complete) {
         return Ok(None);
     }
+    let state_is_new = !work.is_benchmark() && matches!(work.state().try_exists(), Ok(false));
     let placement = launcher::place(work.options(), work.state(), work.shared_bytes())?;
     registry.learn_names(&placement);
     let secret = if work.is_benchmark() && placement.roster.len() == 1 {
@@ -135,7 +159,7 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
     } else {
         secret::obtain(work.state())?
     };
-    Ok(Some(Findings { registry, sighting, placement, secret }))
+    Ok(Some(Findings { registry, sighting, placement, secret, state_is_new }))
 }
 
 /// Says what a slow call to storage waits for, since there is no console yet.

@@ -102,6 +102,15 @@ fn keys_of_a_quarter_of_the_budget_that_differ_in_their_last_byte() {
 }
 
 #[test]
+fn a_rust_job_that_goes_key_by_key_through_keys_of_a_quarter_of_the_budget() {
+    let job = Job::new().args(["long_keys", "--key-bytes", "8000000"]);
+    job.run("--serial").assert_success();
+    job.sh("cat out/part-* >expected");
+    job.reset();
+    assert_fits(&job, "--nodes 1 --threads 20");
+}
+
+#[test]
 fn a_pair_too_large_is_refused_with_the_need_and_the_limit() {
     let job = Job::grouping(&vec![b'x'; 20_000_000]);
     let exit = job.run(&format!("--nodes 2 --memory {BUDGET}"));

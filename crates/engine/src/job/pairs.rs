@@ -40,6 +40,11 @@ pub trait PairSource: Send {
 
     /// The pair moved to, or nothing at the end.
     fn current(&self) -> Option<Pair<'_>>;
+
+    /// For a key that is too long to be copied: whether the next pair has it too.
+    fn long_key_recurs(&mut self) -> Result<Option<bool>> {
+        Ok(None)
+    }
 }
 
 /// A stream of pairs in the byte order of their keys. No key needs to fit in memory.
@@ -50,8 +55,10 @@ pub struct Pairs<'a> {
     source: &'a mut dyn PairSource,
     /// Whether the source's current pair is still to be handed out.
     unread: bool,
-    /// The key that `next_key` gave last.
+    /// The key that `next_key` gave last, unless it is a long one.
     key: Option<Vec<u8>>,
+    /// A long key is left in the source, which stays on its pairs. This is whether more follow.
+    long_key_recurs: Option<bool>,
 }
 
 /// The values of one key.
@@ -60,11 +67,14 @@ pub struct Values<'p, 'a>(&'p mut Pairs<'a>);
 impl<'a> Pairs<'a> {
     /// Reads from a source that has not been advanced yet.
     pub fn new(source: &'a mut dyn PairSource) -> Self {
-        Self { source, unread: false, key: None }
+        Self { source, unread: false, key: None, long_key_recurs: None }
     }
 
     /// The next pair, whatever its key.
     pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        if self.long_key_recurs.is_some() && !self.key_goes_on()? {
+            self.long_key_recurs = None;
+        }
         self.look_ahead()?;
         self.unread = false;
         Ok(self.source.current())
@@ -75,8 +85,16 @@ impl<'a> Pairs<'a> {
         while self.key_goes_on()? {
             self.unread = false;
         }
-        let Some(pair) = self.source.current() else { return Ok(None) };
-        pair.key.clone_into(self.key.get_or_insert_default());
+        self.long_key_recurs = None;
+        self.look_ahead()?;
+        if self.source.current().is_none() {
+            return Ok(None);
+        }
+        self.long_key_recurs = self.source.long_key_recurs()?;
+        match self.source.current().filter(|_| self.long_key_recurs.is_none()) {
+            Some(pair) => pair.key.clone_into(self.key.get_or_insert_default()),
+            None => self.key = None,
+        }
         Ok(Some(Values(self)))
     }
 
@@ -97,6 +115,13 @@ impl<'a> Pairs<'a> {
     }
 
     fn key_goes_on(&mut self) -> Result<bool> {
+        if let Some(recurs) = self.long_key_recurs {
+            if recurs && !self.unread {
+                self.look_ahead()?;
+                self.long_key_recurs = self.source.long_key_recurs()?.or(Some(false));
+            }
+            return Ok(self.unread);
+        }
         self.look_ahead()?;
         Ok(self.source.current().is_some_and(|pair| Some(pair.key) == self.key.as_deref()))
     }
@@ -105,7 +130,8 @@ impl<'a> Pairs<'a> {
 impl Values<'_, '_> {
     /// The key.
     pub fn key(&self) -> &[u8] {
-        self.0.key.as_deref().unwrap_or_default()
+        let in_place = || self.0.source.current().map(|pair| pair.key);
+        self.0.key.as_deref().or_else(in_place).unwrap_or_default()
     }
 
     /// The key's next pair.

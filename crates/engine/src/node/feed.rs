@@ -98,7 +98,12 @@ impl<'a> Feed<'a> {
             });
             *failure = stepped.err();
         }
-        failure.as_ref().map_or(Ok(()), |failure| Err(anyhow::anyhow!("{failure}")))
+        self.check()
+    }
+
+    #[inline]
+    fn check(&self) -> Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |failure| Err(anyhow::anyhow!("{failure}")))
     }
 }
 
@@ -124,5 +129,12 @@ impl PairSource for Feed<'_> {
         let record = self.records.current().filter(|_| self.place == Place::Within)?;
         let key = record.key.get(if self.prefixed { self.prefix.len() } else { 0 }..)?;
         Some(Pair { key, order: record.order, value: record.value })
+    }
+
+    fn long_key_recurs(&mut self) -> Result<Option<bool>> {
+        self.records.long_key_recurs().or_else(|failure| {
+            self.failure = Some(failure);
+            self.check().map(|()| None)
+        })
     }
 }

@@ -127,6 +127,27 @@ impl Resolved {
         Some(Record { key, order, unit, sequence, large: false, value })
     }
 
+    /// Whether the next pair has the same key, if that key is a long one. Damage that misleads this
+    /// is found when the next pair is loaded.
+    #[inline]
+    pub fn long_key_recurs(&self) -> Result<Option<bool>, Error> {
+        let key = self.loaded.as_ref().and(self.current()).map(|record| record.key);
+        let Some(key) = key.filter(|key| key.len() >= KEY_BYTES) else { return Ok(None) };
+        let next = self.waiting.last().map(|pair| &pair.location);
+        let Some(next) = next.filter(|next| next.key_bytes == key.len() as u64) else {
+            return Ok(Some(false));
+        };
+        let (file, mut theirs) = (self.folder.open(&next.file)?, vec![0; KEY_BYTES]);
+        for (start, ours) in (0..).step_by(KEY_BYTES).zip(key.chunks(KEY_BYTES)).skip(1) {
+            let theirs = &mut theirs[..ours.len()];
+            file.fill(theirs, next.extent.offset.saturating_add(start))?;
+            if ours != theirs {
+                return Ok(Some(false));
+            }
+        }
+        Ok(Some(true))
+    }
+
     /// Takes the merge's large record, and all that follow with the same cut-off key.
     fn gather(&mut self) -> Result<(), Error> {
         let key = self.merge.current().map(|record| record.key.to_vec()).unwrap_or_default();

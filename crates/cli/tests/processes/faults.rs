@@ -165,6 +165,22 @@ fn a_killed_node_is_restarted_and_the_survivors_keep_their_unsaved_work() {
 }
 
 #[test]
+fn the_jobs_counters_count_each_task_once_though_leaders_die() {
+    let job = Job::new().args(["counting"]);
+    job.sh("seq 0 99 >expected");
+    let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1 --save-every 500ms");
+    for _ in 0..2 {
+        job.await_saved_over(job.count("saved_tasks").min(99));
+        std::thread::sleep(ms(300));
+        hosts.remove(0).kill();
+    }
+    job.finish(hosts);
+    let report = job.sh("cat out.state/report.json");
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["all_launches"]["counters"]["tasks"], 100);
+}
+
+#[test]
 fn a_host_that_never_starts_is_left_out_and_a_late_one_joins() {
     let Some(mut scene) = Scene::new(Moment::Mapping, 2) else { return };
     scene.hosts.push(scene.rig.start(&scene.job, 3, OPTIONS));

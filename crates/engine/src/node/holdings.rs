@@ -64,15 +64,21 @@ impl Holdings {
         parcel
     }
 
-    /// Drops the pairs of some tasks, and gives what the job counted in them.
-    pub fn release(&self, tasks: &RangeSet) -> Counters {
-        let (mut unsaved, mut sums) = (lock(&self.unsaved), Counters::new());
-        if !tasks.is_empty() {
-            unsaved.parcel.remove(tasks);
-            let released = unsaved.counters.extract_if(.., |(task, _)| tasks.contains(*task));
-            released.for_each(|(_, counters)| add_counters(&mut sums, counters));
-        }
+    /// What the job counted in some unsaved tasks.
+    pub fn counted_in(&self, tasks: &RangeSet) -> Counters {
+        let (unsaved, mut sums) = (lock(&self.unsaved), Counters::new());
+        let batches = unsaved.counters.iter().filter(|(task, _)| tasks.contains(*task));
+        batches.for_each(|(_, counters)| add_counters(&mut sums, counters.clone()));
         sums
+    }
+
+    /// Drops the pairs of some tasks.
+    pub fn release(&self, tasks: &RangeSet) {
+        if !tasks.is_empty() {
+            let mut unsaved = lock(&self.unsaved);
+            unsaved.parcel.remove(tasks);
+            unsaved.counters.retain(|(task, _)| !tasks.contains(*task));
+        }
     }
 
     /// The unsaved tasks whose pairs depend on any of these files.

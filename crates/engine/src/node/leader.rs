@@ -16,12 +16,14 @@ use gauge::Gauge;
 
 use super::site::{Site, blocking};
 use crate::{
-    director::{Crew, Director, Outcome},
+    director::{Crew, Director, Effect, Outcome},
+    job::Stage,
     protocol::{
         local::ToHost,
-        orders::Orders,
+        orders::{Command, Orders, Saver},
         record::{Halt, Opening},
         report::Report,
+        saved::Change,
         usage::Usage,
     },
 };
@@ -39,6 +41,8 @@ pub struct Leader {
     director: Option<Director>,
     /// Only where tasks read from storage.
     gauge: Option<Gauge>,
+    /// A commit that waits one tick, for the counters of its tasks.
+    counting: Option<Effect>,
     log_len: u64,
     /// Since the last record.
     usage: Usage,
@@ -55,6 +59,7 @@ impl Leader {
             back: None,
             director: None,
             gauge: None,
+            counting: None,
             log_len: position + 1,
             usage: Usage::default(),
             started: Instant::now(),
@@ -107,8 +112,12 @@ impl Leader {
         }
         director.handle_tenure(self.site.has_tenure());
         director.handle_report(report, now);
-        let orders = director.poll_orders(now);
-        if let Some(effect) = director.poll_effect()
+        let mut orders = director.poll_orders(now);
+        let effect = director.poll_effect();
+        if let Some(saver) = effect.as_ref().and_then(saver) {
+            orders.commands.push(Command::Count(saver));
+            self.counting = effect;
+        } else if let Some(effect) = effect.or(self.counting.take())
             && let Some(mut clerk) = self.clerk.take()
         {
             let (site, usage, (done, back)) =
@@ -151,6 +160,18 @@ impl Leader {
                 busy,
             });
         }
+    }
+}
+
+fn saver(effect: &Effect) -> Option<Saver> {
+    match effect {
+        Effect::Commit { change: Change::Mapped { tasks, .. }, .. } if !tasks.is_empty() => {
+            Some(Saver::Save)
+        }
+        Effect::Commit { change: Change::Reduced(wave), .. } if wave.stage == Stage::FIRST => {
+            Some(Saver::Wave)
+        }
+        _ => None,
     }
 }
 

@@ -1,6 +1,6 @@
 //! A node's part in one epoch: tick after tick, a report up the tree and orders down.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
 
 use logstep_collective::view::{Epoch, Rank, View};
 use logstep_net::{BrokenLink, Mesh, Switchboard, Tree};
@@ -18,10 +18,10 @@ use super::{
 };
 use crate::{
     budget::Budget,
-    job::Stage,
+    job::{Counters, Stage},
     protocol::{
         local::ToHost,
-        orders::{Command, Orders, Phase, Step},
+        orders::{Command, Orders, Phase, Saver, Step},
         record::Opening,
         report::{Answer, Report},
         usage::{Usage, add_counters},
@@ -60,7 +60,8 @@ pub async fn take_part(
         site.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
         let leader = (me == Rank::LEADER).then(|| Leader::new(site.clone(), opening, position));
         let (steps, saves) = (Awaited::on(answered), Awaited::new());
-        Member { site: &site, epoch: view.epoch, me, leader, orders, steps, saves }.tick(tree).await
+        let (site, epoch, counts) = (&site, view.epoch, Counts::default());
+        Member { site, epoch, me, leader, orders, steps, saves, counts }.tick(tree).await
     };
     let stepping = async {
         let Some(mesh) = &mut mesh else { return pending().await };
@@ -109,6 +110,16 @@ struct Member<'a> {
     orders: UnboundedSender<Order>,
     steps: Awaited,
     saves: (UnboundedSender<Answer>, Awaited),
+    counts: Counts,
+}
+
+/// The job's counters go in the record that saves their tasks, so that each task counts once.
+#[derive(Default)]
+struct Counts {
+    in_save: RangeSet,
+    in_wave: RangeSet,
+    /// For the next report. They are not for another epoch's.
+    asked_for: Counters,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -171,6 +182,8 @@ impl Member<'_> {
         if !claims.finished.is_empty() {
             site.measure_memory();
         }
+        let mut usage = site.take_usage();
+        add_counters(&mut usage.counters, mem::take(&mut self.counts.asked_for));
         Report {
             claims,
             save: self.saves.1.take(),
@@ -179,7 +192,7 @@ impl Member<'_> {
             loading: u32::from(!loaded),
             stop: site.is_stopping(),
             failure: site.failure(),
-            usage: site.take_usage(),
+            usage,
         }
     }
 
@@ -191,9 +204,7 @@ impl Member<'_> {
         for command in orders.commands {
             match command {
                 Command::Settle { saved, consumed } => {
-                    let counted =
-                        mapper.with_desk(|desk, _| holdings.release(&desk.handle_saved(&saved)));
-                    add_counters(&mut self.site.usage().counters, counted);
+                    mapper.with_desk(|desk, _| holdings.release(&desk.handle_saved(&saved)));
                     holdings.release_copies(&consumed);
                 }
                 Command::Forget(files) => mapper.with_desk(|desk, _| {
@@ -202,9 +213,18 @@ impl Member<'_> {
                     holdings.release(&tasks);
                 }),
                 Command::Save(phase) => self.save(phase),
+                Command::Count(saver) => {
+                    self.counts.asked_for = holdings.counted_in(match saver {
+                        Saver::Save => &self.counts.in_save,
+                        Saver::Wave => &self.counts.in_wave,
+                    });
+                }
                 Command::Step(step) => {
                     let tasks = match &step {
-                        Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
+                        Step::Survey { unsaved, .. } => {
+                            self.counts.in_wave = mapper.held().within(unsaved);
+                            self.counts.in_wave.clone()
+                        }
                         _ => RangeSet::default(),
                     };
                     let pairs =
@@ -219,7 +239,7 @@ impl Member<'_> {
         let (site, epoch, answers) = (self.site.clone(), self.epoch, self.saves.0.clone());
         let tasks = site.mapper.held();
         let parcel = site.holdings.select(&tasks);
-        self.saves.1.under_way = true;
+        (self.saves.1.under_way, self.counts.in_save) = (true, tasks.clone());
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = site

@@ -108,6 +108,17 @@ pub enum Command {
     Save(Phase),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
+    /// Report what the job counted in the tasks that this is about to save.
+    Count(Saver),
+}
+
+/// What saves tasks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Saver {
+    /// The last save.
+    Save,
+    /// The last wave.
+    Wave,
 }
 
 /// A step of a wave, or of the output.

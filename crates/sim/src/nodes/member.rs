@@ -181,6 +181,7 @@ impl Actor<'_> {
                     }
                 }
                 Command::Save(phase) => self.save(phase),
+                Command::Count(_) => {}
                 Command::Step(step) => self.take_step(step),
             }
         }

@@ -20,7 +20,7 @@ pub mod ledger;
 mod node;
 pub mod options;
 mod output;
-mod parallel;
+pub mod parallel;
 pub mod process;
 pub mod protocol;
 pub mod report;

@@ -1,6 +1,10 @@
 //! Many small requests to storage at once, since each is mostly waiting.
 
-use std::{panic, thread};
+use std::{
+    iter, panic,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
 
 const THREADS: usize = 16;
 
@@ -12,17 +16,21 @@ pub fn map<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<
     map_on(THREADS, items, work)
 }
 
-/// The same on at most `threads` threads, for items that keep a core busy.
+/// The same on at most `threads` threads. Each takes the next item when it is free.
 pub fn map_on<T: Sync, R: Send>(
     threads: usize,
     items: &[T],
     work: impl Fn(&T) -> R + Sync,
 ) -> Vec<R> {
-    let shares = items.chunks(items.len().div_ceil(threads).max(1));
-    each(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
-        .into_iter()
-        .flatten()
-        .collect()
+    let next = AtomicUsize::new(0);
+    let take = || {
+        let index = next.fetch_add(1, Ordering::Relaxed);
+        Some((index, work(items.get(index)?)))
+    };
+    let shares = each(0..threads.min(items.len()), |_| iter::from_fn(take).collect::<Vec<_>>());
+    let mut results: Vec<_> = shares.into_iter().flatten().collect();
+    results.sort_by_key(|&(index, _)| index);
+    results.into_iter().map(|(_, result)| result).collect()
 }
 
 /// Calls `work` on each item in a thread of its own, and gives the results in order.

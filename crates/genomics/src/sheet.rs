@@ -9,12 +9,10 @@ use std::{
     collections::{HashMap, HashSet},
     fmt, fs, iter,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicUsize, Ordering},
-    thread,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_engine::job::FileStamp;
+use logstep_engine::{job::FileStamp, parallel};
 use serde::{Deserialize, Serialize};
 
 use self::pattern::Folders;
@@ -220,20 +218,5 @@ fn in_parallel<T: Sync, U: Send>(
     work: impl Fn(&T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
     const REQUESTS_IN_FLIGHT: usize = 32;
-    let next = AtomicUsize::new(0);
-    let take = || {
-        let index = next.fetch_add(1, Ordering::Relaxed);
-        Some((index, work(items.get(index)?)))
-    };
-    let mut results = Vec::with_capacity(items.len());
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..REQUESTS_IN_FLIGHT.min(items.len()))
-            .map(|_| scope.spawn(|| iter::from_fn(take).collect::<Vec<_>>()))
-            .collect();
-        for thread in threads {
-            results.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-        }
-    });
-    results.sort_by_key(|&(index, _)| index);
-    results.into_iter().map(|(_, result)| result).collect()
+    parallel::map_on(REQUESTS_IN_FLIGHT, items, work).into_iter().collect()
 }

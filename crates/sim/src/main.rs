@@ -1,6 +1,6 @@
 //! Runs many seeds, replays one, or measures a large cluster.
 
-use std::process::ExitCode;
+use std::{fmt::Display, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
@@ -51,8 +51,8 @@ enum Cli {
     /// Measure a job on many hosts of eight nodes
     ScaleCampaign {
         hosts: u32,
-        #[arg(long, default_value_t = 0)]
-        seed: u64,
+        #[command(flatten)]
+        options: campaign::scale::Options,
     },
 }
 
@@ -80,7 +80,9 @@ fn main() -> ExitCode {
         }),
         Cli::Campaigns { count, first, weather } => campaigns(first, count, weather),
         Cli::ReplayCampaign { seed, weather } => weather.run(seed, true).map(print_table),
-        Cli::ScaleCampaign { hosts, seed } => campaign::scale::run(hosts, seed).map(print_table),
+        Cli::ScaleCampaign { hosts, options } => {
+            campaign::scale::run(hosts, options).map(print_table)
+        }
     };
     outcome.map_or_else(
         |error| {
@@ -119,6 +121,6 @@ fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
     Ok(())
 }
 
-fn print_table(figures: impl IntoIterator<Item = (&'static str, u64)>) {
+fn print_table(figures: impl IntoIterator<Item = (impl Display, u64)>) {
     figures.into_iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
 }

@@ -12,6 +12,7 @@ mod mapper;
 mod member;
 mod shuffle;
 mod steps;
+mod traffic;
 mod wires;
 
 use std::{
@@ -36,7 +37,8 @@ use logstep_engine::{
     },
 };
 use member::Member;
-pub use wires::Traffic;
+pub use traffic::Traffic;
+pub(crate) use traffic::size;
 use wires::Wires;
 
 use crate::{Job, NodeSide, Pid, World, storage::Mount};

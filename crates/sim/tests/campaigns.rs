@@ -2,7 +2,10 @@
 
 use logstep_sim::{
     World,
-    campaign::{Campaign, scale},
+    campaign::{
+        Campaign,
+        scale::{self, Options},
+    },
     nodes::{Nodes, Plant},
     on_all_cores,
     storage::Sabotage,
@@ -102,9 +105,9 @@ fn a_sweep_of_live_spills_is_caught() {
 
 #[test]
 fn eight_times_the_nodes_need_at_most_three_times_the_peers_and_messages() {
-    let [small, large] = [8, 64].map(|hosts| scale::run(hosts, 0).unwrap());
+    let [small, large] = [8, 64].map(|hosts| scale::run(hosts, Options::default()).unwrap());
     for ((what, small), (_, large)) in small.into_iter().zip(large) {
-        if ["Peers", "Control messages a tick"].contains(&what) {
+        if ["Peers", "Control messages a tick"].contains(&what.as_str()) {
             assert!(large <= 3 * small, "{what}: {small}, then {large}");
         }
     }

@@ -6,6 +6,7 @@ use logstep_collective::{router::Router, tree::Place, view::Rank};
 use logstep_engine::{
     budget::Budget,
     files,
+    job::Stage,
     protocol::{
         orders::{Command, Orders, Phase},
         report::{Answer, Claimant, Report},
@@ -14,8 +15,9 @@ use logstep_engine::{
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    Actor, Plant, holdings,
+    Actor, Node, Plant, holdings,
     leader::Leader,
+    size,
     steps::{self, Wave},
     wires::{Message, Wires},
 };
@@ -72,8 +74,12 @@ impl Member {
 impl Actor<'_> {
     pub fn begin_epoch(&mut self) {
         self.node().desk.handle_epoch();
-        self.node().traffic.peers.clear();
-        if self.member().me == Rank::LEADER {
+        let Node { traffic, member, .. } = self.node();
+        traffic.peers.clear();
+        let links = member.wires.topology.neighbours(member.me).len();
+        traffic.most_links = traffic.most_links.max(links);
+        if member.me == Rank::LEADER {
+            traffic.has_led = true;
             self.catch_up();
         }
         self.read_mail();
@@ -82,12 +88,10 @@ impl Actor<'_> {
     pub fn read_mail(&mut self) {
         let Member { wires, me, is_broken: false, .. } = self.member() else { return };
         for (from, message) in wires.take_mail(*me) {
+            self.node().traffic.count_bytes(&message);
             match message {
                 Message::Report(report) => _ = self.member().reports.insert(from, *report),
-                Message::Orders(orders) => {
-                    self.node().traffic.count_received(&orders);
-                    self.pass_on(*orders);
-                }
+                Message::Orders(orders) => self.pass_on(*orders),
                 Message::Frame(frame) => self.handle_frame(from, &frame),
             }
         }
@@ -110,7 +114,10 @@ impl Actor<'_> {
             return;
         }
         node.traffic.ticks += 1;
-        let (own, member) = (self.report(), self.member());
+        let own = self.report();
+        let held = self.task_sets() + size(&(&own, &self.member().reports));
+        self.node().traffic.count_held(held);
+        let member = self.member();
         let reports = mem::take(&mut member.reports).into_values();
         let children = member.place.children.iter().cloned().zip(reports);
         let (report, claimants) = Report::combine(member.me, own, children);
@@ -143,7 +150,17 @@ impl Actor<'_> {
         }
     }
 
+    /// The size of the sets of tasks that it keeps, for itself and for the nodes below it.
+    fn task_sets(&mut self) -> usize {
+        let Node { desk, member, .. } = self.node();
+        let claimants = member.claimants.iter().flatten();
+        size(desk.held()) + claimants.map(|claimant| size(&claimant.finished)).sum::<usize>()
+    }
+
     fn pass_on(&mut self, orders: Orders) {
+        let (keeps, node) = (self.task_sets(), self.node());
+        let stage = node.member.wave.scope.as_ref().map_or(Stage::FIRST, |scope| scope.stage);
+        node.traffic.count_orders(&orders, stage, keeps);
         let (now, pause, member) = (self.world.now(), orders.deal.pace.pause, self.member());
         member.due = now + pause;
         let claimants = member.claimants.take().expect("orders answer a report");

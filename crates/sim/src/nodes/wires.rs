@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{HashMap, VecDeque},
     mem,
     rc::Rc,
     sync::Arc,
@@ -14,7 +14,6 @@ use logstep_collective::{
     view::{NodeId, Rank},
 };
 use logstep_engine::protocol::{local::ToHost, orders::Orders, record::Opening, report::Report};
-use postcard::experimental::serialized_size;
 
 use super::{Actor, Nodes, Plant, shuffle::Cuts};
 use crate::World;
@@ -42,28 +41,6 @@ pub(super) enum Message {
     Report(Box<Report>),
     Orders(Box<Orders>),
     Frame(Vec<u8>),
-}
-
-/// What one node has sent.
-#[derive(Clone, Debug, Default)]
-pub struct Traffic {
-    /// The most nodes that it sent to in one epoch.
-    pub most_peers: usize,
-    /// The ticks that it took part in.
-    pub ticks: u64,
-    /// Reports and orders.
-    pub control_messages: u64,
-    /// The size of its reports and of the orders that answered them.
-    pub control_bytes: u64,
-    /// The largest report.
-    pub largest_report: usize,
-    /// The largest orders that it got.
-    pub largest_orders: usize,
-    /// Frames of shuffles.
-    pub frames: u64,
-    /// The most that its router held.
-    pub router_bytes: usize,
-    pub(super) peers: BTreeSet<Rank>,
 }
 
 impl Wires {
@@ -153,30 +130,5 @@ impl Actor<'_> {
     pub fn tell_host(&mut self, message: ToHost) {
         let pid = self.node().pid;
         self.world.after_on(pid, Duration::ZERO, move |world| world.tell_host(pid, message));
-    }
-}
-
-impl Traffic {
-    pub(super) fn count_received(&mut self, orders: &Orders) {
-        self.largest_orders = self.weigh(orders).max(self.largest_orders);
-    }
-
-    fn count_sent(&mut self, to: Rank, message: &Message) {
-        self.peers.insert(to);
-        self.most_peers = self.most_peers.max(self.peers.len());
-        match message {
-            Message::Frame(_) => self.frames += 1,
-            Message::Orders(_) => self.control_messages += 1,
-            Message::Report(report) => {
-                self.control_messages += 1;
-                self.largest_report = self.weigh(report).max(self.largest_report);
-            }
-        }
-    }
-
-    fn weigh(&mut self, message: &impl serde::Serialize) -> usize {
-        let size = serialized_size(message).expect("it is plain data");
-        self.control_bytes += size as u64;
-        size
     }
 }

@@ -55,6 +55,10 @@ const DRAIN: Duration = Duration::from_secs(2);
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
+/// Every node hears of this many stretches of consumed units. Its copies of later ones only wait
+/// a little longer, and give way to whatever needs the room.
+const CONSUMED_STRETCHES: usize = 16;
+
 /// The leader of one epoch.
 pub struct Director {
     crew: Crew,
@@ -313,8 +317,10 @@ impl Director {
         let saved = self.ledger.saved_tasks();
         self.dealer.handle_saved(&saved);
         self.announced = self.standing();
-        let consumed =
-            self.ledger.shape().stages().map(|stage| self.ledger.consumed(stage)).collect();
+        let lowest = |stage| {
+            self.ledger.consumed(stage).ranges().iter().take(CONSUMED_STRETCHES).cloned().collect()
+        };
+        let consumed = self.ledger.shape().stages().map(lowest).collect();
         self.commands.push(Command::Settle { saved, consumed });
     }
 

@@ -1,5 +1,7 @@
 //! What the engine's processes tell each other and write down.
 
+pub mod cuts;
+pub mod junction;
 pub mod local;
 pub mod orders;
 pub mod progress;

@@ -28,7 +28,7 @@ use bytes::Bytes;
 pub use folder::{
     Appender, Error, Extent, Folder, Medium, OwnedFile, Reader, Traffic, open_to_write,
 };
-pub use keys::{KeyList, KeyRange, KeyReader};
+pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
 pub use merge::{Encoded, Merge, MergeLimits};
 pub use pool::{Lease, Pool};

@@ -1,7 +1,7 @@
 //! Cutting keys into waves and into reducers' ranges, by weight.
 
 use logstep_collective::view::Rank;
-use logstep_store::run::{KeyList, Sketch};
+use logstep_store::run::Sketch;
 
 /// The first key that no longer fits a wave of `capacity` bytes, if there is one.
 ///
@@ -31,7 +31,7 @@ pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
 ///
 /// A key is never split, so a heavy one gets a range to itself, and the heaviest of the other
 /// ranges is as light as can be.
-pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> KeyList {
+pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> Vec<(Vec<u8>, Rank)> {
     let mut samples = sketch.reader();
     let weights: Vec<u64> = std::iter::from_fn(|| samples.advance()).collect();
     let (mut too_light, mut limit) = (0, sketch.weight());
@@ -44,7 +44,7 @@ pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> KeyList {
     }
 
     let count = openings(&weights, limit).count() + 1;
-    let rank = |range: usize| u64::from(reducers[range * reducers.len() / count].0);
+    let rank = |range: usize| reducers[range * reducers.len() / count];
     let (mut samples, mut passed) = (sketch.reader(), 0);
     let later = openings(&weights, limit).zip(1..).map(|(opening, range)| {
         (passed..=opening).for_each(|_| _ = samples.advance());
@@ -72,10 +72,9 @@ mod tests {
         weights.iter().zip(1u8..).map(|(&weight, key)| ([key], weight)).collect()
     }
 
-    fn cuts(weights: &[u64], reducers: u32) -> Vec<(Vec<u8>, u64)> {
+    fn cuts(weights: &[u64], reducers: u32) -> Vec<(Vec<u8>, u32)> {
         let list = ranges(&sketch(weights), &[], &(0..reducers).map(Rank).collect::<Vec<_>>());
-        let mut cuts = list.reader();
-        std::iter::from_fn(|| cuts.advance().map(|rank| (cuts.key().to_vec(), rank))).collect()
+        list.into_iter().map(|(key, rank)| (key, rank.0)).collect()
     }
 
     #[test]

@@ -9,6 +9,7 @@ use crate::{
     job::Stage,
     ledger::Ledger,
     protocol::{
+        cuts::Cuts,
         orders::{Phase, Scope, Step},
         report::Answer,
         saved::{Reduced, SavedPiece, WaveMeasures},
@@ -83,7 +84,8 @@ impl Wave {
         }
         saved.extend(crew.spread(orphans));
 
-        let step = Step::Survey { scope: scope.clone(), unsaved: unsaved.clone(), saved };
+        let step =
+            Step::Survey { stage, keys: scope.keys.clone(), unsaved: unsaved.clone(), saved };
         let measures = WaveMeasures { nodes: crew.nodes(), ..WaveMeasures::default() };
         let answers = Answer::default();
         (
@@ -145,7 +147,8 @@ impl Wave {
             Kind::Sample => {
                 self.step = Kind::Shuffle;
                 self.measures.planning += took;
-                let cuts = cuts::ranges(&answers.sketch, &self.scope.keys.from, &crew.reducers());
+                let starts = cuts::ranges(&answers.sketch, &self.scope.keys.from, &crew.reducers());
+                let cuts = Cuts::new(starts, ledger.shape().has_prefix(self.scope.stage));
                 let bytes_per_pair = answers.sketch.weight() / u64::from(crew.nodes()).pow(2);
                 let giant = crew.inbox_bytes().max(PARKED_BYTES * u64::from(crew.nodes()));
                 let giants = cuts::heavier_than(&answers.sketch, giant);

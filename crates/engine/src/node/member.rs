@@ -20,6 +20,7 @@ use crate::{
     budget::Budget,
     job::{Counters, Stage},
     protocol::{
+        junction::Junction,
         local::ToHost,
         orders::{Command, Orders, Phase, Saver, Step},
         record::Opening,
@@ -130,20 +131,19 @@ struct Awaited {
 
 impl Member<'_> {
     async fn tick(mut self, tree: &mut Tree) -> Result<std::convert::Infallible, BrokenLink> {
-        let mut due = Instant::now();
+        let (mut junction, mut due) = (Junction::new(self.me, tree.children()), Instant::now());
         loop {
             let (children, ()) = tokio::try_join!(tree.gather::<Report>(), async {
                 self.wait(due).await;
                 Ok(())
             })?;
-            let children = tree.children().iter().cloned().zip(children);
-            let (report, claimants) = Report::combine(self.me, self.report(), children);
+            let report = junction.combine(self.report(), children);
             let orders = match &mut self.leader {
                 Some(leader) => leader.decide(report),
                 None => tree.ask_parent::<Orders>(&report).await?.unwrap_or_default(),
             };
             due = Instant::now() + orders.deal.pace.bounded().pause;
-            let mut orders = orders.split(&claimants).into_iter();
+            let mut orders = junction.split(orders).into_iter();
             self.obey(orders.next().unwrap_or_default());
             tree.scatter(orders).await?;
         }

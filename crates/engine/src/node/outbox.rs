@@ -2,18 +2,23 @@
 
 use std::mem;
 
+use anyhow::Context as _;
 use logstep_collective::view::Rank;
 use logstep_net::Block;
 use logstep_store::run::{
-    BLOCK_BYTES, BlockPacker, Error, KeyList, KeyRange, Merge, Piece, Resolution, Run, Sketch,
+    BLOCK_BYTES, BlockPacker, Error, KeyRange, Merge, Piece, Resolution, Run, Sketch,
 };
 use tokio::sync::mpsc::Sender;
 
 use super::{parcel::Parcel, parking, workshop::Workshop};
 use crate::{
+    job::Stage,
     parallel,
-    protocol::{orders::Scope, report::add_sketches},
+    protocol::{cuts::Cuts, orders::Scope, report::add_sketches},
 };
+
+const NO_REDUCER: &str =
+    "it was told of no reducer for one of its keys; run the same command again, and report this";
 
 /// The pairs that one node brings to a wave.
 pub struct Outbox {
@@ -29,8 +34,10 @@ struct Batcher {
 }
 
 impl Outbox {
-    pub fn new(pieces: Vec<Piece>, scope: Scope) -> Self {
-        Self { pieces, scope }
+    pub fn new(pieces: Vec<Piece>, stage: Stage, keys: KeyRange, workshop: &Workshop) -> Self {
+        let units = pieces.iter().map(|piece| &piece.units).collect();
+        let groups = workshop.plan.shape.groups_fed_by(stage, &units);
+        Self { pieces, scope: Scope { stage, groups, keys } }
     }
 
     /// Reads as many indexes as there is room to keep, and gives all the damage that it meets.
@@ -80,32 +87,31 @@ impl Outbox {
     /// a different one.
     pub fn send(
         mut self,
-        cuts: &KeyList,
+        cuts: &Cuts,
         giants: &[Vec<u8>],
         me: Rank,
         router: Sender<Vec<Block>>,
         workshop: &Workshop,
-    ) -> Result<Vec<Piece>, Error> {
+    ) -> anyhow::Result<Vec<Piece>> {
         let (keys, limits) = (self.scope.keys, workshop.site.budget.merge_limits(1));
         workshop.bound_fan_in(&mut self.pieces, &keys, limits)?;
-        let mut ranges = cuts.reader();
-        let after_me = std::iter::from_fn(|| ranges.advance()).any(|rank| rank > me.0.into());
-        let pivot = if after_me { ranges.key().to_vec() } else { keys.from.clone() };
+        let pivot = cuts.first_from(Rank(me.0 + 1)).unwrap_or_else(|| keys.from.clone());
         let halves = [
             KeyRange { from: pivot.clone(), to: keys.to },
             KeyRange { from: keys.from, to: Some(pivot) },
         ];
 
         let mut batcher = Batcher { router, blocks: Vec::new(), bytes: 0 };
-        let mut parked = Vec::new();
+        let (mut finder, mut parked, mut parked_keys) = (cuts.finder(), Vec::new(), Vec::new());
         for key in giants {
+            // The node has no pairs of the key's group.
+            let Some(reducer) = finder.reducer_of(key) else { continue };
             let (piece, ticket) = parking::park(&self.pieces, key, workshop)?;
-            let mut ranges = cuts.reader();
-            let before = || ranges.advance().filter(|_| ranges.key() <= key.as_slice());
-            batcher.push(std::iter::from_fn(before).last().unwrap_or_default(), Some(ticket));
+            batcher.push(reducer, Some(ticket));
             parked.push(piece);
+            parked_keys.push(key.clone());
         }
-        let halves = halves.into_iter().flat_map(|half| parking::around(half, giants));
+        let halves = halves.into_iter().flat_map(|half| parking::around(half, &parked_keys));
         for half in halves.filter(|half| half.contains(&half.from)) {
             batcher
                 .route(Merge::open(&self.pieces, half, &workshop.folders.runs, limits)?, cuts)?;
@@ -143,31 +149,26 @@ impl Outbox {
 }
 
 impl Batcher {
-    fn route(&mut self, mut records: Merge, cuts: &KeyList) -> Result<(), Error> {
-        let (mut ranges, mut packer) = (cuts.reader(), BlockPacker::default());
-        // The reader stays one range ahead, on the key that ends the current one.
-        let mut rank = ranges.advance().unwrap_or_default();
-        let mut next_rank = ranges.advance();
+    fn route(&mut self, mut records: Merge, cuts: &Cuts) -> anyhow::Result<()> {
+        let (mut finder, mut packer, mut to) = (cuts.finder(), BlockPacker::default(), Rank(0));
         while let Some((key, record)) = records.next_encoded()?
             && !self.router.is_closed()
         {
-            while let Some(next) = next_rank.filter(|_| ranges.key() <= key) {
-                if next != rank {
-                    self.push(rank, packer.flush());
-                }
-                (rank, next_rank) = (next, ranges.advance());
+            let reducer = finder.reducer_of(key).context(NO_REDUCER)?;
+            if reducer != to {
+                self.push(mem::replace(&mut to, reducer), packer.flush());
             }
-            self.push(rank, packer.push(record));
+            self.push(to, packer.push(record));
         }
-        self.push(rank, packer.flush());
+        self.push(to, packer.flush());
         Ok(())
     }
 
     #[inline]
-    fn push(&mut self, rank: u64, block: Option<Vec<u8>>) {
+    fn push(&mut self, peer: Rank, block: Option<Vec<u8>>) {
         if let Some(bytes) = block {
             self.bytes += bytes.len() + size_of::<Block>();
-            self.blocks.push(Block { peer: Rank(rank as u32), bytes });
+            self.blocks.push(Block { peer, bytes });
             if self.bytes >= 3 * BLOCK_BYTES {
                 self.flush();
             }

@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use anyhow::{Context as _, Result};
-use logstep_collective::view::{Epoch, Rank};
+use logstep_collective::view::Epoch;
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, KeyList, KeyRange, MergeLimits, Piece, Run, Sorter},
+    run::{Appender, KeyRange, MergeLimits, Piece, Run, Sorter},
 };
 
 use super::{collector::Collector, feed::Feed, parcel::Parcel, workshop::Workshop};
@@ -16,20 +16,15 @@ use crate::{
     job::{Context, Layout, Pairs, Part, Stage},
     output::writer::ContentWriter,
     parallel,
-    protocol::{
-        orders::{Phase, Scope},
-        report::Answer,
-        saved::SavedPart,
-        usage::Usage,
-    },
+    protocol::{orders::Phase, report::Answer, saved::SavedPart, usage::Usage},
 };
 
 /// What a shuffle has brought to one node.
 pub struct Delivery {
-    stage: Stage,
+    pub stage: Stage,
     /// Its ranges, each with its place among all of the wave.
-    ranges: Vec<(u32, KeyRange)>,
-    pieces: Vec<Piece>,
+    pub ranges: Vec<(u32, KeyRange)>,
+    pub pieces: Vec<Piece>,
 }
 
 /// One call to reduce a delivery.
@@ -42,19 +37,6 @@ pub struct Reduction<'a> {
 }
 
 impl Delivery {
-    pub fn new(scope: &Scope, cuts: &KeyList, me: Rank, pieces: Vec<Piece>) -> Self {
-        let (mut reader, mut ranges) = (cuts.reader(), Vec::new());
-        let (mut rank, mut place) = (reader.advance(), 0);
-        while let Some(owner) = rank {
-            let from = (owner == u64::from(me.0)).then(|| reader.key().to_vec());
-            rank = reader.advance();
-            let to = || rank.map(|_| reader.key().to_vec()).or_else(|| scope.keys.to.clone());
-            ranges.extend(from.map(|from| (place, KeyRange { from, to: to() })));
-            place += 1;
-        }
-        Self { stage: scope.stage, ranges, pieces }
-    }
-
     /// What the inbox does not hold is free for reading spills, which may save a pass over them.
     fn limits(&self, workshop: &Workshop) -> MergeLimits {
         let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());

@@ -7,7 +7,7 @@ use logstep_collective::view::{Epoch, Rank};
 use logstep_net::{BrokenLink, Mesh};
 use logstep_store::{
     ranges::RangeSet,
-    run::{self, KeyList, Resolution},
+    run::{self, Resolution},
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -25,6 +25,7 @@ use crate::{
     output::chores,
     parallel,
     protocol::{
+        cuts::Cuts,
         orders::{Chore, Phase, Step},
         report::Answer,
     },
@@ -69,13 +70,15 @@ impl Steps {
         let workshop = self.workshop.clone();
         while let Some((step, tasks, unsaved)) = orders.recv().await {
             let answer = match step {
-                Step::Survey { scope, saved, .. } => {
+                Step::Survey { stage, keys, saved, .. } => {
                     let saved = saved
                         .into_iter()
                         .flat_map(|(_, piece)| workshop.site.holdings.recall(piece));
                     self.delivery = None;
-                    self.outbox = Some(Outbox::new(saved.chain(unsaved.pieces).collect(), scope));
-                    self.sketch(tasks, None).await
+                    let pieces = saved.chain(unsaved.pieces).collect();
+                    let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &workshop));
+                    let groups = outbox.scope().groups.clone();
+                    self.sketch(tasks, None).await.map(|answer| Answer { groups, ..answer })
                 }
                 Step::Sample(scope, resolution) => {
                     self.outbox
@@ -119,12 +122,11 @@ impl Steps {
     async fn shuffle(
         &mut self,
         mesh: &mut Mesh,
-        cuts: KeyList,
+        cuts: Cuts,
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
     ) -> Result<Result<Answer>, BrokenLink> {
-        let (mut ranges, nodes) = (cuts.reader(), mesh.topology().node_count() as u64);
-        if std::iter::from_fn(|| ranges.advance()).any(|rank| rank >= nodes) {
+        if cuts.first_from(Rank(mesh.topology().node_count() as u32)).is_some() {
             return Ok(Err(anyhow::anyhow!("the leader gave keys to a node that does not exist")));
         }
         let Some(outbox) = self.outbox.take() else {
@@ -132,16 +134,16 @@ impl Steps {
         };
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
         let (me, scope) = (self.me, outbox.scope().clone());
-        let (workshop, own_cuts) = (self.workshop.clone(), cuts.clone());
-        let sent = blocking(move || outbox.send(&own_cuts, &giants, me, to_router, &workshop));
+        let (workshop, ranges) = (self.workshop.clone(), cuts.ranges_of(me, &scope.keys));
+        let sent = blocking(move || outbox.send(&cuts, &giants, me, to_router, &workshop));
         let workshop = self.workshop.clone();
         let received = blocking(move || inbox::receive(from_router, &workshop));
         let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
 
-        let pieces = sent.await.map(|parked| self.parked = parked).and(received.await);
-        Ok(pieces.map_err(Into::into).map(|pieces| {
+        let sent = sent.await.map(|parked| self.parked = parked);
+        Ok(sent.and(received.await.map_err(Into::into)).map(|pieces| {
             let loads = vec![pieces.iter().map(|piece| piece.run.bytes()).sum()];
-            self.delivery = Some(Delivery::new(&scope, &cuts, me, pieces));
+            self.delivery = Some(Delivery { stage: scope.stage, ranges, pieces });
             let (sent, received) = (tally.sent, tally.received);
             Answer { sent, received, loads, ..Answer::using(RangeSet::default()) }
         }))

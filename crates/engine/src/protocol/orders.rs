@@ -1,7 +1,6 @@
 //! The second half of a tick: orders, split up on their way from the leader.
-
-#[cfg(test)]
-mod tests;
+//!
+//! Every set and list in them holds only what concerns the nodes that they are for.
 
 use std::{
     fmt,
@@ -12,13 +11,12 @@ use std::{
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
-    run::{Extent, KeyList, KeyRange, Resolution},
+    run::{Extent, KeyRange, Resolution},
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    report::{Claimant, Demand},
+    cuts::Cuts,
     saved::{Content, SavedPiece},
 };
 use crate::job::Stage;
@@ -41,7 +39,7 @@ pub struct Deal {
     pub now: RangeSet,
     /// Tasks to queue.
     pub ahead: RangeSet,
-    /// Accepted tasks of which another attempt may be under way. Every node hears of all.
+    /// Accepted tasks of which another attempt may be under way.
     pub decided: RangeSet,
     /// The same for every node.
     pub pace: Pace,
@@ -99,7 +97,7 @@ pub enum Command {
     Settle {
         /// Tasks that are saved.
         saved: RangeSet,
-        /// For each stage, the units whose pairs will not be read again.
+        /// For each stage, the lowest units whose pairs will not be read again.
         consumed: Vec<RangeSet>,
     },
     /// Let go of unsaved tasks whose pairs lie in these damaged files.
@@ -126,9 +124,11 @@ pub enum Saver {
 pub enum Step {
     /// Gather the pairs of a new wave, and sketch their keys roughly.
     Survey {
+        /// Their stage.
+        stage: Stage,
         /// The keys that it may cover.
-        scope: Scope,
-        /// The tasks among them whose pairs are in nodes' hands only.
+        keys: KeyRange,
+        /// Its tasks whose pairs are in nodes' hands only.
         unsaved: RangeSet,
         /// The pairs on storage, each with the node that is to send them.
         saved: Vec<(Rank, SavedPiece)>,
@@ -137,8 +137,8 @@ pub enum Step {
     Sample(Scope, Resolution),
     /// Send each pair to its reducer.
     Shuffle {
-        /// The first key of each reducer's range, with its rank.
-        cuts: KeyList,
+        /// Who reduces which keys.
+        cuts: Cuts,
         /// About how much each node sends each other.
         bytes_per_pair: u64,
         /// Keys too heavy for any inbox, ascending. Senders leave their values on storage.
@@ -195,54 +195,12 @@ pub enum Chore {
     },
 }
 
-impl Orders {
-    /// Splits orders among those whose reports were added up for them. A task that several
-    /// finished is accepted from the first alone.
-    pub fn split(self, claimants: &[Claimant]) -> Vec<Self> {
-        let Deal { mut accepted, now, ahead, decided, pace } = self.deal;
-        let now = share_out(now, claimants, |demand| demand.now);
-        let ahead = share_out(ahead, claimants, |demand| demand.ahead);
-        let orders_for = |(claimant, (now, ahead)): (&Claimant, _)| {
-            let own = claimant.finished.within(&accepted);
-            accepted.remove(&own);
-            Self {
-                deal: Deal { accepted: own, now, ahead, decided: decided.clone(), pace },
-                commands: self
-                    .commands
-                    .iter()
-                    .map(|command| command.for_ranks(&claimant.ranks))
-                    .collect(),
-            }
-        };
-        claimants.iter().zip(now.into_iter().zip(ahead)).map(orders_for).collect()
-    }
-}
-
 impl Pace {
     /// With times that are safe to calculate with, whatever a peer sent.
     #[must_use]
     pub fn bounded(self) -> Self {
         let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));
         Self { pause: self.pause.min(Duration::from_secs(1)), task_time, ..self }
-    }
-}
-
-impl Command {
-    fn for_ranks(&self, ranks: &Range<u32>) -> Self {
-        fn addressed<T: Clone>(items: &[(Rank, T)], ranks: &Range<u32>) -> Vec<(Rank, T)> {
-            items.iter().filter(|(rank, _)| ranks.contains(&rank.0)).cloned().collect()
-        }
-        match self {
-            Self::Step(Step::Survey { scope, unsaved, saved }) => Self::Step(Step::Survey {
-                scope: scope.clone(),
-                unsaved: unsaved.clone(),
-                saved: addressed(saved, ranks),
-            }),
-            Self::Step(Step::Assemble { phase, chores }) => {
-                Self::Step(Step::Assemble { phase: *phase, chores: addressed(chores, ranks) })
-            }
-            for_all => for_all.clone(),
-        }
     }
 }
 
@@ -258,25 +216,4 @@ impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
-}
-
-/// Consecutive tasks for each claimant, in proportion to what it asked for.
-fn share_out(
-    mut tasks: RangeSet,
-    claimants: &[Claimant],
-    asked: fn(Demand) -> u64,
-) -> Vec<RangeSet> {
-    // The limit keeps the products below from overflowing, whatever a peer sent.
-    let asked = || claimants.iter().map(|claimant| u128::from(asked(claimant.demand).min(1 << 48)));
-    let (supply, total) = (u128::from(tasks.len()), asked().sum::<u128>().max(1));
-    // When tasks are scarce, rounding decides who gets one, and it must not favour the same hosts.
-    let luck =
-        u128::from(xxh3_64(&(tasks.first().unwrap_or(0) ^ total as u64).to_le_bytes())) % total;
-    let (mut so_far, mut given) = (0, 0);
-    let share = |asked| {
-        so_far += asked;
-        let due = (supply * so_far + luck) / total;
-        tasks.take((due - std::mem::replace(&mut given, due)) as u64)
-    };
-    asked().map(share).collect()
 }

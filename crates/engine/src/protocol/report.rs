@@ -1,6 +1,6 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use logstep_collective::{router::Audit, view::Rank};
 use logstep_store::{
@@ -80,6 +80,8 @@ pub struct Answer {
     pub tasks: RangeSet,
     /// The same, counted by each node and added up, which would show a task used twice.
     pub task_count: u64,
+    /// The groups that they have pairs of. Only the answer to a survey has any.
+    pub groups: RangeSet,
     /// Their keys.
     pub sketch: Sketch,
     /// How fine that is to be. Without one it keeps to about a thousand samples.
@@ -102,43 +104,17 @@ pub struct Answer {
     pub failure: Option<String>,
 }
 
-/// What a node remembers of each report that it passed on, to split the orders that come back.
-#[derive(Clone, Debug)]
-pub struct Claimant {
-    /// The nodes that it spoke for.
-    pub ranks: Range<u32>,
-    /// See [`Claims::finished`].
-    pub finished: RangeSet,
-    /// See [`Claims::demand`].
-    pub demand: Demand,
-}
-
 impl Report {
-    /// Adds up a node's own report and its children's, and notes who claimed what, itself first.
-    pub fn combine(
-        me: Rank,
-        own: Self,
-        children: impl IntoIterator<Item = (Range<u32>, Self)>,
-    ) -> (Self, Vec<Claimant>) {
-        let mut claimants = vec![own.claimant(me.0..me.0 + 1)];
-        let mut sum = own;
-        for (ranks, report) in children {
-            let seed = ranks.start.into();
-            claimants.push(report.claimant(ranks));
-            sum.claims.add(report.claims);
-            sum.save.add(report.save, seed);
-            sum.step.add(report.step, seed);
-            sum.fullest = sum.fullest.max(report.fullest);
-            sum.loading = sum.loading.saturating_add(report.loading);
-            sum.stop |= report.stop;
-            sum.failure = sum.failure.or(report.failure);
-            sum.usage.add(report.usage);
-        }
-        (sum, claimants)
-    }
-
-    fn claimant(&self, ranks: Range<u32>) -> Claimant {
-        Claimant { ranks, finished: self.claims.finished.clone(), demand: self.claims.demand }
+    /// Takes in the report of other nodes.
+    pub fn add(&mut self, other: Self, seed: u64) {
+        self.claims.add(other.claims);
+        self.save.add(other.save, seed);
+        self.step.add(other.step, seed);
+        self.fullest = self.fullest.max(other.fullest);
+        self.loading = self.loading.saturating_add(other.loading);
+        self.stop |= other.stop;
+        self.failure = self.failure.take().or(other.failure);
+        self.usage.add(other.usage);
     }
 }
 
@@ -179,6 +155,7 @@ impl Answer {
         self.nodes = self.nodes.saturating_add(other.nodes);
         self.tasks.add(&other.tasks);
         self.task_count = self.task_count.saturating_add(other.task_count);
+        self.groups.add(&other.groups);
         self.resolution = self.resolution.or(other.resolution);
         self.sketch = add_sketches(&self.sketch, &other.sketch, self.resolution, seed);
         self.sent += other.sent;

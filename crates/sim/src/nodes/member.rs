@@ -8,8 +8,9 @@ use logstep_engine::{
     files,
     job::Stage,
     protocol::{
+        junction::Junction,
         orders::{Command, Orders, Phase},
-        report::{Answer, Claimant, Report},
+        report::{Answer, Report},
     },
 };
 use logstep_store::ranges::RangeSet;
@@ -38,8 +39,9 @@ pub(super) struct Member {
     save: Awaited,
     place: Place,
     reports: BTreeMap<Rank, Report>,
-    /// Set while it waits for orders.
-    claimants: Option<Vec<Claimant>>,
+    junction: Junction,
+    /// Its own claim, while it waits for orders.
+    claimed: Option<RangeSet>,
     due: Duration,
 }
 
@@ -54,6 +56,7 @@ pub(super) enum Awaited {
 
 impl Member {
     pub fn new(wires: Rc<Wires>, me: Rank) -> Self {
+        let place = Place::of(me, wires.nodes());
         Self {
             me,
             leader: None,
@@ -62,9 +65,10 @@ impl Member {
             step: Awaited::Nothing,
             is_broken: false,
             save: Awaited::Nothing,
-            place: Place::of(me, wires.nodes()),
+            junction: Junction::new(me, &place.children),
+            place,
             reports: BTreeMap::new(),
-            claimants: None,
+            claimed: None,
             due: Duration::ZERO,
             wires,
         }
@@ -107,7 +111,7 @@ impl Actor<'_> {
             || member.leader.as_ref().is_some_and(|leader| leader.is_waiting());
         let answered = commands.iter().any(|command| matches!(command, Awaited::Answered(_)));
         let is_time = now >= member.due || !at_work && (answered || node.desk.is_idle());
-        let is_ready = member.claimants.is_none()
+        let is_ready = member.claimed.is_none()
             && member.reports.len() == member.place.children.len()
             && (member.me != Rank::LEADER || member.leader.is_some());
         if !is_time || !is_ready || member.is_broken {
@@ -118,10 +122,8 @@ impl Actor<'_> {
         let held = self.task_sets() + size(&(&own, &self.member().reports));
         self.node().traffic.count_held(held);
         let member = self.member();
-        let reports = mem::take(&mut member.reports).into_values();
-        let children = member.place.children.iter().cloned().zip(reports);
-        let (report, claimants) = Report::combine(member.me, own, children);
-        member.claimants = Some(claimants);
+        member.claimed = Some(own.claims.finished.clone());
+        let report = member.junction.combine(own, mem::take(&mut member.reports).into_values());
         match member.place.parent {
             Some(parent) => self.send(parent, Message::Report(Box::new(report))),
             None => {
@@ -153,8 +155,7 @@ impl Actor<'_> {
     /// The size of the sets of tasks that it keeps, for itself and for the nodes below it.
     fn task_sets(&mut self) -> usize {
         let Node { desk, member, .. } = self.node();
-        let claimants = member.claimants.iter().flatten();
-        size(desk.held()) + claimants.map(|claimant| size(&claimant.finished)).sum::<usize>()
+        size(desk.held()) + member.junction.sets().map(size).sum::<usize>()
     }
 
     fn pass_on(&mut self, orders: Orders) {
@@ -163,15 +164,16 @@ impl Actor<'_> {
         node.traffic.count_orders(&orders, stage, keeps);
         let (now, pause, member) = (self.world.now(), orders.deal.pace.pause, self.member());
         member.due = now + pause;
-        let claimants = member.claimants.take().expect("orders answer a report");
-        let mut shares = orders.split(&claimants).into_iter();
+        let claimed = member.claimed.take().expect("orders answer a report");
+        let (children, mut shares) =
+            (member.place.children.clone(), member.junction.split(orders).into_iter());
         let mut own = shares.next().unwrap_or_default();
         if self.world.nodes.plant == Some(Plant::AcceptedTwice) {
-            own.deal.accepted = claimants[0].finished.clone();
+            own.deal.accepted = claimed;
         }
         self.obey(own);
-        for (child, orders) in claimants[1..].iter().zip(shares) {
-            self.send(Rank(child.ranks.start), Message::Orders(Box::new(orders)));
+        for (child, orders) in children.into_iter().zip(shares) {
+            self.send(Rank(child.start), Message::Orders(Box::new(orders)));
         }
         self.after(pause, |node| node.tick());
     }

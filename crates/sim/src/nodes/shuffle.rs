@@ -1,16 +1,13 @@
 //! Pairs on their way through the production routers.
 
-use std::{mem, rc::Rc};
+use std::mem;
 
 use logstep_collective::{
     router::{Block, Transmit, Violation},
     view::Rank,
 };
-use logstep_engine::protocol::report::Answer;
-use logstep_store::{
-    ranges::RangeSet,
-    run::{KeyList, KeyRange},
-};
+use logstep_engine::protocol::{cuts::Cuts, report::Answer};
+use logstep_store::ranges::RangeSet;
 
 use super::{Actor, Plant, holdings, wires::Message};
 use crate::{job::Pair, shelf::Trouble};
@@ -25,20 +22,9 @@ pub(super) struct Shuffle {
     trouble: Option<Trouble>,
 }
 
-/// A wave's ranges, decoded once for all nodes.
-#[derive(Default)]
-pub(super) struct Cuts {
-    encoded: KeyList,
-    starts: Vec<(Vec<u8>, Rank)>,
-}
-
 impl Actor<'_> {
-    pub fn shuffle(&mut self, encoded: KeyList, bytes_per_pair: u64) {
+    pub fn shuffle(&mut self, cuts: Cuts, bytes_per_pair: u64) {
         let (mount, member) = (self.mount(), self.member());
-        if member.wires.cuts.borrow().encoded != encoded {
-            member.wires.cuts.replace(Rc::new(Cuts::new(encoded)));
-        }
-        let cuts = member.wires.cuts.borrow().clone();
         let keys = member.wave.scope.as_ref().expect("a survey comes first").keys.clone();
         member.wave.ranges = cuts.ranges_of(member.me, &keys);
         let pieces = mem::take(&mut member.wave.outbox);
@@ -47,7 +33,9 @@ impl Actor<'_> {
 
         let reading = self.slowly(async move { holdings::merge(&pieces, &keys, &mount).await });
         self.spawn_in_epoch(reading, move |node, pairs| {
-            let mut blocks = cuts.blocks(pairs.as_deref().unwrap_or_default());
+            let Some(mut blocks) = blocks(pairs.as_deref().unwrap_or_default(), &cuts) else {
+                return node.world.violate("a node was told of no reducer for a key".to_owned());
+            };
             if node.strikes(Plant::DroppedBlock) {
                 blocks.pop();
             }
@@ -101,32 +89,13 @@ impl Actor<'_> {
     }
 }
 
-impl Cuts {
-    fn new(encoded: KeyList) -> Self {
-        let mut reader = encoded.reader();
-        let next = || reader.advance().map(|rank| (reader.key().to_vec(), Rank(rank as u32)));
-        Self { starts: std::iter::from_fn(next).collect(), encoded }
-    }
-
-    fn ranges_of(&self, me: Rank, keys: &KeyRange) -> Vec<(u32, KeyRange)> {
-        let first = self.starts.partition_point(|(_, rank)| *rank < me);
-        let range = |place: usize| {
-            let to = self.starts.get(place + 1).map(|(key, _)| key.clone()).or(keys.to.clone());
-            (place as u32, KeyRange { from: self.starts[place].0.clone(), to })
-        };
-        (first..self.starts.partition_point(|(_, rank)| *rank <= me)).map(range).collect()
-    }
-
-    fn blocks(&self, sorted: &[Pair]) -> Vec<Block> {
-        let reducer = |pair: &Pair| {
-            let after = self.starts.partition_point(|(key, _)| **key <= pair.key.to_be_bytes()[..]);
-            self.starts[after - 1].1
-        };
-        let block = |pairs: &[Pair]| Block {
-            peer: reducer(&pairs[0]),
-            bytes: postcard::to_stdvec(pairs).expect("it is plain data"),
-        };
-        let by_reducer = sorted.chunk_by(|a, b| reducer(a) == reducer(b));
-        by_reducer.flat_map(|pairs| pairs.chunks(PAIRS_A_BLOCK)).map(block).collect()
-    }
+fn blocks(sorted: &[Pair], cuts: &Cuts) -> Option<Vec<Block>> {
+    let mut finder = cuts.finder();
+    let reducer = |pair: &Pair| finder.reducer_of(&pair.key.to_be_bytes());
+    let (reducers, mut rest) = (sorted.iter().map(reducer).collect::<Option<Vec<_>>>()?, sorted);
+    let block = |peers: &[Rank]| {
+        let pairs = rest.split_off(..peers.len())?;
+        Some(Block { peer: peers[0], bytes: postcard::to_stdvec(pairs).ok()? })
+    };
+    reducers.chunk_by(Rank::eq).flat_map(|peers| peers.chunks(PAIRS_A_BLOCK)).map(block).collect()
 }

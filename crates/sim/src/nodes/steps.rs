@@ -46,22 +46,25 @@ impl Actor<'_> {
     pub fn take_step(&mut self, step: Step) {
         self.member().step = Awaited::UnderWay;
         match step {
-            Step::Survey { scope, unsaved, saved } => {
+            Step::Survey { stage, keys, unsaved, saved } => {
                 let tasks = self.node().desk.held().within(&unsaved);
                 let mut outbox = self.node().holdings.select(&tasks);
                 outbox.extend(saved.into_iter().map(|(_, piece)| Piece::saved(piece)));
                 if self.strikes(Plant::SentTwice) {
                     outbox.extend(outbox.first().cloned());
                 }
+                let units = outbox.iter().map(|piece| &piece.units).collect();
+                let groups = self.world.nodes.job.shape.groups_fed_by(stage, &units);
                 self.member().wave = Wave { outbox, ..Wave::default() };
-                self.sketch(scope, tasks, None);
+                let answer = Answer { groups: groups.clone(), ..Answer::using(tasks) };
+                self.sketch(Scope { stage, groups, keys }, answer, None);
             }
             Step::Sample(scope, resolution) => {
                 let units = self.world.nodes.job.shape.units_of(scope.stage, &scope.groups);
                 let outbox = &mut self.member().wave.outbox;
                 outbox.iter_mut().for_each(|piece| piece.units = piece.units.within(&units));
                 outbox.retain(|piece| !piece.units.is_empty());
-                self.sketch(scope, RangeSet::default(), Some(resolution));
+                self.sketch(scope, Answer::using(RangeSet::default()), Some(resolution));
             }
             Step::Shuffle { cuts, bytes_per_pair, .. } => self.shuffle(cuts, bytes_per_pair),
             Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty),
@@ -90,7 +93,7 @@ impl Actor<'_> {
     }
 
     /// As a real sketch does, it weighs even the pairs that do not count.
-    fn sketch(&mut self, scope: Scope, tasks: RangeSet, resolution: Option<Resolution>) {
+    fn sketch(&mut self, scope: Scope, answer: Answer, resolution: Option<Resolution>) {
         let (mount, seed, wave) = (self.mount(), self.world.rng.u64(..), &mut self.member().wave);
         let pieces = wave.outbox.clone();
         wave.scope = Some(scope.clone());
@@ -106,7 +109,7 @@ impl Actor<'_> {
             }
             let exact = weights.into_iter().collect();
             let sketch = add_sketches(&exact, &Sketch::default(), resolution, seed);
-            Ok(Answer { sketch, resolution, ..Answer::using(tasks) })
+            Ok(Answer { sketch, resolution, ..answer })
         });
     }
 

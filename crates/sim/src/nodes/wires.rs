@@ -15,7 +15,7 @@ use logstep_collective::{
 };
 use logstep_engine::protocol::{local::ToHost, orders::Orders, record::Opening, report::Report};
 
-use super::{Actor, Nodes, Plant, shuffle::Cuts};
+use super::{Actor, Nodes, Plant};
 use crate::World;
 
 const RETRANSMISSION: Duration = Duration::from_millis(200);
@@ -28,8 +28,6 @@ pub(super) struct Wires {
     pub opening: Arc<Opening>,
     pub position: u64,
     pub topology: Arc<Topology>,
-    /// Those of the latest shuffle.
-    pub cuts: RefCell<Rc<Cuts>>,
     ids: Vec<NodeId>,
     ranks: HashMap<NodeId, Rank>,
     in_flight: RefCell<HashMap<(Rank, Rank), VecDeque<Message>>>,
@@ -78,7 +76,6 @@ impl World<Nodes> {
                 opening,
                 position,
                 topology: Arc::new(topology),
-                cuts: RefCell::default(),
                 ranks: ids.iter().copied().zip((0..).map(Rank)).collect(),
                 in_flight: RefCell::default(),
                 mail: RefCell::new(ids.iter().map(|_| Vec::new()).collect()),

@@ -10,7 +10,7 @@ use logstep_engine::{
         desk::{Batch, Desk},
     },
     ledger::Ledger,
-    protocol::{record::Record, report::Report},
+    protocol::{junction::Junction, record::Record, report::Report},
     shape::Shape,
 };
 use logstep_sim::{Command, Job, Nodes, Setup, World, nodes::Tick};
@@ -58,17 +58,15 @@ impl Sample {
     /// Plays the reports to a director, each at its time, and gives the effect under way at the end.
     fn direct(&self, ledger: Ledger, mut meddle: impl FnMut(&Report) -> Report) -> Option<Effect> {
         let mut director = Director::new(Crew::of(self.view()), ledger, SAVE_EVERY);
-        let mut effect = None;
+        let (mut junction, mut effect) = (junction(), None);
         for &Tick { now, ref report, is_waiting, .. } in &self.ticks {
             match effect.take_if(|_| !is_waiting) {
                 Some(Effect::Stage { .. }) => director.handle_outcome(Outcome::Staged(Vec::new())),
                 Some(_) => director.handle_outcome(Outcome::Committed),
                 None => {}
             }
-            let (report, claimants) =
-                Report::combine(Rank(0), Report::default(), [(1..3, meddle(report))]);
-            director.handle_report(report, now);
-            director.poll_orders(now).split(&claimants);
+            director.handle_report(junction.combine(Report::default(), [meddle(report)]), now);
+            junction.split(director.poll_orders(now));
             director.progress();
             effect = effect.or(director.poll_effect());
         }
@@ -137,17 +135,23 @@ fn a_director_outlives_garbled_reports() {
 fn a_desk_outlives_garbled_orders() {
     fuzz(2000, |rng| {
         let (mut desk, mut running) = (Desk::new(2, Duration::MAX), Vec::new());
+        let mut junction = junction();
         for Tick { now, report, orders, .. } in &Sample::any(rng).ticks {
             // Slow enough for the desk to trust its own timing.
             let now = *now * 10;
             let own = Report { claims: desk.poll_claims(Rank(0), true, now), ..Report::default() };
-            let (_, claimants) = Report::combine(Rank(0), own, [(1..3, report.clone())]);
+            junction.combine(own, [report.clone()]);
             let orders = if rng.u8(..4) == 0 { garble(orders, rng) } else { orders.clone() };
-            desk.handle_deal(&orders.split(&claimants)[0].deal, now);
+            desk.handle_deal(&junction.split(orders)[0].deal, now);
             if let Some(Batch { id, mut tasks }) = running.pop() {
                 desk.handle_batch_end(id, &tasks.take(1000), now);
             }
             running.extend(desk.poll_batch(now));
         }
     });
+}
+
+/// The leader's, with one child.
+fn junction() -> Junction {
+    Junction::new(Rank(0), std::slice::from_ref(&(1..3)))
 }

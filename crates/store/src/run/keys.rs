@@ -28,7 +28,7 @@ pub struct KeyReader<'a> {
 
 /// Builds a [`KeyList`].
 #[derive(Default)]
-pub(super) struct KeyWriter {
+pub struct KeyWriter {
     bytes: Vec<u8>,
     last: Vec<u8>,
 }
@@ -71,6 +71,7 @@ impl<K: AsRef<[u8]>> FromIterator<(K, u64)> for KeyList {
 
 impl KeyReader<'_> {
     /// Moves to the next key, and gives its number.
+    #[inline]
     pub fn advance(&mut self) -> Option<u64> {
         let shared = usize::try_from(varint::get(&mut self.rest)?).ok()?;
         let fresh = usize::try_from(varint::get(&mut self.rest)?).ok()?;
@@ -86,6 +87,7 @@ impl KeyReader<'_> {
 }
 
 impl KeyWriter {
+    /// Adds a key, which must not come before the last.
     pub fn push(&mut self, key: &[u8], number: u64) {
         let shared = shared_len(&self.last, key);
         varint::put(&mut self.bytes, shared as u64);
@@ -95,10 +97,12 @@ impl KeyWriter {
         key.clone_into(&mut self.last);
     }
 
+    /// The list's size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
 
+    /// Ends the list.
     pub fn finish(self) -> KeyList {
         KeyList { bytes: self.bytes.into_boxed_slice().into() }
     }

@@ -7,40 +7,49 @@ use crate::view::Rank;
 /// There are as many lanes as the largest team has members. In a smaller team, some own several.
 #[derive(Debug)]
 pub(super) struct Teams {
-    /// Each team's first rank, and lastly the number of nodes.
-    starts: Vec<u32>,
-    /// Indexed by rank.
-    team_of: Vec<u32>,
+    /// Equal hosts make one row, however many they are.
+    rows: Vec<Row>,
+    teams: u32,
+    nodes: u32,
     /// How many teams there are of each size.
     sizes: BTreeMap<u32, usize>,
     lanes: u32,
     hosts: u32,
 }
 
+/// Consecutive teams of one size.
+#[derive(Debug)]
+struct Row {
+    first_team: u32,
+    first_rank: u32,
+    size: u32,
+}
+
 impl Teams {
     /// Cuts each host evenly into as many teams of at least `size` as it holds, and one at least.
     pub fn new(nodes_per_host: &[u32], size: u32) -> Self {
-        let (mut starts, mut team_of, mut sizes) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for &nodes in nodes_per_host {
-            let pieces = (nodes / size).max(1);
-            for piece in 0..pieces {
-                let members = (nodes + piece) / pieces;
-                starts.push(team_of.len() as u32);
-                team_of.resize(team_of.len() + members as usize, starts.len() as u32 - 1);
-                *sizes.entry(members).or_default() += 1;
+        let (mut rows, mut sizes) = (Vec::<Row>::new(), BTreeMap::new());
+        let (mut teams, mut nodes) = (0, 0);
+        for &on_host in nodes_per_host {
+            let pieces = (on_host / size).max(1);
+            for size in (0..pieces).map(|piece| (on_host + piece) / pieces) {
+                if rows.last().is_none_or(|row| row.size != size) {
+                    rows.push(Row { first_team: teams, first_rank: nodes, size });
+                }
+                (teams, nodes) = (teams + 1, nodes + size);
+                *sizes.entry(size).or_default() += 1;
             }
         }
-        starts.push(team_of.len() as u32);
         let lanes = sizes.keys().copied().max().unwrap_or(1);
-        Self { starts, team_of, sizes, lanes, hosts: nodes_per_host.len() as u32 }
+        Self { rows, teams, nodes, sizes, lanes, hosts: nodes_per_host.len() as u32 }
     }
 
     pub fn count(&self) -> u32 {
-        self.starts.len() as u32 - 1
+        self.teams
     }
 
     pub fn node_count(&self) -> u32 {
-        self.team_of.len() as u32
+        self.nodes
     }
 
     pub fn host_count(&self) -> u32 {
@@ -58,12 +67,15 @@ impl Teams {
 
     /// A node's team, and its slot there.
     pub fn locate(&self, node: Rank) -> (u32, u32) {
-        let team = self.team_of[node.index()];
-        (team, node.0 - self.starts[team as usize])
+        let row = &self.rows[self.rows.partition_point(|row| row.first_rank <= node.0) - 1];
+        let in_row = node.0 - row.first_rank;
+        (row.first_team + in_row / row.size, in_row % row.size)
     }
 
     pub fn members(&self, team: u32) -> Range<u32> {
-        self.starts[team as usize]..self.starts[team as usize + 1]
+        let row = &self.rows[self.rows.partition_point(|row| row.first_team <= team) - 1];
+        let first = row.first_rank + (team - row.first_team) * row.size;
+        first..first + row.size
     }
 
     pub fn owner(&self, team: u32, lane: u32) -> Rank {
@@ -98,10 +110,22 @@ impl Teams {
             peers
         };
         let most = self.sizes.keys().copied().map(for_size).max().unwrap_or(0);
-        most.min(self.team_of.len() - 1)
+        most.min(self.nodes as usize - 1)
     }
 }
 
 fn gcd(a: u32, b: u32) -> u32 {
     if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_odd_host_takes_room() {
+        let teams = Teams::new(&[&[8; 4000][..], &[7], &[8; 4000]].concat(), 8);
+        assert_eq!(teams.rows.len(), 3);
+        assert_eq!((teams.locate(Rank(32_008)), teams.members(4000)), ((4001, 1), 32_000..32_007));
+    }
 }

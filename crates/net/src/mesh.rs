@@ -35,7 +35,7 @@ impl Mesh {
     /// and `buffer_bytes`. For `patience`, see [`Switchboard::dial`].
     pub fn new(
         switchboard: Switchboard,
-        view: Arc<View>,
+        view: &View,
         me: Rank,
         radix: Radix,
         buffer_bytes: usize,

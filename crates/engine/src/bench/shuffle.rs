@@ -5,7 +5,6 @@ mod traffic;
 use std::{
     ops::Add,
     process::ExitCode,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -54,7 +53,7 @@ async fn measure(
     exchanges: &Exchanges,
     options: &ClusterOptions,
 ) -> Result<String> {
-    let (view, nodes) = (Arc::new(opening.view.clone()), opening.view.node_count() as u32);
+    let (view, nodes) = (&opening.view, opening.view.node_count() as u32);
     let budgets = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
     let buffer_bytes = budgets.map(|budget| budget.router).min().unwrap_or(0);
     let (radix, patience) = (options.radix.clone(), options.suspect_after);

@@ -43,7 +43,7 @@ pub async fn take_part(
     opening: Arc<Opening>,
     position: u64,
 ) {
-    let view = Arc::new(opening.view.clone());
+    let view = &opening.view;
     let Some(me) = view.rank_of(site.id) else { return pending().await };
     site.enter(view.epoch);
     // A paused peer is for its own host to find, which should be the first to speak.
@@ -51,15 +51,16 @@ pub async fn take_part(
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     // The links outlive a failure, since closing them would set off one at every neighbour.
-    let (mut tree, mut mesh) = (None, open_mesh(&site, &switchboard, &view, me, patience));
+    let (mut tree, mut mesh) = (None, open_mesh(&site, &switchboard, view, me, patience));
 
     let neighbours = mesh.iter().flat_map(|mesh| mesh.topology().neighbours(me));
     let mut peers: BTreeSet<Rank> = neighbours.collect();
     let ticking = async {
-        let tree = tree.insert(Tree::open(&switchboard, &view, me, patience).await?);
+        let tree = tree.insert(Tree::open(&switchboard, view, me, patience).await?);
         peers.extend(tree.peers());
         site.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
-        let leader = (me == Rank::LEADER).then(|| Leader::new(site.clone(), opening, position));
+        let leader =
+            (me == Rank::LEADER).then(|| Leader::new(site.clone(), opening.clone(), position));
         let (steps, saves) = (Awaited::on(answered), Awaited::new());
         let (site, epoch, counts) = (&site, view.epoch, Counts::default());
         Member { site, epoch, me, leader, orders, steps, saves, counts }.tick(tree).await
@@ -74,20 +75,20 @@ pub async fn take_part(
         Err(broken) = ticking => broken,
         Err(broken) = stepping => broken,
     };
-    report_broken_link(&site, &view, broken).await;
+    report_broken_link(&site, view, broken).await;
     pending().await
 }
 
 fn open_mesh(
     site: &Site,
     switchboard: &Switchboard,
-    view: &Arc<View>,
+    view: &View,
     me: Rank,
     patience: Duration,
 ) -> Option<Mesh> {
     let buffers = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
     let radix = site.assignment.options.radix.clone();
-    Mesh::new(switchboard.clone(), view.clone(), me, radix, buffers.min().unwrap_or(0), patience)
+    Mesh::new(switchboard.clone(), view, me, radix, buffers.min().unwrap_or(0), patience)
         .map_err(|too_small| site.fail(&too_small.into()))
         .ok()
 }

@@ -1,8 +1,8 @@
 //! Opens one link to each neighbour, of which we dial half and answer the rest.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
-use logstep_collective::view::{Rank, View};
+use logstep_collective::view::{Epoch, NodeId, Rank, View};
 use tokio::task::JoinSet;
 
 use crate::{BrokenLink, Channel, Label, Link, Switchboard, identity};
@@ -13,11 +13,11 @@ const CONCURRENT_DIALS: usize = 16;
 #[derive(Debug)]
 pub(super) struct Dialer {
     switchboard: Switchboard,
-    view: Arc<View>,
+    epoch: Epoch,
     me: Rank,
     patience: Duration,
     /// The next is last.
-    to_dial: Vec<Rank>,
+    to_dial: Vec<(Rank, (NodeId, SocketAddr))>,
     dialling: JoinSet<Result<(Rank, Link), BrokenLink>>,
     to_answer: BTreeSet<u64>,
 }
@@ -25,7 +25,7 @@ pub(super) struct Dialer {
 impl Dialer {
     pub fn new(
         switchboard: Switchboard,
-        view: Arc<View>,
+        view: &View,
         me: Rank,
         neighbours: &[Rank],
         patience: Duration,
@@ -35,19 +35,21 @@ impl Dialer {
             neighbours.iter().copied().partition(we_dial);
         // Each node starts just after itself, so that no listener is everybody's first.
         to_dial.sort_unstable_by_key(|peer| me.0.wrapping_sub(peer.0));
+        let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
+        let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());
         let to_answer = to_answer.into_iter().map(|peer| peer.0.into()).collect();
-        Self { switchboard, view, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
+        Self { switchboard, epoch, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
     }
 
     /// The next link to open, until all are. Cancelling loses nothing.
     pub async fn next(&mut self) -> Result<Option<(Rank, Link)>, BrokenLink> {
         while self.dialling.len() < CONCURRENT_DIALS
-            && let Some(peer) = self.to_dial.pop()
+            && let Some((peer, (id, address))) = self.to_dial.pop()
         {
-            self.dial(peer);
+            self.dial(peer, id, address);
         }
         let awaited = |label: &Label| {
-            (label.epoch, label.channel) == (self.view.epoch, Channel::Shuffle)
+            (label.epoch, label.channel) == (self.epoch, Channel::Shuffle)
                 && self.to_answer.contains(&label.from)
         };
         tokio::select! {
@@ -60,10 +62,9 @@ impl Dialer {
         }
     }
 
-    fn dial(&mut self, peer: Rank) {
-        let (id, address) = self.view.node_at(peer).expect("the topology was made from the view");
+    fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
         let from = self.me.0.into();
-        let label = Label { epoch: self.view.epoch, channel: Channel::Shuffle, from };
+        let label = Label { epoch: self.epoch, channel: Channel::Shuffle, from };
         let (switchboard, patience) = (self.switchboard.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = switchboard.dial(address, Some(identity(id)), label, patience).await;

@@ -15,10 +15,10 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
         });
         Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }
     });
-    let view = Arc::new(View { epoch: Epoch(1), hosts: hosts.collect() });
+    let view = View { epoch: Epoch(1), hosts: hosts.collect() };
     let mesh = |(me, switchboard)| {
-        let (view, radix) = (Arc::clone(&view), radix.parse().unwrap());
-        Mesh::new(switchboard, view, Rank(me), radix, buffer_bytes, patience).unwrap()
+        let radix = radix.parse().unwrap();
+        Mesh::new(switchboard, &view, Rank(me), radix, buffer_bytes, patience).unwrap()
     };
     (0..).zip(switchboards).map(mesh).collect()
 }

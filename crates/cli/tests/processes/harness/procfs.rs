@@ -20,7 +20,9 @@ pub fn group(leader: u32) -> Vec<Process> {
         let mut fields = rest.split(' ');
         let (state, parent, group) = (fields.next()?, fields.next()?, fields.next()?);
         let process = Process { pid, parent: parent.parse().ok()?, name: name.to_owned() };
-        (state != "Z" && group.parse() == Ok(leader)).then_some(process)
+        // Since it was listed, the number may have passed to a thread, which has no exit signal.
+        let is_thread = fields.nth(32)? == "-1";
+        (state != "Z" && !is_thread && group.parse() == Ok(leader)).then_some(process)
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
 }

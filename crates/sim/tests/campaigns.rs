@@ -1,5 +1,7 @@
 //! Whole jobs under random faults. `logstep-sim campaigns 10000` runs many more.
 
+use std::num::NonZeroU64;
+
 use logstep_sim::{
     World,
     campaign::{
@@ -110,6 +112,19 @@ fn eight_times_the_nodes_need_at_most_three_times_the_peers_and_messages() {
         if ["Peers", "Control messages a tick"].contains(&what.as_str()) {
             assert!(large <= 3 * small, "{what}: {small}, then {large}");
         }
+    }
+}
+
+/// The top of the tree does not, and nor do the cuts of a stage without groups.
+#[test]
+fn the_median_nodes_task_sets_and_grouped_cuts_grow_no_faster_than_log_n() {
+    let options = Options { group_tasks: NonZeroU64::new(32), ..Options::default() };
+    let [small, large] = [16, 128].map(|hosts| scale::run(hosts, options.clone()).unwrap());
+    for what in ["Control memory without cuts, median", "Cuts of the first stage, median"] {
+        let [small, large] =
+            [&small, &large].map(|all| all.iter().find(|(name, _)| name == what).unwrap().1);
+        // 2^7 nodes, and 2^10.
+        assert!(7 * large <= 10 * small, "{what}: {small}, then {large}");
     }
 }
 

@@ -96,6 +96,14 @@ fn auto_copes_with_extreme_shapes() {
 }
 
 #[test]
+fn a_fixed_radix_adds_at_most_two_links_when_the_hosts_double() {
+    for doublings in 1..=13 {
+        let links = plan::max_links(&topology(&vec![8; 1 << doublings], "8x4").plans);
+        assert!(links <= 7 + 2 * doublings, "{links} links after {doublings} doublings");
+    }
+}
+
+#[test]
 fn a_list_is_stretched_or_trimmed_to_the_nodes() {
     let plan = |hosts: &[u32], radix| topology(hosts, radix).plan_for(0).to_string();
     assert_eq!(plan(&[100], "2x5"), "2x5x5x2");

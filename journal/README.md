@@ -14,6 +14,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
+- [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
 
@@ -29,7 +30,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [The campaign](campaign.md): against its floor, and against bwa + samtools + bcftools.
 - [Grouping, and tiny tasks](grouping.md): the engine alone, against MR-MPI and Spark.
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.
-- [Many nodes on one machine](many-on-one-machine.md): 2,048 processes, and what broke.
+- [Many nodes on one machine](many-on-one-machine.md): 2,048 processes and then 8,000, and what broke.
 - [Many machines](scale.md): the same questions across a network.
 
 ## Testing

@@ -51,3 +51,47 @@ of which 2,048 lead to its own children. No node sent to more than 119 peers, an
 
 The benchmark that had failed then passed three launches of three, at loads that reached 750, 890 and 1,305. With so
 rare a fault that alone proves little; the table above is the evidence.
+
+## 8,000 nodes, as 250 hosts of 32
+
+`bench/scale/one-machine` ran the parts of the last step on loopback addresses, with storage in memory. The machine was
+busy with other work, and had 250 nodes on each core where the real hosts have 32. Each figure is of one run, from
+`bench/results/scale-one-machine.json`.
+
+**The jobs ran on 5,120 nodes, not 8,000.** A node of a job has four or five threads, and the machine has 32,768 process
+ids. The benchmarks' nodes have one thread each.
+
+![Time against node count](../bench/results/scale-one-machine.svg)
+
+| Part | Nodes | Result |
+| --- | --- | --- |
+| Joining | 8,000 | 0.8 to 2.8 s after the last launch |
+| Shuffle, 16 B a pair | 8,000 | 5.8 s, in 464,000 messages to 58 peers; bare sockets 1.4 s |
+| Shuffle, 256 B | 8,000 | 15.0 s, in 2.5 million messages; bare sockets 2.2 s |
+| Shuffle, 16 KiB, with `--memory 32MiB` | 8,000 | Cut off after 20 s. No node held 3 MB, nor one of the floor 0.5 MB |
+| `--radix direct` | 8,000 | Refused in 3 s: 7,999 links need 18.7 MB, and a node has 8.4 |
+| An 8 MiB file to every host | 8,000 | 0.6 s, read once |
+| 1,000 patients on a 79 MB index | 5,120 | 41 s, 59 peers, 9 MB a node, the serial run's VCF |
+| The same, with 10 hosts killed, 10 paused, then 50 paused | 5,120 | 89 s, 148 peers, 14 MB a node, the same VCF |
+| Ten million tiny tasks | 5,120 | 8.9 s, each counted once |
+
+With `--suspect-after 15s`, work went on 6.6, 19.0 and 19.1 s after the three faults, and no healthy host was dropped.
+The ten kills were spread over seconds, and took three epochs. A cut needs namespaces, so it was tried on a rig of 15
+hosts with 32 nodes and one core each: work went on after 0.5 s for a kill, 15.3 s for a pause and 15.9 s for a cut.
+
+**The shuffle is 4 to 7 times its floor here, and the goal is 2.** Other launches took 3.4 and 3.7 s at 16 B, and 9.5 to
+15.6 s at 256 B. Loopback costs the floor almost nothing, while the engine makes, routes and checks 64 million blocks: 1.2
+to 1.9 core-seconds a host at 256 B, against 0.3. The profile is flat. Over half is the kernel, with caches that 250
+processes share, and no function of ours has more than 5%. `SCHED_BATCH` changed nothing. Frames are half a window, so
+their number follows the budget: 6.4, 3.9, 2.4 and 1.4 million at 32, 48, 64 and 128 MiB.
+
+Nothing broke in the engine. These were mended before they could:
+
+- **Requests to storage followed the nodes, not the hosts.** See [scribe.md](scribe.md).
+- **The floor let its socket buffers grow,** so its memory in the kernel followed the bytes a pair. That may be why it
+  never finished 128 KiB on 128 hosts. It also ran each size once more to warm up.
+- **The script had no way to go on without a host,** and a benchmark waits for all. Each part now starts with a roll
+  call, and has a time limit.
+
+One cost is left as it is. Each node maps the 2 GB index for itself, and takes its own page faults. On one very busy core,
+four patients took 32 nodes 153 s of CPU, and one node 82 s.

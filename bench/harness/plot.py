@@ -50,6 +50,9 @@ def curves(title, x_unit, y_unit, series):
             f'<path d="M{right + 14} {y - 4}h20" {pen}/>',
             f'<text x="{right + 40}" y="{y}">{escape(label)}</text>',
         ]
+        if len(points) == 1:
+            [(x, value)] = points.items()
+            shapes.append(f'<circle cx="{across(x)}" cy="{up(value)}" r="4" fill="{colour}"/>')
     return _drawing(title, bottom + 36, shapes)
 
 

@@ -7,8 +7,11 @@
 //!
 //! Digits are signed: radix 9 steps by -4 to 4, not by 0 to 8. The nodes that one sends to are
 //! then those that it hears from, and one socket serves both ways.
+//!
+//! Each digit crosses the network. Where teams are large beside their number, `gateways` cross once.
 
 mod auto;
+mod gateways;
 mod plan;
 mod radix;
 mod teams;
@@ -64,6 +67,12 @@ impl Topology {
         let plans = match radix {
             Radix::Auto => auto::choose(nodes_per_host, buffer_bytes),
             Radix::Direct => vec![plan(1, &[u32::MAX])],
+            Radix::Gateways => {
+                vec![Plan::by_gateways(
+                    Arc::new(Teams::new(nodes_per_host, u32::MAX)),
+                    buffer_bytes,
+                )]
+            }
             Radix::Digits(digits) => match &digits[..] {
                 [first, rest @ ..] if !rest.is_empty() && is_usual(*first, nodes_per_host) => {
                     vec![plan(*first, rest)]

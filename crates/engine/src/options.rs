@@ -53,7 +53,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "T", value_parser = value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
 
-    /// The shuffle's rounds: auto, one radix for all, a list such as 8x32x32, or direct
+    /// The shuffle's rounds: auto, one radix for all, a list such as 8x32x32, gateways, or direct
     #[arg(long, value_name = "RADIX", default_value = "auto")]
     pub radix: Radix,
 

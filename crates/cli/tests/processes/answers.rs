@@ -49,7 +49,7 @@ fn every_kind_of_radix_equals_the_pipeline() {
 #[test]
 fn hosts_with_unequal_node_counts_equal_the_pipeline() {
     let job = awkward(COMMANDS);
-    for radix in ["auto", "2", "4x4", "direct"] {
+    for radix in ["auto", "2", "4x4", "gateways", "direct"] {
         job.finish(job.start_hosts(&[1, 7, 2, 3], &format!("--radix {radix}")));
         job.reset();
     }

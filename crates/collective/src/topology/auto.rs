@@ -7,7 +7,7 @@
 use std::{iter, sync::Arc};
 
 use super::{
-    plan::{Plan, max_links},
+    plan::{Plan, Round, max_links},
     teams::Teams,
 };
 
@@ -40,6 +40,9 @@ pub(super) fn choose(nodes_per_host: &[u32], buffer_bytes: usize) -> Vec<Plan> {
         let plans = even_radices(teams.count())
             .map(|radices| Plan::new(Arc::clone(&teams), &radices, buffer_bytes));
         candidates.extend(plans.filter(|plan| plan.max_links() <= PEER_LIMIT));
+        // The plans for small blocks cannot run over its links, and need room for their own.
+        let by_gateways = Plan::by_gateways(teams, buffer_bytes);
+        candidates.extend((by_gateways.max_links() <= PEER_LIMIT / 2).then_some(by_gateways));
     }
     let fitting = candidates.iter().filter(|plan| plan.fits());
     let Some(coarse) = fitting.min_by_key(|plan| cost(plan, LARGE_PAIR_BYTES)) else {
@@ -65,11 +68,9 @@ pub(super) fn choose(nodes_per_host: &[u32], buffer_bytes: usize) -> Vec<Plan> {
 
 /// One node's work in an exchange.
 pub(super) fn cost(plan: &Plan, bytes_per_pair: u64) -> u64 {
-    let nodes = u64::from(plan.node_count());
     let frame_bytes = plan.window_bytes() as u64 / 2;
-    let round = |(radix, remote): (u32, u64)| {
-        let peers = u64::from(radix) - 1;
-        let blocks = nodes - nodes / u64::from(radix);
+    let round = |Round { peers, blocks, remote }| {
+        let (peers, blocks) = (u64::from(peers), u64::from(blocks));
         let moved = blocks * (bytes_per_pair.min(1 << 24) + BLOCK_HEAD_BYTES);
         let work = moved + moved / frame_bytes * FRAME_COST + peers * MESSAGE_COST + ROUND_COST;
         work + work / 1000 * remote * (NETWORK_FACTOR - 1) + blocks * BLOCK_COST

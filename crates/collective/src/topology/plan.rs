@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use super::teams::Teams;
+use super::{Radix, gateways, teams::Teams};
 use crate::view::Rank;
 
 /// The most that is ever on its way over one link, in one direction. It fits a socket's receive
@@ -17,7 +17,9 @@ const MAX_SINK_BYTES: usize = 512 << 10;
 #[derive(Clone, Debug)]
 pub struct Plan {
     teams: Arc<Teams>,
+    /// None, if it goes by way of [`gateways`].
     digits: Vec<Digit>,
+    has_gateways: bool,
     buffer_bytes: usize,
     max_links: usize,
     /// The share of hops between teams that leave the host, in each digit, in thousandths.
@@ -27,6 +29,15 @@ pub struct Plan {
 /// A round of a plan. A block passes through stages in rising order, and skips some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Stage(pub u8);
+
+/// What a round asks of a node.
+pub(super) struct Round {
+    pub peers: u32,
+    /// The pairs of nodes whose blocks it sends.
+    pub blocks: u32,
+    /// The thousandths of those that leave the host.
+    pub remote: u64,
+}
 
 /// A digit of the distance between two teams.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +53,7 @@ struct Digit {
 impl Plan {
     /// The most hops that a block takes.
     pub fn rounds(&self) -> usize {
-        usize::from(self.teams.lanes() > 1) + self.digits.len()
+        self.round_shapes().count()
     }
 
     /// No node sends blocks to more peers than this.
@@ -66,7 +77,17 @@ impl Plan {
             digit.bias = bias;
         }
         let remote = digits.iter().map(|digit| digit.remote_thousandths(&teams)).collect();
-        let plan = Self { teams, digits, buffer_bytes, max_links: 0, remote };
+        let plan = Self { teams, digits, has_gateways: false, buffer_bytes, max_links: 0, remote };
+        Self { max_links: max_links([&plan]), ..plan }
+    }
+
+    /// One that crosses from team to team only once.
+    pub(super) fn by_gateways(teams: Arc<Teams>, buffer_bytes: usize) -> Self {
+        let direct = Self::new(teams, &[u32::MAX], buffer_bytes);
+        if direct.rounds() < 2 {
+            return direct;
+        }
+        let plan = Self { digits: Vec::new(), has_gateways: true, ..direct };
         Self { max_links: max_links([&plan]), ..plan }
     }
 
@@ -83,10 +104,22 @@ impl Plan {
         self.digits.iter().map(|digit| digit.radix)
     }
 
-    /// Each round's radix, and the thousandths of its hops that cross the network.
-    pub(super) fn round_shapes(&self) -> impl Iterator<Item = (u32, u64)> {
-        let in_team = (self.teams.lanes() > 1).then(|| (self.teams.usual_size(), 0));
-        in_team.into_iter().chain(self.radices().zip(self.remote.iter().copied()))
+    /// What each round asks of a node in a team of the usual size.
+    pub(super) fn round_shapes(&self) -> impl Iterator<Item = Round> {
+        let (nodes, size) = (self.node_count(), self.teams.usual_size());
+        let of_radix = move |(radix, remote): (u32, u64)| Round {
+            peers: radix - 1,
+            blocks: nodes - nodes / radix,
+            remote,
+        };
+        let by_gateways = self.has_gateways.then(|| {
+            let peers = gateways::reach(&self.teams, size);
+            let blocks = peers.saturating_mul(self.pairs_per_link(gateways::ACROSS));
+            [Round { peers, blocks, remote: self.remote[0] }, of_radix((size, 0))]
+        });
+        let in_team = (self.teams.lanes() > 1).then_some((size, 0));
+        let steps = in_team.into_iter().chain(self.radices().zip(self.remote.iter().copied()));
+        steps.map(of_radix).chain(by_gateways.into_iter().flatten())
     }
 
     pub(super) fn max_links(&self) -> usize {
@@ -116,13 +149,17 @@ impl Plan {
     }
 
     pub(crate) fn stage_count(&self) -> usize {
-        1 + self.digits.len()
+        if self.has_gateways { gateways::STAGES.len() } else { 1 + self.digits.len() }
     }
 
     /// About how many pairs of nodes have their blocks carried by one link of a stage.
     pub(crate) fn pairs_per_link(&self, stage: Stage) -> u32 {
-        let radix = stage.digit().map_or(self.teams.usual_size(), |at| self.digits[at].radix);
-        self.node_count().div_ceil(radix)
+        let size = self.teams.usual_size();
+        if self.has_gateways && stage == gateways::ACROSS {
+            return size.saturating_mul(size);
+        }
+        let digit = stage.digit().and_then(|at| self.digits.get(at));
+        self.node_count().div_ceil(digit.map_or(size, |digit| digit.radix))
     }
 
     /// Where a block for `destination` goes next, having reached `me` in stage `after`, if any.
@@ -134,6 +171,9 @@ impl Plan {
         destination: Rank,
     ) -> Option<(Rank, Stage)> {
         let teams = &self.teams;
+        if self.has_gateways {
+            return gateways::next_hop(teams, me, after, destination);
+        }
         let ((here, _), (there, lane)) = (teams.locate(me), teams.locate(destination));
         if after.is_none() && teams.owner(here, lane) != me {
             return Some((teams.owner(here, lane), Stage::IN_TEAM));
@@ -159,6 +199,16 @@ impl Plan {
     }
 
     fn links(&self, me: Rank, direction: i64) -> Vec<(Rank, Stage)> {
+        let mut links = match self.has_gateways {
+            true => gateways::links(&self.teams, me),
+            false => self.digit_links(me, direction),
+        };
+        links.sort_unstable();
+        links.dedup();
+        links
+    }
+
+    fn digit_links(&self, me: Rank, direction: i64) -> Vec<(Rank, Stage)> {
         let (here, _) = self.teams.locate(me);
         let mates = self.teams.members(here).map(Rank).filter(|&mate| mate != me);
         let mut links: Vec<_> = mates.map(|mate| (mate, Stage::IN_TEAM)).collect();
@@ -168,8 +218,6 @@ impl Plan {
                 links.extend(owners.map(|owner| (owner, stage)));
             }
         }
-        links.sort_unstable();
-        links.dedup();
         links
     }
 
@@ -180,7 +228,10 @@ impl Plan {
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        super::Radix::Digits(self.round_shapes().map(|(radix, _)| radix).collect()).fmt(f)
+        match self.has_gateways {
+            true => Radix::Gateways.fmt(f),
+            false => Radix::Digits(self.round_shapes().map(|it| it.peers + 1).collect()).fmt(f),
+        }
     }
 }
 
@@ -195,16 +246,20 @@ pub(super) fn max_links<'a>(plans: impl IntoIterator<Item = &'a Plan>) -> usize 
 }
 
 fn max_reach<'a>(plans: impl IntoIterator<Item = &'a Plan>, directions: &[i64]) -> usize {
-    let (mut reached, mut teams) = (Vec::new(), None);
+    let (mut reached, mut teams, mut has_gateways) = (Vec::new(), None, false);
     for plan in plans {
         for step in plan.digits.iter().flat_map(Digit::steps) {
             reached.extend(directions.iter().map(|way| plan.teams.after(0, way * step)));
         }
         teams = Some(&plan.teams);
+        has_gateways |= plan.has_gateways;
     }
     reached.sort_unstable();
     reached.dedup();
-    teams.map_or(0, |teams| teams.max_peers(reached.len()))
+    teams.map_or(0, |teams| {
+        let as_gateway = |size| if has_gateways { gateways::reach(teams, size) } else { 0 };
+        teams.max_peers(reached.len(), as_gateway)
+    })
 }
 
 impl Stage {

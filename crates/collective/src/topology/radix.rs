@@ -12,6 +12,8 @@ pub enum Radix {
     Auto,
     /// One round, and a link between every two nodes.
     Direct,
+    /// Inside the host, once across the network, and inside the host again.
+    Gateways,
     /// A radix for each round, the last repeated as often as needed. If the first of several is
     /// the number of nodes on most hosts, its round stays inside the host.
     Digits(Vec<u32>),
@@ -19,7 +21,9 @@ pub enum Radix {
 
 /// Text that names no radix.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is no radix: give auto, direct, a number from 2 up, or a list such as 8x32x32")]
+#[error(
+    "`{0}` is no radix: give auto, direct, gateways, a number from 2 up, or a list such as 8x32x32"
+)]
 pub struct BadRadix(String);
 
 impl FromStr for Radix {
@@ -29,6 +33,7 @@ impl FromStr for Radix {
         match text {
             "auto" => Ok(Self::Auto),
             "direct" => Ok(Self::Direct),
+            "gateways" => Ok(Self::Gateways),
             _ => text
                 .split('x')
                 .map(|digit| digit.parse().ok().filter(|&radix| radix >= 2))
@@ -44,6 +49,7 @@ impl fmt::Display for Radix {
         match self {
             Self::Auto => f.write_str("auto"),
             Self::Direct => f.write_str("direct"),
+            Self::Gateways => f.write_str("gateways"),
             Self::Digits(digits) => {
                 f.write_str(&digits.iter().map(u32::to_string).collect::<Vec<_>>().join("x"))
             }

@@ -93,16 +93,17 @@ impl Teams {
         (i64::from(team) + step).rem_euclid(self.count().into()) as u32
     }
 
-    /// The most peers that a node can have in its own team and any `others`. It is exact for equal
-    /// teams, and costs nothing for each node, so that many plans can be weighed.
-    pub fn max_peers(&self, others: usize) -> usize {
+    /// The most peers that a node can have in its own team, in its lanes of any `others`, and
+    /// `besides`, which depends on its team's size. It is exact for equal teams, and costs nothing
+    /// for each node, so that many plans can be weighed.
+    pub fn max_peers(&self, others: usize, besides: impl Fn(u32) -> u32) -> usize {
         let for_size = |ours: u32| {
             // The owners of our lanes in a team of another size.
             let owners = |theirs: u32| self.lanes.div_ceil(ours).min(theirs / gcd(ours, theirs));
             let mut kinds: Vec<_> =
                 self.sizes.iter().map(|(&size, &teams)| (owners(size) as usize, teams)).collect();
             kinds.sort_unstable_by_key(|&kind| Reverse(kind));
-            let (mut peers, mut left) = (ours as usize - 1, others);
+            let (mut peers, mut left) = ((ours - 1 + besides(ours)) as usize, others);
             for (owners, teams) in kinds {
                 peers += owners * teams.min(left);
                 left = left.saturating_sub(teams);

@@ -19,6 +19,7 @@ pub(crate) fn any_radix() -> impl Strategy<Value = Radix> {
     prop_oneof![
         2 => Just(Radix::Auto),
         1 => Just(Radix::Direct),
+        2 => Just(Radix::Gateways),
         6 => vec(2..8u32, 1..5).prop_map(Radix::Digits),
     ]
 }
@@ -89,6 +90,17 @@ fn auto_takes_three_rounds_at_full_size() {
 }
 
 #[test]
+fn large_hosts_cross_the_network_once() {
+    // Even after losses.
+    for hosts in [vec![32; 250], [&[31; 3][..], &[32; 230]].concat()] {
+        let topology = topology(&hosts, "auto");
+        let plan = topology.plan_for(16 << 10);
+        assert_eq!((plan.to_string().as_str(), plan.rounds()), ("gateways", 3));
+        assert!(plan.max_peers() <= 64);
+    }
+}
+
+#[test]
 fn auto_copes_with_extreme_shapes() {
     for hosts in [&[8; 8000][..], &[1; 64_000], &[64_000], &[1, 200], &[1]] {
         assert!(topology(hosts, "auto").max_peers() <= PEER_LIMIT);
@@ -128,7 +140,7 @@ fn direct_is_refused_when_its_buffers_cannot_fit() {
 
 #[test]
 fn a_radix_reads_back_as_it_is_written() {
-    for text in ["auto", "direct", "2", "8x32x32"] {
+    for text in ["auto", "direct", "gateways", "2", "8x32x32"] {
         assert_eq!(text.parse::<Radix>().unwrap().to_string(), text);
     }
     for text in ["", "1", "0x4", "8x", "fast", "-2"] {

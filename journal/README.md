@@ -14,6 +14,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
+- [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
 - [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.

@@ -99,6 +99,12 @@ class Job:
     def processes(self):
         return processes.marked(f"CHECK_JOB={self.folder}")
 
+    def is_gone(self):
+        """Whether every process has ended. On a crowded machine one look takes seconds."""
+        if pids := self.processes():
+            self.record.add("lingering", pids=pids)
+        return not pids
+
     def kill_all(self):
         running = self.running()
         self.record.add("signal", name="KILL", commands=[command.number for command in running])
@@ -112,7 +118,7 @@ class Job:
         if not wait_until(lambda: not self.running(), seconds):
             numbers = [command.number for command in self.running()]
             self.record.add("hang", commands=numbers, seconds=seconds)
-        elif not wait_until(lambda: not self.processes(), 10):
+        elif not wait_until(self.is_gone, 10):
             lines = [str(processes.read(f"/proc/{pid}/cmdline")) for pid in self.processes()]
             self.record.add("leftover", processes=lines)
         self.kill_all()

@@ -117,13 +117,22 @@ def goes_on_without(events):
         yield f"no output {stuck['seconds']} s after the loss of command {stuck['lost']}"
 
 
+def last_sign_of_life(events):
+    """When a launch's last command ended, or a process of it was last seen. Never, if one hung."""
+    idle = first_time(events, "idle")
+    launch = [event for event in events if event["t"] <= idle]
+    if len(select(launch, "exit")) < len(select(launch, "command")):
+        return math.inf
+    return max(event["t"] for event in launch if event["kind"] in ("exit", "lingering"))
+
+
 def finished_is_finished(events):
     """On a finished job the command returns at once and maps nothing, and `status` agrees."""
     for calm in select(events, "calm", finished=True):
         later = [event for event in events if event["t"] > calm["t"]]
         if select(later, "mapper start"):
             yield "a mapper ran on a finished job"
-        if (seconds := first_time(later, "idle") - calm["t"]) > AT_ONCE_SECONDS:
+        if (seconds := last_sign_of_life(later) - calm["t"]) > AT_ONCE_SECONDS:
             yield f"a finished job took {seconds:.0f} s to say so"
     states = [poll["reply"]["state"] for poll in select(events, "status")]
     if "complete" not in states or set(states[states.index("complete") :]) != {"complete"}:

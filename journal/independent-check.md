@@ -87,7 +87,7 @@ Fixed, and tried again:
 
 Fixed by 2db2523, not tried again: a stray file in a sealed staging folder was published.
 
-## The last check
+## The second check
 
 The promises were listed afresh, and a second recorder ran `stream` and `call` on four rig hosts
 through kills, stops, pauses, cuts and stalls. It judged the output, exit statuses, saved counts,
@@ -98,11 +98,12 @@ reruns of saved tasks (`stream` only) and memory. It damaged no files. Load aver
 | b6625b8 | 239, seeds from 20000 | 2 | 160 | 0 |
 | 49ce0cb | 45, seeds from 22000 | 1 | 29 | 0 |
 
-**Open: a wrong answer with exit status 0**, in seeds 20323, 20328 and 22308. In each, a bit of a
+**A wrong answer with exit status 0**, in seeds 20323, 20328 and 22308. In each, a bit of a
 part was flipped 30 to 100 ms before the job completed. The guide excepts such damage, but the
 checker does not, so it can fail by chance. 22308 is on ext4 and after 2e750ed, which therefore does
 not close the gap. By hand at b6625b8, 24 of 26 damaged parts came out right; the other two were
 damaged in the last quarter of a second. No seed was run again, and the checker is unchanged.
+[The last check of the output](last-check.md) has since mended this on ext4, but not on the rig: see below.
 
 Three changed tests were judged by reading them:
 
@@ -116,5 +117,65 @@ That case is back in 7b69508, with its first bound, beside the slower one. The s
 instead: a stop now saves what a cancelled batch had finished.
 
 A further check of that commit found no violation in 135 schedules from seed 30000, nor in 633 jobs
-that were stopped 1,279 times in all. It judged the restored test as strict as the first. The
-finding about parts that are damaged at the last moment is still open.
+that were stopped 1,279 times in all. It judged the restored test as strict as the first.
+
+## The third check
+
+All on 7992d53, at load averages of 50 to 270. It was cut short by the first finding. Apart from the
+first row, the drivers were throwaway ones on top of `check/`, judged by its promises. To *hold* is to
+block a process at a chosen file operation, by a preloaded library.
+
+| What | Seeds from | Schedules | Failed |
+| --- | --- | --- | --- |
+| `check.py` | 40000, 40300 | 228 | 1 |
+| Held at the end, up to three times: damage, then a kill, pause, stop, power cut, full disk or second launch. Mostly ext4 | 50000 | 403 | 62 |
+| Held at the end on the rig, and one bit flipped | 53000 | 80 | 1 |
+| Leases: a node, host or launch paused, or links cut, until others have saved. A start is excused for 0.25 s only | 51000 | 45 | 0 |
+| 5 to 9 hosts of 2 to 4 nodes, `gateways` and `auto`, the usual faults | 52000 | 40 | 0 |
+
+One more, 50526, is not counted: the driver crashed while listing a folder.
+
+**Open: a wrong answer with exit status 0, on the rig** (40069, 53103). The last look trusts that a
+write moves a file's date. On MooseFS it does so late: without logstep, another host read the new
+bytes while the old date stood for up to 0.65 s after `fsync` and `close`. `strace` shows the leader
+getting the old date 0.17 s after such a write. With the leader held just before its seal, and one
+saved part damaged from another mount:
+
+| Held after the damage for | 0.1 s | 0.5 s | 2 s | 0.1 s, attribute caches off |
+| --- | --- | --- | --- | --- |
+| Wrong answers | 5 of 12 | 6 of 12 | 0 of 10 | 8 of 12 |
+
+So the window there is up to about a second, not a millisecond. The guide says that a saved part may
+be damaged at any moment. On ext4, no damage to a file before its last look got through.
+
+The 62 failures at the end of a job:
+
+- **Open: a stray file is published, with exit status 0** (9, such as 50321 and 50265). The staging
+  folder is listed before the report is written, and not at the last look. A `part-99999` that comes
+  in between changes the answer. One that comes earlier is refused by name (23), which is fair.
+- **Open: a staging folder that is deleted at the seal loses the job** (27, such as 50010 and 50200).
+  It says that the job "is finished, but its output has been removed", and to start from scratch,
+  though there never was an output, and in 50200 every saved part was still there. In 50310 the
+  folder went during the join, the job failed, and the same command then finished it.
+- 50039: a part was deleted while the last look was held at another part. That is the known window,
+  but it opens at each file's own look, so a stall widens it.
+- 50515: the damaging write took 4 s and spanned the rename, so it shows nothing.
+
+By hand: 30 refused jobs removed nothing of the user's, though one leaves `secret` in a folder that
+was there before. In 16 resumes over 2,406 files, plain or linked, every changed, missing or
+retargeted input was refused by name, and the unchanged ones gave the serial run's VCF.
+
+**The checker's fault: seed 22308 at d5db8c9**, "a finished job took 13 s to say so". All three
+commands had exited after 0.19 s. The rest was the checker's own search of `/proc`, among 8,000
+processes. The rule now ends at the last exit, or at the last sight of any process of the job if that
+is later, and a command that never exits fails it. The limit is still 10 s. The old record passes, and
+fails if an exit is moved to 10.1 s or removed, or if a process is seen then.
+
+Changed tests since 8c6b4ab, judged by reading. All are as strict as before; the rest only add cases.
+
+- fe41200: a signal that went to a helper of the rig's script is now dropped. It never hit a node.
+- 37df93e: it leaves out only threads, whose processes are still listed.
+- 2ff2cb5, ae12bf0: the same checks through new interfaces. 60753b6 adds a radix.
+
+Limits: a host's shared file had no attack of its own, only these schedules with several nodes a
+host. Inputs were changed on ext4 only. No fault was added to `check/`.

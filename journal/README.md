@@ -33,6 +33,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.
 - [Many nodes on one machine](many-on-one-machine.md): 2,048 processes and then 8,000, and what broke.
 - [Many machines](scale.md): the same questions across a network.
+- [What grows with the cluster](log-n.md): a node's peers and control state up to 64,000 nodes.
 
 ## Testing
 

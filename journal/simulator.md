@@ -9,7 +9,7 @@ showed in one seed of 7,500.
 `crates/sim` runs hosts (see [membership.md](membership.md)) and their nodes in one thread, on one seed.
 
 - **Production code:** membership, the registrar, the commit log, `Director`, `Desk`, `Ledger`, `Shape`, sketches and
-  cuts, `Report::combine`, `Orders::split`, the tree's `Place`, `Topology`, `Router`, file names and the rule for sweeping.
+  cuts, `Junction`, the tree's `Place`, `Topology`, `Router`, file names and the rule for sweeping.
 - **Models:** the threads, sockets and files of `engine/src/node`. A bug in that folder is not found here. Nor are
   combiners, large pairs, joined output, the last rename, or a changed plan simulated. Unit tests and the tests on real
   processes cover those.
@@ -61,35 +61,34 @@ large pairs, record files, records, reports and orders. Mutations get past the c
 merged, applied to a ledger, or played to a director or a desk in the middle of a recorded job. Ten million cases pass.
 
 ## Scale
-`logstep-sim scale-campaign HOSTS`, one seed, at 63bc97a. Two stages, eight groups, four tasks a node, eight nodes a host.
-After the first save 1% of the hosts are killed, the leader's among them, 1% paused and 1% cut off. Every run's output is
-checked. Figures are the busiest node's, unless marked. Hosts' own traffic is in [membership.md](membership.md).
+`logstep-sim scale-campaign HOSTS`, one seed, with the changes of 2ff2cb5 on 8c6b4ab. Two stages, eight groups, four tasks a
+node, eight nodes a host. After the first save 1% of the hosts are killed, the leader's among them, 1% paused and 1% cut off.
+Every run's output is checked. Figures are the busiest node's, unless marked; "worst" leaves out the leaders. Hosts' own
+traffic is in [membership.md](membership.md).
 
-| Nodes | 64 | 1,000 | 8,000 | 32,000 | 64,000 |
-| --- | --- | --- | --- | --- | --- |
-| Simulated seconds | 21 | 19 | 19 | 20 | 20 |
-| Epochs | 2 | 2 | 2 | 2 | 2 |
-| Waves | 7 | 5 | 4 | 3 | 3 |
-| Peers | 21 | 28 | 43 | 101 | 125 |
-| Control messages a tick | 8 | 9 | 9 | 9 | 9 |
-| Shuffle frames a wave | 11 | 19 | 34 | 94 | 121 |
-| Bytes in the router | 1,149 | 19,091 | 93,358 | 142,066 | 123,365 |
-| Bytes a tick on the link to the parent, median | 105 | 398 | 2,687 | 9,188 | 18,117 |
-| Bytes a tick on the link to the parent, most | 141 | 1,287 | 10,717 | 38,288 | 75,685 |
-| Largest report, bytes | 540 | 8,070 | 54,565 | 217,944 | 436,359 |
-| Largest orders, bytes | 1,632 | 23,019 | 135,588 | 401,725 | 799,901 |
-| Largest epoch record, bytes | 399 | 5,951 | 47,515 | 189,947 | 380,006 |
-| Largest phase record, bytes | 2,803 | 51,012 | 428,390 | 1,728,836 | 3,466,819 |
+| Nodes | 1,000 | 8,000 | 32,000 | 64,000 |
+| --- | --- | --- | --- | --- |
+| Simulated seconds | 20 | 20 | 21 | 24 |
+| Epochs | 2 | 2 | 2 | 2 |
+| Waves | 5 | 4 | 4 | 4 |
+| Peers | 28 | 78 | 141 | 125 |
+| Control messages a tick | 9 | 9 | 9 | 9 |
+| Shuffle frames a wave | 19 | 68 | 132 | 119 |
+| Bytes in the router | 19,333 | 52,380 | 97,196 | 122,719 |
+| Control bytes a tick, median | 379 | 1,963 | 4,911 | 13,977 |
+| Control bytes a tick, worst | 4,637 | 33,084 | 120,394 | 233,987 |
+| Control memory without cuts, median | 369 | 291 | 206 | 301 |
+| Control memory without cuts, 99th percentile | 6,842 | 12,161 | 8,970 | 16,423 |
+| Control memory without cuts, worst | 23,026 | 135,843 | 567,496 | 1,101,750 |
+| Control memory without cuts, leader | 181,239 | 1,082,051 | 4,490,316 | 8,766,076 |
+| Cuts of the first stage, median | 4,640 | 34,770 | 109,317 | 255,107 |
+| Cuts of the last stage | 5,355 | 41,390 | 162,382 | 326,665 |
+| Member list, bytes | 5,951 | 47,515 | 189,947 | 380,006 |
+| Largest phase record, bytes | 47,329 | 411,046 | 1,650,589 | 3,300,029 |
 
-Control messages do not grow at all. Peers are bounded, but grow as a root of N and not as its logarithm, because the
-automatic radix prefers few rounds; `--radix 2` makes them logarithmic. **These grow in proportion to N:**
+Control messages do not grow, peers stay within 150, and an ordinary node's task sets do not grow. **Cuts, the top of the
+tree and the leader still grow in proportion to N, which misses the goal of log N.** [What grows with the cluster](log-n.md)
+has the reasons, and a job of many small groups, whose first stage's cuts do not grow.
 
-- **Key cuts.** Every node gets a cut for every reducer, once a wave. It is the largest order.
-- **Sets of tasks.** Saved and decided tasks go to every node, and have about a stretch for each running task.
-- **The top of the tree.** Reports near the leader carry a piece, a part or a load for each node below.
-- **The leader's records and ledger.** A phase names a run for each node, some 55 bytes each.
-- **The member list.**
-
-So a node's bytes and memory for control are O(N), and the cluster's are O(N²), with a small constant. This misses the
-goal of log N. Cuts could shrink to those of a node's next hop, if relays routed by key. The simulator counts messages
-and bytes; it does not measure a real node's resident memory, nor charge time for CPU or bandwidth.
+The simulator counts messages and bytes; it does not measure a real node's resident memory, nor charge time for CPU or
+bandwidth. The largest run takes about 45 minutes of one core, and 13 GB.

@@ -47,3 +47,15 @@ The three fell between the last look and the rename, about a millisecond. That c
 damage to the output itself, a moment before it has its name. With thousands of parts the look takes
 longer, as it is two requests a part. `crates/cli/tests/processes/sealing.rs` holds a leader just after
 its seal, and damages files there. `check/` is unchanged by this.
+
+## A second wrong guess: that a write moves the date at once
+We measured on ext4 only. The next independent check did it on MooseFS, and got 5 wrong answers in 12:
+the server moves a date up to 0.65 s after the writer's `fsync`. So on any file system that is not known
+to be local, nodes now read parts past their cache, and the leader reads a small output again whatever its
+dates say. For a large one it waits 2 s after deleting the saved names, and then looks at the dates. The
+same attack then gave no wrong answer in 28. The price on a file server is one more read of the output,
+and up to 2 s.
+
+That check also had a stray file published, since the folder was listed before the report was written; it
+is now listed last. And a sealed folder that was deleted passed for a removed output. While the saved work
+is still there, it now counts as withdrawn.

@@ -10,7 +10,7 @@ mod inspection;
 mod publish;
 pub mod writer;
 
-use std::{fs, io::Write};
+use std::{fs, io::Write, time::SystemTime};
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
@@ -33,7 +33,8 @@ pub struct Staged {
     pub files: Vec<Content>,
     /// What the job has to say in the report.
     pub tables: Vec<Table>,
-    pub dates: Dates,
+    dates: Dates,
+    has_parts: bool,
     /// The job's own files, and a joined one.
     unchecked: Vec<String>,
 }
@@ -53,6 +54,11 @@ impl Staged {
         // One that cannot be opened is for the last check to find.
         let files = self.unchecked.iter().filter_map(|name| folder.open(name).ok());
         files.for_each(|file| file.set_date(self.dates.unchecked));
+    }
+
+    /// The date of the files that nodes have checked, if there can be any.
+    pub fn checked(&self) -> Option<SystemTime> {
+        self.has_parts.then_some(self.dates.checked)
     }
 
     /// How much of these files the last check will read.
@@ -102,5 +108,14 @@ pub fn stage(
             chores::copies(name, &contents, nodes)
         }
     };
-    Ok((Staged { files, tables: finish.tables, dates, unchecked }, chores))
+    Ok((
+        Staged {
+            files,
+            tables: finish.tables,
+            dates,
+            has_parts: *layout == Layout::Parts,
+            unchecked,
+        },
+        chores,
+    ))
 }

@@ -41,6 +41,15 @@ pub struct Folder {
     created: AtomicBool,
 }
 
+/// Whether a path is on a file system of this machine's own, whose cache and dates are never behind.
+/// An unknown kind is taken to be another's.
+pub fn is_local(path: &Path) -> bool {
+    // ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
+    const KINDS: [u32; 6] =
+        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+    rustix::fs::statfs(path).is_ok_and(|found| KINDS.contains(&(found.f_type as u32)))
+}
+
 /// Makes the names in a folder durable.
 pub fn sync_dir(path: &Path) -> io::Result<()> {
     sync(&File::open(path)?)

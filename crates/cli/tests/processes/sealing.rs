@@ -71,6 +71,25 @@ fn a_part_that_is_damaged_after_the_seal_is_made_again() {
 }
 
 #[test]
+fn so_is_a_sealed_folder_that_is_deleted() {
+    let (job, hosts, gate) = sealed_job();
+    job.sh("rm -r out.state/out/*.staging");
+    gate.open();
+    job.finish(hosts);
+}
+
+#[test]
+fn a_stray_file_keeps_the_folder_from_being_published() {
+    let (job, hosts, gate) = sealed_job();
+    job.sh("cd out.state/out/*.staging && echo stray >part-99999");
+    gate.open();
+    hosts.into_iter().for_each(|host| host.wait().assert_refused(&["part-99999"]));
+    job.assert_no_output();
+    job.sh("rm out.state/out/*.staging/part-99999");
+    job.finish([job.start("--nodes 1")]);
+}
+
+#[test]
 fn the_output_has_no_second_name_when_it_is_last_checked() {
     let (job, hosts, gate) = sealed_job();
     assert_eq!(job.sh("find out.state/out -type f -links +1"), "");

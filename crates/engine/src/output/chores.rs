@@ -3,12 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{
-    fs,
-    io::ErrorKind,
-    ops::Range,
-    time::{Duration, SystemTime},
-};
+use std::{fs, io::ErrorKind, ops::Range, time::SystemTime};
 
 use logstep_store::run::{Error, Extent, Folder, Reader};
 
@@ -22,9 +17,6 @@ use crate::{
 /// Stretches of a joined file are whole multiples of this. Smaller ones would only have hosts
 /// queue for the file system's locks.
 const STRIPE_BYTES: u64 = 4 << 20;
-
-/// A part younger than this is checked from its writer's cache, which spares a short job the reads.
-pub(super) const FRESH: Duration = Duration::from_secs(5);
 
 /// A name in the output for each part.
 pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<Chore> {
@@ -66,7 +58,7 @@ pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content,
     match chore {
         Chore::Link { part, name, date } => {
             let file = folders.out.open(&part.file)?;
-            file.distrust_cache_after(FRESH);
+            file.distrust_cache();
             file.set_date(date);
             // However new it is, it lay on storage for as long as its reducer ran.
             verify(&part, &file)?;

@@ -2,22 +2,34 @@
 //!
 //! Reading every byte takes time, and a file may change while the others are read. So the check ends
 //! with a look at nothing but sizes and dates. A file is dated in the past before it is read, and
-//! any later write then shows, however coarse the file system's clock is.
+//! any later write then shows, however coarse the file system's clock is. A file server may show it
+//! late, so there a small output is read whatever its dates say.
 
 use std::{
     collections::HashMap,
     fs,
     path::Path,
+    thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use logstep_store::run::{Error, Folder};
+use logstep_store::{
+    run::{Error, Folder},
+    storage::is_local,
+};
 
 use super::chores;
 use crate::{parallel, protocol::saved::Content};
 
 /// A file that has changed at each of so many looks counts as damaged.
 const LOOKS: usize = 4;
+
+/// How late a file server may be in moving a date. MooseFS was seen to take 0.65 s, and its clients
+/// keep a date for a second.
+const DATE_LAG: Duration = Duration::from_secs(2);
+
+/// Reading no more files and bytes than these is about as quick as waiting for their dates.
+const FEW: (usize, u64) = (1000, 128 << 20);
 
 /// The dates that the files of one staging folder are given.
 #[derive(Clone, Copy)]
@@ -38,12 +50,20 @@ impl Dates {
     }
 }
 
-/// Makes sure that a folder holds `contents`. A file that bears the date `checked` is not read.
+/// Makes sure that a folder holds `contents`. A file that bears the date `checked` need not be read.
 pub fn inspect(
     contents: &[Content],
     folder: &Folder,
     checked: Option<SystemTime>,
 ) -> Result<(), Error> {
+    let is_small =
+        contents.len() <= FEW.0 && contents.iter().map(Content::bytes).sum::<u64>() <= FEW.1;
+    let checked = match checked {
+        _ if is_local(folder.path()) => checked,
+        _ if is_small => None,
+        _ => checked.inspect(|_| thread::sleep(DATE_LAG)),
+    };
+
     let mut sizes: HashMap<&str, u64> = HashMap::new();
     for Content { file, extents } in contents {
         let size = sizes.entry(file).or_default();
@@ -69,7 +89,7 @@ pub fn inspect(
         }
         let verify = |content: &&Content| {
             let file = folder.open(&content.file)?;
-            file.distrust_cache_after(chores::FRESH);
+            file.distrust_cache();
             chores::verify(content, &file)
         };
         parallel::map(&unread, verify).into_iter().collect::<Result<(), _>>()?;

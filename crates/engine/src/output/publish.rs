@@ -6,6 +6,7 @@
 use std::{
     collections::HashSet,
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::SystemTime,
@@ -48,6 +49,11 @@ pub fn publish(
     if let Err(error) = put_in_place(state, history, sealed, checked) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
+        if is_lost(state, sealed) {
+            let sign = withdrawn(sealed);
+            fs::create_dir_all(&sign)
+                .with_context(|| format!("cannot create {}", sign.display()))?;
+        }
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         if is_withdrawn(sealed) {
             folders.sync()?;
@@ -88,18 +94,18 @@ fn put_in_place(
     let Sealed { staging, output, files, .. } = sealed;
     // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
     let parts = files::list(parent(staging), |name| name.ends_with(".part"));
-    let entries =
-        fs::read_dir(staging).with_context(|| format!("cannot read {}", staging.display()))?;
-    let names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
-    for entry in entries.flatten() {
-        let stray = !names.contains(&*entry.file_name().to_string_lossy());
-        ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
-    }
+    let unreadable = || format!("cannot read {}", staging.display());
+    fs::read_dir(staging).with_context(unreadable)?;
     // No second name may lead to the output's bytes after their last check.
     files::delete_all(&parts);
     report::write(state, history, sealed)?;
     launch::check_output_is_free(output)?;
     inspect(files, &Folder::new(staging, Arc::default()), checked)?;
+    let names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
+    for entry in fs::read_dir(staging).with_context(unreadable)?.flatten() {
+        let stray = !names.contains(&*entry.file_name().to_string_lossy());
+        ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
+    }
     fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))
 }
 
@@ -110,6 +116,16 @@ fn is_in_place(sealed: &Sealed) -> bool {
     // The staging folder is never deleted, so that it has gone nowhere else is the proof.
     let renamed = || !exists(staging) && !is_withdrawn(sealed);
     files.first().is_some_and(is_there) && files.last().is_some_and(is_there) && renamed()
+}
+
+/// Whether the folder has gone, and not to the output's place. Once it has been there, the work
+/// behind it is deleted before any host exits.
+fn is_lost(state: &Path, Sealed { staging, output, .. }: &Sealed) -> bool {
+    let is_gone = |path: &Path| match fs::read_dir(parent(path)) {
+        Ok(mut names) => names.all(|name| name.is_ok_and(|name| name.path() != path)),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    };
+    is_gone(staging) && is_gone(output) && exists(&state.join("runs"))
 }
 
 fn check_not_removed(state: &Path, Sealed { staging, output, .. }: &Sealed) -> Result<()> {

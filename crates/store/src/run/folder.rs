@@ -17,6 +17,8 @@ use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::storage::is_local;
+
 /// Why a run could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -255,12 +257,14 @@ impl Reader {
         let _ = self.file.set_modified(date);
     }
 
-    /// Has later reads go to storage if the file was written longer ago than `age`, since this
-    /// host's cache would hide what has happened to it there. It is only advice to the kernel.
-    pub fn distrust_cache_after(&self, age: Duration) {
-        let written = self.file.metadata().and_then(|metadata| metadata.modified());
-        if !written.is_ok_and(|written| written.elapsed().unwrap_or_default() < age) {
-            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    /// Has later reads go to storage, since this host's cache would hide what has happened to the
+    /// file there. It is only advice to the kernel. A new file on a disk of this machine is spared:
+    /// every write to it goes through that cache.
+    pub fn distrust_cache(&self) {
+        const NEW: Duration = Duration::from_secs(5);
+        let is_new = |(_, date): (u64, SystemTime)| date.elapsed().unwrap_or_default() < NEW;
+        if !(self.size_and_date().is_ok_and(is_new) && is_local(self.folder.path())) {
+            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         }
     }
 

@@ -166,6 +166,7 @@ impl Clerk {
     fn seal(&mut self, mut files: Vec<Content>, progress: Progress) -> Result<Option<Outcome>> {
         let (phase, staged) = self.staged.take().context("nothing has been staged")?;
         let (workshop, history) = (self.workshop()?, self.history()?);
+        let checked = staged.checked();
         let name = files::staging_name(self.view().epoch, phase);
         let folder = workshop.folders.out.child(&name);
         staged.date_the_rest(&folder);
@@ -190,7 +191,7 @@ impl Clerk {
             return Ok(None);
         }
         let state = &self.site.assignment.state;
-        let ending = match output::publish(state, &history, &sealed, Some(staged.dates.checked)) {
+        let ending = match output::publish(state, &history, &sealed, checked) {
             Ok(Fate::Published) => Ending::Complete,
             Ok(Fate::Withdrawn(problem)) => return Ok(Some(Outcome::Withdrawn(name, problem))),
             // Nothing may follow a seal that stands, not even word of a failure.

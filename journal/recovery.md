@@ -8,23 +8,28 @@
 on through a fault, so "a task finished" would prove nothing. The clock stops when the last epoch that the fault
 brings about has saved a task. Each job then gave the right output with its fault still in place.
 
-| Seconds | Quiet machine, 6ab99f3 | Load over 100, 71d3bb8: worst of 3 | Goal |
-| --- | --- | --- | --- |
-| A node killed | 0.41, 0.44, 0.39 | 0.67 | 3 |
-| A host killed | 0.64, 0.24, 0.21 | 0.34 | 3 |
-| The leader's host killed | 0.22, 0.27, 0.28 | 0.49 | 3 |
-| A node paused | 10.48, 10.40, 10.38 | 10.47 | 13 |
-| The leader's host paused | 9.88, 10.00, 9.93 | 9.89 | 13 |
-| 3 hosts cut from 5 | 10.78, 11.07, 10.90 | 11.04 | 13 |
-| The leader's host unheard | 9.89, 9.89, 10.22 | 10.96 | 13 |
-| The leader's host deaf | 10.45, 10.65, 10.38 | 11.45 | 13 |
-| 2 hosts cut from each other | 12.48, 12.44, 12.33 | 12.75 | 13 |
-| The leader's host cut from storage | 10.58, 10.58, 11.05 | 11.71 | 13 |
-| Another host cut from storage | 10.79, 10.88, 10.65 | 11.27 | 13 |
+| Seconds | Quiet machine, 2b3472b | The same before [leases were waited out](leases.md), 6ab99f3 | Load over 100, 71d3bb8: worst of 3 | Goal |
+| --- | --- | --- | --- | --- |
+| A node killed | 1.18, 1.12, 1.13 | 0.41, 0.44, 0.39 | 0.67 | 3 |
+| A host killed | 1.15, 1.12, 1.14 | 0.64, 0.24, 0.21 | 0.34 | 3 |
+| The leader's host killed | 1.13, 1.17, 1.10 | 0.22, 0.27, 0.28 | 0.49 | 3 |
+| A node paused | 10.49, 10.61, 10.54 | 10.48, 10.40, 10.38 | 10.47 | 13 |
+| The leader's host paused | 9.73, 10.09, 10.33 | 9.88, 10.00, 9.93 | 9.89 | 13 |
+| 3 hosts cut from 5 | 10.43, 10.70, 10.55 | 10.78, 11.07, 10.90 | 11.04 | 13 |
+| The leader's host unheard | 10.22, 9.77, 10.23 | 9.89, 9.89, 10.22 | 10.96 | 13 |
+| The leader's host deaf | 10.83, 10.81, 10.77 | 10.45, 10.65, 10.38 | 11.45 | 13 |
+| 2 hosts cut from each other | 12.42, 12.29, 12.39 | 12.48, 12.44, 12.33 | 12.75 | 13 |
+| The leader's host cut from storage | 11.60, 12.23, 12.28 | 10.58, 10.58, 11.05 | 11.71 | 13 |
+| Another host cut from storage | 11.85, 11.48, 11.33 | 10.79, 10.88, 10.65 | 11.27 | 13 |
 
 On the quiet machine every fault took one epoch. The partial cut is the tight one: a node's link must time out, and a
 ping and a roll call follow. In one earlier round, at a load of about 350 on 32 cores, it missed the goal with 13.61 s,
-and so did 3 hosts from 5, with 13.40 s.
+and so did 3 hosts from 5, with 13.40 s. At 2b3472b eight kills at a load of about 250 took 1.25 to 1.91 s.
+
+**One round missed the goal for kills**, with 5.97, 4.38 and 6.94 s at b028c0c. We suspected the new wait for leases,
+but it was the epoch's own record that was late. A new MooseFS stalls once, for 7.6 s, when eight hosts first write at
+once, and a few lines of Python without logstep bring that about. Older builds had met it in their first save, before
+the fault; why this one often meets it later we do not know. The benchmark now provokes the stall before the job starts.
 
 ## A campaign that keeps losing its leader
 
@@ -41,17 +46,21 @@ would mean comparing two hosts' clocks.
 
 | | No faults | With faults | Ratio (goal: 1.25) |
 | --- | --- | --- | --- |
-| 34 patients, quiet machine, 6ab99f3 | 717.1 s, 719.3 s | 821.9 s, 822.6 s | 1.15, 1.14 |
-| 2 patients, crowded machine, 71d3bb8 | 88.1 s | 106.5 s | 1.21 |
+| 14 patients, 2b3472b | 238.5, 242.9, 206.9 s | 267.1, 262.2, 221.2 s | 1.12, 1.08, 1.07 |
+| 14 patients, b028c0c, one round at a time | 233.5, 227.1, 199.8 s | 248.2, 251.7, 221.2 s | 1.06, 1.11, 1.11 |
+| 34 patients, 6ab99f3, VCFs not compared | 717.1, 719.3 s | 821.9, 822.6 s | 1.15, 1.14 |
+
+All on a quiet AMD EPYC. A round's two runs go side by side on cores of their own. Unless noted, so do the first
+two rounds. In all rows but the last, every VCF equalled the serial run's.
 
 An eighth of the cores for a third of the time accounts for 1.04. We take the rest to be the dead host's unsaved work.
 
-**The first row is not the whole measurement.** We sized it for five minutes from [the campaign's](campaign.md) rate,
-and it took twelve. We do not know how much of that is the machine (an AMD EPYC, with four campaigns side by side) and
-how much is eight nodes to a core. Our time limit so ended it in the third round, before the VCFs were compared, and
-it left no file in `bench/results`. In the second row the VCFs were the same, and accurate.
+## Counters
 
-## Known limit
+The job's counters used to go in the record *after* the one that saved their tasks, and died with a leader in between:
+one faulty run counted 987 of 1,073 million bases. Now a commit waits one tick, in which the nodes add up the counters
+of just the tasks that it saves. Every run of 14 patients counted exactly the 7,509,602,100 bases that were simulated.
+Sending them with each claim would save that tick, but the leader would hold an entry for every unsaved batch.
 
-The report's `tasks_run` and counters fall short when a leader dies, since what it gathered after its last record dies
-with it. The second row's faulty run counted 987 of 1,073 million bases.
+`tasks_run` and the times still fall short when a leader dies. Counters can be off where another attempt beat a part of
+a batch of tiny tasks, and a reducer's are added again when its wave is.

@@ -46,6 +46,7 @@ would mean comparing two hosts' clocks.
 
 | | No faults | With faults | Ratio (goal: 1.25) |
 | --- | --- | --- | --- |
+| `--patients 18`, 2b3472b | 333.3, 330.7, 297.3 s | 369.6, 369.3, 321.6 s | 1.11, 1.12, 1.08 |
 | 14 patients, 2b3472b | 238.5, 242.9, 206.9 s | 267.1, 262.2, 221.2 s | 1.12, 1.08, 1.07 |
 | 14 patients, b028c0c, one round at a time | 233.5, 227.1, 199.8 s | 248.2, 251.7, 221.2 s | 1.06, 1.11, 1.11 |
 | 34 patients, 6ab99f3, VCFs not compared | 717.1, 719.3 s | 821.9, 822.6 s | 1.15, 1.14 |

@@ -3,6 +3,7 @@
 //! Each file is a sealed memfd of the host's command, so it is gone the moment that the command is,
 //! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
 
+mod huge_pages;
 mod memory;
 mod originals;
 #[cfg(test)]

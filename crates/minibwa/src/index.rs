@@ -64,6 +64,7 @@ impl Index {
         // SAFETY: `attach` has checked the layout. The table is aligned to a page, is only read,
         // and lives as long as the index.
         unsafe {
+            (*index.raw.bwt).align();
             (*index.raw.bwt).kmer_length = k;
             (*index.raw.bwt).kmers = table.as_ptr().cast();
         }
@@ -135,7 +136,7 @@ struct RawIndex {
     bwt: *mut RawBwt,
 }
 
-/// The start of `mb_bwt_t` of bwt.h.
+/// `mb_bwt_t` of bwt.h.
 #[repr(C)]
 struct RawBwt {
     sizes: [u64; 8],
@@ -143,6 +144,41 @@ struct RawBwt {
     counts: [u32; 256],
     kmer_length: u32,
     kmers: *const c_void,
+    sampling: u32,
+    samples: u64,
+    suffixes: *const u64,
+    mapping: *mut c_void,
+    mapping_bytes: usize,
+}
+
+impl RawBwt {
+    /// Moves its mapping to a round address. Only there can the kernel map the huge pages that a
+    /// host keeps its copy in. If that fails, it stays where it is.
+    fn align(&mut self) {
+        const HUGE_PAGE_BYTES: usize = 2 << 20;
+        let (old, bytes) = (self.mapping, self.mapping_bytes);
+        assert_eq!(old.wrapping_byte_add(48), self.data.cast_mut().cast(), "minibwa has changed");
+        // SAFETY: The new place lies within room that is reserved for it, of which the rest is never
+        // backed by memory. These three are all the pointers into the mapping.
+        unsafe {
+            let (none, private) = (libc::PROT_NONE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+            let room = libc::mmap(ptr::null_mut(), bytes + HUGE_PAGE_BYTES, none, private, -1, 0);
+            if room == libc::MAP_FAILED {
+                return;
+            }
+            let new = room.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+            if libc::mremap(old, bytes, bytes, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED, new)
+                == new
+            {
+                let moved =
+                    |at: *const u64| new.byte_add(at.addr() - old.addr()).cast_const().cast();
+                (self.mapping, self.data) = (new, moved(self.data));
+                if !self.suffixes.is_null() {
+                    self.suffixes = moved(self.suffixes);
+                }
+            }
+        }
+    }
 }
 
 unsafe extern "C" {

@@ -17,6 +17,7 @@ use rustix::{
     io::Errno,
 };
 
+use super::huge_pages;
 use crate::protocol::record::SharedFile;
 
 /// An empty copy of the right size.
@@ -25,6 +26,7 @@ pub(super) fn create(file: &SharedFile) -> Result<File> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memfd = File::from(memfd_create("logstep-shared", flags)?);
         memfd.set_len(file.stamp.bytes)?;
+        huge_pages::request(&memfd, file.stamp.bytes);
         io::Result::Ok(memfd)
     };
     create().with_context(|| format!("cannot make room in memory for {}", file.path.display()))

@@ -103,7 +103,7 @@ part was flipped 30 to 100 ms before the job completed. The guide excepts such d
 checker does not, so it can fail by chance. 22308 is on ext4 and after 2e750ed, which therefore does
 not close the gap. By hand at b6625b8, 24 of 26 damaged parts came out right; the other two were
 damaged in the last quarter of a second. No seed was run again, and the checker is unchanged.
-[The last check of the output](last-check.md) has since mended this on ext4, but not on the rig: see below.
+[The last check of the output](last-check.md) has since mended this on ext4, and later on the rig: see below.
 
 Three changed tests were judged by reading them:
 
@@ -135,8 +135,8 @@ block a process at a chosen file operation, by a preloaded library.
 
 One more, 50526, is not counted: the driver crashed while listing a folder.
 
-**Open: a wrong answer with exit status 0, on the rig** (40069, 53103). The last look trusts that a
-write moves a file's date. On MooseFS it does so late: without logstep, another host read the new
+**A wrong answer with exit status 0, on the rig** (40069, 53103; mended by 0fd6824). The last look
+trusted that a write moves a file's date. On MooseFS it does so late: without logstep, another host read the new
 bytes while the old date stood for up to 0.65 s after `fsync` and `close`. `strace` shows the leader
 getting the old date 0.17 s after such a write. With the leader held just before its seal, and one
 saved part damaged from another mount:
@@ -145,16 +145,16 @@ saved part damaged from another mount:
 | --- | --- | --- | --- | --- |
 | Wrong answers | 5 of 12 | 6 of 12 | 0 of 10 | 8 of 12 |
 
-So the window there is up to about a second, not a millisecond. The guide says that a saved part may
+So the window there was up to about a second, not a millisecond. The guide says that a saved part may
 be damaged at any moment. On ext4, no damage to a file before its last look got through.
 
 The 62 failures at the end of a job:
 
-- **Open: a stray file is published, with exit status 0** (9, such as 50321 and 50265). The staging
-  folder is listed before the report is written, and not at the last look. A `part-99999` that comes
+- **A stray file was published, with exit status 0** (9, such as 50321; mended by 0fd6824). The staging
+  folder was listed before the report is written, and not at the last look. A `part-99999` that comes
   in between changes the answer. One that comes earlier is refused by name (23), which is fair.
-- **Open: a staging folder that is deleted at the seal loses the job** (27, such as 50010 and 50200).
-  It says that the job "is finished, but its output has been removed", and to start from scratch,
+- **A staging folder that was deleted at the seal lost the job** (27, such as 50200; mended by 0fd6824,
+  at the price of a second commit: see below). It said that the job "is finished, but its output has been removed", and to start from scratch,
   though there never was an output, and in 50200 every saved part was still there. In 50310 the
   folder went during the join, the job failed, and the same command then finished it.
 - 50039: a part was deleted while the last look was held at another part. That is the known window,
@@ -179,3 +179,67 @@ Changed tests since 8c6b4ab, judged by reading. All are as strict as before; the
 
 Limits: a host's shared file had no attack of its own, only these schedules with several nodes a
 host. Inputs were changed on ext4 only. No fault was added to `check/`.
+
+## The fourth check
+
+All on da23e6d, at load averages of 30 to 280, with the third check's drivers and some new ones.
+
+| What | Seeds from | Schedules | Failed |
+| --- | --- | --- | --- |
+| `check.py` | 60000 | 260 | 1 hang |
+| The `schedules` tests, `call` and `stream` | 0 | 200 | 0 |
+| The third check's failures at the end of a job, and 50526 | 50000 | 63 | 1 wrong, 3 stopped |
+| The same attack afresh: 115 on ext4, 35 on the rig | 61000, 61500, 62000 | 150 | 1 wrong, 3 stopped |
+| One bit flipped at the end on the rig; 40069 and 53103; 15 held before the seal | 63000 | 67 | 0 |
+| 144 MB or 1,024 parts on the rig, damaged at the end | 66000, 66100, 66200 | 62 | 26 wrong |
+| Nodes of one host killed or paused while they write, or sync, their shared file; power cuts too | 64000 | 40 | 0 |
+| The output moved or removed, with late hosts waking | 65000, 65100 | 69 | 11 second commits |
+
+A stray file was refused by name 31 times, which is not counted as failing, and was never published.
+Not counted at all: 22 schedules in which the driver asked the rig for a fault that only ext4 has, and
+one rig that did not come up. To lower the load, six seeds of `check.py` and the tests' second half
+were interrupted before their verdicts, and run from the start.
+
+**Open: a hang after a short one-way cut** (60173). The job said "490 of 490 tasks; shuffling stage 1
+on 2 of 11 nodes" for two minutes after the last fault, in its first epoch. A new launch finished it.
+To repeat it, run that seed's `call` on four rig hosts of 2, 3, 3 and 3 nodes, with `--radix 2 --memory
+32MiB --threads 2 --save-every 500ms --suspect-after 2s`. At "epoch 1", `mute 0 1,2,3` for 1.5 s. That
+alone hung 4 of 10 jobs for the 40 s that they were given. With a short cut of one link after it, 12 of 58
+hung; with only that cut, none of 39. The sockets held next to nothing. The cause is not known.
+It is older than 0fd6824: at 7992d53 the one-way cut hung 2 of 10.
+
+**Open: the output is committed twice.** Its contents were right each time, but its files mostly differed:
+two parts in place of three, say. There are two ways, and neither hung.
+
+- With no fault, on the rig (65028, 65105). Every host exits 0, the user moves the output, and runs the
+  command again at once. In 16 of 17 plain trials it made the output again and exited 0. In the two seeds it
+  went back to no saved tasks, and some hosts failed with "cannot sync .../runs: No such file". After a
+  wait of 2 s, all 10 trials were refused as they should be. So we guess that a cached entry for the
+  deleted `runs` passes for saved work.
+- On ext4 too (9, such as 65010 and 65059). The leader is held just after its rename, the user takes the
+  output, and the leader is killed. The others take the seal for withdrawn, and publish again.
+
+**Wrong outputs.** None came from damage that was known to be complete before that file's last check.
+
+- 61039: a part was cut short by its staging name, 9 ms after its check. 50039: a part was deleted by that
+  name while the look was held at another, as before. The last listing does not notice a missing part.
+- Large outputs, damaged by the staging name, or through a handle opened earlier by the saved name. In 9,
+  the write began in the leader's wait of 2 s, but returned 1.0 to 3.3 s after the rename. In 17, the look
+  was held at one part, and the damaged one was checked before the write returned.
+- With the leader paused in that wait until the write had returned, all 18 came out right. Nor did damage
+  before the saved names were deleted ever get through.
+
+*Stopped* means that a staging folder deleted while it was being filled failed the job, with the cause
+(50214, 50310, 50524, 61041, 61511). The same command then finished it. So it did in 62042, on the rig,
+where an input that had been written just before the launch was said to have changed. Nobody had touched
+it since: the server seems to have moved its date late.
+
+**ca2ca4d is as strict as before about commands, and a little less so about stray processes.** In each of
+183 records, an exit moved to 10.1 s, a missing exit and a process seen at 10.1 s all fail, and an exit at
+9.9 s passes. All 183 pass the old rule too. But a process that outlives its command now counts until it
+was last seen, not until it was seen to be gone. That can hide one search of `/proc`: 0.1 s at the median
+here, 0.8 s at most. No such process was seen, and one that stays still fails `finishes`.
+
+Limits: at most four hosts. The large outputs were `stream`'s only, and their mappers were not logged.
+No fault was added to `check/`: it found the hang as it is, and the second commit needs a launch within a
+second or so of the end, which belongs in a regression test.

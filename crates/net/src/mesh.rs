@@ -13,7 +13,10 @@ use logstep_collective::{
     topology::{Radix, TooSmall, Topology},
     view::{Rank, View},
 };
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Interval, MissedTickBehavior, interval},
+};
 
 use self::{dialer::Dialer, sockets::Sockets};
 use crate::{BrokenLink, LinkError, Switchboard, frame::HEADER_BYTES};
@@ -28,6 +31,8 @@ pub struct Mesh {
     router: Router,
     dialer: Dialer,
     sockets: Sockets,
+    /// When to ask the kernel whether it has given up on a link.
+    checks: Interval,
 }
 
 impl Mesh {
@@ -43,7 +48,10 @@ impl Mesh {
     ) -> Result<Self, TooSmall> {
         let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
         let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
+        let mut checks = interval((patience / 4).max(Duration::from_millis(10)));
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
+            checks,
             router: Router::new(Arc::clone(&topology), me),
             dialer: Dialer::new(switchboard, view, me, &topology.neighbours(me), patience),
             sockets: Sockets::default(),
@@ -59,10 +67,29 @@ impl Mesh {
     /// Opens the links that the first exchange would otherwise wait for. It returns once all
     /// neighbours have called it too. Cancelling loses nothing.
     pub async fn connect(&mut self) -> Result<(), BrokenLink> {
-        while let Some((peer, link)) = self.dialer.next().await? {
-            self.sockets.insert(peer, link);
+        loop {
+            tokio::select! {
+                biased;
+                next = self.dialer.next() => match next? {
+                    Some((peer, link)) => self.sockets.insert(peer, link),
+                    None => return Ok(()),
+                },
+                _ = self.checks.tick() => self.sockets.check()?,
+            }
         }
-        Ok(())
+    }
+
+    /// Waits for a link to break between exchanges. Cancelling loses nothing.
+    ///
+    /// The last bytes that this node sent may still be on their way, and if the kernel gives up on
+    /// them, only this end is told. Their receiver would wait for ever.
+    pub async fn watch(&mut self) -> BrokenLink {
+        loop {
+            self.checks.tick().await;
+            if let Err(broken) = self.sockets.check() {
+                return broken;
+            }
+        }
     }
 
     /// Sends the blocks from `source` until it closes, and puts those for this node into `sink`,
@@ -78,7 +105,7 @@ impl Mesh {
         sink: mpsc::Sender<Vec<Block>>,
     ) -> Result<Tally, BrokenLink> {
         self.connect().await?;
-        let Self { router, sockets, .. } = self;
+        let Self { router, sockets, checks, .. } = self;
         router.begin(bytes_per_pair_hint)?;
         sockets.look_again();
         let tally = loop {
@@ -103,6 +130,7 @@ impl Mesh {
                     Some(blocks) => router.handle_blocks(blocks),
                     None => router.handle_source_end(),
                 },
+                _ = checks.tick() => sockets.check()?,
             }
         };
         while sockets.has_unsent() {

@@ -68,7 +68,12 @@ impl Steps {
         answers: UnboundedSender<Answer>,
     ) -> Result<(), BrokenLink> {
         let workshop = self.workshop.clone();
-        while let Some((step, tasks, unsaved)) = orders.recv().await {
+        loop {
+            let order = tokio::select! {
+                order = orders.recv() => order,
+                broken = mesh.watch() => return Err(broken),
+            };
+            let Some((step, tasks, unsaved)) = order else { return Ok(()) };
             let answer = match step {
                 Step::Survey { stage, keys, saved, .. } => {
                     let saved = saved
@@ -95,7 +100,6 @@ impl Steps {
             let _ = answers.send(answer.unwrap_or_else(|error| failed(&workshop.site, [error])));
             workshop.site.news.notify_one();
         }
-        Ok(())
     }
 
     async fn sketch(&mut self, tasks: RangeSet, resolution: Option<Resolution>) -> Result<Answer> {

@@ -55,6 +55,14 @@ impl Sockets {
         Ok(())
     }
 
+    /// Fails if any link has broken, even one that nothing is expected from.
+    pub fn check(&self) -> Result<(), BrokenLink> {
+        self.sockets.iter().try_for_each(|(&peer, socket)| match socket.stream.take_error() {
+            Ok(None) => Ok(()),
+            Ok(Some(error)) | Err(error) => Err(BrokenLink { peer, error: error.into() }),
+        })
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.backed_up.is_empty()
     }

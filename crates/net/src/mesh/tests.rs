@@ -125,3 +125,16 @@ async fn a_lost_neighbour_is_named() {
     let failure = survivor.exchange(0, source, sink).await.unwrap_err();
     assert_eq!((failure.peer, failure.error.timed_out()), (Rank(1), false));
 }
+
+#[tokio::test]
+async fn a_link_that_breaks_after_the_last_frame_has_been_sent_is_noticed() {
+    let mut meshes = meshes(&[1, 1], "direct", 1 << 20, Duration::from_millis(200));
+    let (mut second, mut first) = (meshes.pop().unwrap(), meshes.pop().unwrap());
+    tokio::join!(
+        trade(&mut first, 0, &[9], Duration::ZERO),
+        trade(&mut second, 1, &[9], Duration::ZERO)
+    );
+    assert!(tokio::time::timeout(Duration::from_millis(150), first.watch()).await.is_err());
+    drop(second);
+    assert_eq!(first.watch().await.peer, Rank(1));
+}

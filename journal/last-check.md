@@ -57,5 +57,10 @@ same attack then gave no wrong answer in 28. The price on a file server is one m
 and up to 2 s.
 
 That check also had a stray file published, since the folder was listed before the report was written; it
-is now listed last. And a sealed folder that was deleted passed for a removed output. While the saved work
-is still there, it now counts as withdrawn.
+is now listed last. A part that is missing from that list counts as damage.
+
+## A third: that a deleted folder can be told from a removed output
+A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was
+still there. The next check then had the output committed twice, in 11 of 69 tries: a user may take it
+before that work is deleted, and a client's cache shows the work for longer still. It is refused by name
+again. A lost job is the smaller harm, and it takes someone deleting inside the state folder.

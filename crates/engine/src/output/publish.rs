@@ -6,7 +6,6 @@
 use std::{
     collections::HashSet,
     fs,
-    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::SystemTime,
@@ -49,11 +48,6 @@ pub fn publish(
     if let Err(error) = put_in_place(state, history, sealed, checked) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
-        if is_lost(state, sealed) {
-            let sign = withdrawn(sealed);
-            fs::create_dir_all(&sign)
-                .with_context(|| format!("cannot create {}", sign.display()))?;
-        }
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         if is_withdrawn(sealed) {
             folders.sync()?;
@@ -100,11 +94,15 @@ fn put_in_place(
     files::delete_all(&parts);
     report::write(state, history, sealed)?;
     launch::check_output_is_free(output)?;
-    inspect(files, &Folder::new(staging, Arc::default()), checked)?;
-    let names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
+    let folder = Folder::new(staging, Arc::default());
+    inspect(files, &folder, checked)?;
+    let mut names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
     for entry in fs::read_dir(staging).with_context(unreadable)?.flatten() {
-        let stray = !names.contains(&*entry.file_name().to_string_lossy());
+        let stray = !names.remove(&*entry.file_name().to_string_lossy());
         ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
+    }
+    if let Some(name) = names.into_iter().next() {
+        return Err(folder.damaged(name, "it is missing").into());
     }
     fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))
 }
@@ -118,26 +116,18 @@ fn is_in_place(sealed: &Sealed) -> bool {
     files.first().is_some_and(is_there) && files.last().is_some_and(is_there) && renamed()
 }
 
-/// Whether the folder has gone, and not to the output's place. Once it has been there, the work
-/// behind it is deleted before any host exits.
-fn is_lost(state: &Path, Sealed { staging, output, .. }: &Sealed) -> bool {
-    let is_gone = |path: &Path| match fs::read_dir(parent(path)) {
-        Ok(mut names) => names.all(|name| name.is_ok_and(|name| name.path() != path)),
-        Err(error) => error.kind() == ErrorKind::NotFound,
-    };
-    is_gone(staging) && is_gone(output) && exists(&state.join("runs"))
-}
-
+/// A folder that is in neither place may have been the output, so there must not be another.
 fn check_not_removed(state: &Path, Sealed { staging, output, .. }: &Sealed) -> Result<()> {
     if exists(staging) {
         return Ok(());
     }
     launch::check_output_is_free(output)?;
     bail!(
-        "the job in {} is finished, but its output {} has been removed: \
+        "the job in {} is finished, but its output {} has been removed, or {} before it: \
          remove the state folder too, to run it again",
         state.display(),
-        output.display()
+        output.display(),
+        staging.display()
     )
 }
 

@@ -114,7 +114,12 @@ pub struct OwnedFile {
 
 /// Starts a file, or joins its other writers.
 pub fn open_to_write(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).open(path)
+    let open = || OpenOptions::new().write(true).create(true).truncate(false).open(path);
+    match open() {
+        // A client may look for the name, then ask for it, and lose to another host in between.
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => open(),
+        opened => opened,
+    }
 }
 
 impl Folder {

@@ -23,6 +23,7 @@ names a commit on main, which is often where the option that lost can still be b
 
 - [How a read crosses the first shuffle](read-format.md): the packed format, and what it loses.
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
+- [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
 
 ## Measurements

@@ -28,6 +28,11 @@ miss the goal. On the small cohort below, whose runs are as short as the sample,
 3%, 14% and 2%. We do not yet know whether the short sample is too kind, or the job slows the aligner.
 It is not page faults: a profile of one such patient on 8 nodes has 2% of its samples in the kernel.
 
+**Since the index is in [huge pages](huge-pages.md)** (dd0b7cf, on a machine whose speed drifted) the campaign is 1.09 times as fast
+as just before. The floor fell more, so the ratio rose from 1.13-1.14 to **1.15-1.17**. They also explain part of the
+doubt: the aligner alone gets huge pages from ext4's cache, and the job had none. The job's count is now 1.07 to 1.21
+times that estimate, by which we are at 1.25 to 1.41 times the floor, and still miss the goal.
+
 ## The rival and the baseline
 
 The pipeline would need about ten minutes a round for that cohort, so this one has 1 Mb, which is

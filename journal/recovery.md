@@ -31,6 +31,10 @@ but it was the epoch's own record that was late. A new MooseFS stalls once, for 
 once, and a few lines of Python without logstep bring that about. Older builds had met it in their first save, before
 the fault; why this one often meets it later we do not know. The benchmark now provokes the stall before the job starts.
 
+Someone who did not write that change checked it. On four new rigs without logstep, the first burst of `dd` took 7.5 to
+9.5 s, and the next four 0.3 to 0.6 s each, so the stall is the server's. Goals, faults, workload and clock are unchanged.
+That the missed round met this stall was not reproduced. A kill during a stall of storage is no longer timed, and waits it out.
+
 ## A campaign that keeps losing its leader
 
 `bench/recovery campaign` kills the leader's host every 30 s, and starts it again 10 s later.

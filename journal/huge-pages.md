@@ -43,7 +43,8 @@ A crowded machine gains more. With 32 nodes and 16 spinning processes on 8 cores
 
 **Getting the pages can outlast the load.** One virtual machine, which hands free memory back to its host, gave as little as
 150 MB a second, so short jobs ended with part of the index in small pages. At a load of over 100, one such job took
-over 60 s and was stopped, between runs without huge pages of 32 and 16 s. We could not repeat it. A node may have to wait for a page
+over 60 s and was stopped, between runs without huge pages of 32 and 16 s, and another took 38 s. We could not
+repeat it. A node may have to wait for a page
 that is being moved, so we cannot rule the change out.
 
 We guessed that the cost was in asking a thousand times, since each request visits every core. Asking for 128 MiB at a time

@@ -45,6 +45,7 @@ def main():
     parser.add_argument("--binary", type=Path, default=ROOT / "target/release/logstep")
     parser.add_argument("--work", type=Path, help="the folder for records; default: a new one")
     parser.add_argument("--port", type=int, default=27000, help="the first of ten ports")
+    parser.add_argument("--short-cuts", action="store_true", help="no faults but brief cuts")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="run nothing")
     options = parser.parse_args()
     if options.judge:
@@ -61,7 +62,7 @@ def main():
         folder.mkdir(parents=True)
         # A copy, so that a rebuild cannot change the program in the middle of a schedule.
         binary = Path(shutil.copy(options.binary, folder / "logstep"))
-        schedule.run(seed, binary, folder, options.port, version)
+        schedule.run(seed, binary, folder, options.port, version, options.short_cuts)
         binary.unlink()
         clean &= verdict(folder / "record.jsonl")
     return clean

@@ -237,6 +237,16 @@ def cut_for_good(job):
     sever(job, "cut", [command.host], lost, wait=lambda job: outlast(job, command))
 
 
+def cut_briefly(job):
+    """Any cut, for about `--suspect-after`: links may break, and yet no host be dropped."""
+    side = [victim(job).host]
+    peers = others(job, side)
+    lost = job.rng.choice([peers, peers, [job.rng.choice(peers)], ["fs"], [*peers, "fs"]])
+    verb = job.rng.choice(["mute", "mute", "cut"])
+    seconds = job.rng.uniform(0.5, 1.5) * job.suspect_seconds
+    sever(job, verb, *job.rng.sample([side, lost], 2), wait=lambda job: time.sleep(seconds))
+
+
 def stall_server(job):
     sever(job, "stall")
 

@@ -32,6 +32,7 @@ class Command:
         environment = {**os.environ, "LC_ALL": "C", "CHECK_COMMAND": str(self.number)}
         environment.update(CHECK_JOB=str(job.folder), HOME=str(job.home), TMPDIR=str(job.home))
         self._record.add("command", command=self.number, host=host, line=line)
+        tether, inherited = os.pipe()
         self._process = subprocess.Popen(
             line,
             cwd=job.home,
@@ -40,15 +41,24 @@ class Command:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             start_new_session=True,
+            pass_fds=[inherited],
         )
+        os.close(inherited)
         self.pid, self.running = self._process.pid, True
         threading.Thread(target=self._listen, daemon=True).start()
         threading.Thread(target=self._wait, args=[job], daemon=True).start()
+        threading.Thread(target=self._outlive, args=[tether], daemon=True).start()
 
     def _listen(self):
         for line in self._process.stderr:
             text = line.decode(errors="replace").rstrip()
             self._record.add("stderr", command=self.number, text=text)
+
+    def _outlive(self, tether):
+        """The pipe ends with the last process that inherited it, which no search can time."""
+        with open(tether, "rb") as pipe:
+            pipe.read()
+        self._record.add("last process", command=self.number)
 
     def _wait(self, job):
         status = self._process.wait()
@@ -69,6 +79,7 @@ class Job:
         self.home.mkdir()
         self.commands = []
         self.hosts = {}
+        self.suspect_seconds = None
         self.storage_lock = threading.Lock()
 
     def launch(self, beside=False):
@@ -81,7 +92,8 @@ class Job:
         common += ["--memory", f"{self.workload.memory_mib}MiB", "--threads", rng.choice([1, 2])]
         common += ["--radix", rng.choice(["auto", "2", "3", "direct"])]
         common += ["--save-every", rng.choice(["100ms", "500ms", "2s", "60s"])]
-        common += ["--suspect-after", rng.choice(["1s", "2s"]), "--start-wait", "5s"]
+        self.suspect_seconds = rng.choice([1, 2])
+        common += ["--suspect-after", f"{self.suspect_seconds}s", "--start-wait", "5s"]
         started = {
             host: self.start(host, [*common, "--host-index", host, "--nodes", rng.randint(1, 3)])
             for host in rng.sample(range(count), count)

@@ -118,12 +118,13 @@ def goes_on_without(events):
 
 
 def last_sign_of_life(events):
-    """When a launch's last command ended, or a process of it was last seen. Never, if one hung."""
+    """When a launch's last command or process ended, or one was last seen. Never, if one hung."""
     idle = first_time(events, "idle")
     launch = [event for event in events if event["t"] <= idle]
     if len(select(launch, "exit")) < len(select(launch, "command")):
         return math.inf
-    return max(event["t"] for event in launch if event["kind"] in ("exit", "lingering"))
+    signs = ("exit", "lingering", "last process")
+    return max(event["t"] for event in launch if event["kind"] in signs)
 
 
 def finished_is_finished(events):

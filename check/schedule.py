@@ -51,10 +51,12 @@ def copy_mapper_log(path, record):
         record.add("mapper " + what, t=float(moment), task=int(task), command=int(command))
 
 
-def run(seed, binary, folder, port, version):
+def run(seed, binary, folder, port, version, short_cuts=False):
     rng = random.Random(seed)
     record = Record(folder / "record.jsonl")
     place, menu = rng.choice([(sites.Disk, faults.ON_DISK), (sites.Rig, faults.ON_RIG)])
+    if short_cuts:
+        place, menu = sites.Rig, [faults.cut_briefly]
     kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
     mapper_log = folder / "mappers.log"
     mapper_log.touch()

@@ -38,7 +38,7 @@ first damage. A start is excused for a second after a save, and during a cut or 
 
 ## Findings
 
-Open at 1146046, and what came of each. Every fix has a regression test.
+What was found by 1146046, and what came of each. Every fix has a regression test.
 
 **A wrong answer, with exit status 0** (a76b2d6). A part that was damaged while its reducer still ran
 was published. The last wave's parts were thought too fresh to need checking, but a part lies on
@@ -200,15 +200,15 @@ Not counted at all: 22 schedules in which the driver asked the rig for a fault t
 one rig that did not come up. To lower the load, six seeds of `check.py` and the tests' second half
 were interrupted before their verdicts, and run from the start.
 
-**Open: a hang after a short one-way cut** (60173). The job said "490 of 490 tasks; shuffling stage 1
+**A hang after a short one-way cut** (60173; mended by 854c8a9). The job said "490 of 490 tasks; shuffling stage 1
 on 2 of 11 nodes" for two minutes after the last fault, in its first epoch. A new launch finished it.
 To repeat it, run that seed's `call` on four rig hosts of 2, 3, 3 and 3 nodes, with `--radix 2 --memory
 32MiB --threads 2 --save-every 500ms --suspect-after 2s`. At "epoch 1", `mute 0 1,2,3` for 1.5 s. That
 alone hung 4 of 10 jobs for the 40 s that they were given. With a short cut of one link after it, 12 of 58
-hung; with only that cut, none of 39. The sockets held next to nothing. The cause is not known.
+hung; with only that cut, none of 39. The sockets held next to nothing. A link had broken after its last frame was sent.
 It is older than 0fd6824: at 7992d53 the one-way cut hung 2 of 10.
 
-**Open: the output is committed twice.** Its contents were right each time, but its files mostly differed:
+**The output was committed twice** (mended by abb8149). Its contents were right each time, but its files mostly differed:
 two parts in place of three, say. There are two ways, and neither hung.
 
 - With no fault, on the rig (65028, 65105). Every host exits 0, the user moves the output, and runs the
@@ -222,7 +222,8 @@ two parts in place of three, say. There are two ways, and neither hung.
 **Wrong outputs.** None came from damage that was known to be complete before that file's last check.
 
 - 61039: a part was cut short by its staging name, 9 ms after its check. 50039: a part was deleted by that
-  name while the look was held at another, as before. The last listing does not notice a missing part.
+  name while the look was held at another, as before. The last listing did not notice a missing part
+  (abb8149 says that it now does; not tried again).
 - Large outputs, damaged by the staging name, or through a handle opened earlier by the saved name. In 9,
   the write began in the leader's wait of 2 s, but returned 1.0 to 3.3 s after the rename. In 17, the look
   was held at one part, and the damaged one was checked before the write returned.
@@ -239,7 +240,55 @@ it since: the server seems to have moved its date late.
 9.9 s passes. All 183 pass the old rule too. But a process that outlives its command now counts until it
 was last seen, not until it was seen to be gone. That can hide one search of `/proc`: 0.1 s at the median
 here, 0.8 s at most. No such process was seen, and one that stays still fails `finishes`.
+The fifth check closed this gap.
 
 Limits: at most four hosts. The large outputs were `stream`'s only, and their mappers were not logged.
 No fault was added to `check/`: it found the hang as it is, and the second commit needs a launch within a
 second or so of the end, which belongs in a regression test.
+
+## The fifth check
+
+On abb8149, and then 2782a0b, at load averages of 90 to 325. It was cut short by its finding.
+
+| What | Seeds from | abb8149 | 2782a0b | Failed |
+| --- | --- | --- | --- | --- |
+| `check.py`, with 60173 on both | 70000, 70300 | 160 | 103 | 1 wrong |
+| `check.py --short-cuts` | 73000 | | 6 | 0 |
+| Up to four cuts of 0.5 to 1.5 times `--suspect-after`, from launch to commit: 99 `call`, 88 `stream` | 71000 | 122 | 65 | 0 |
+| The fourth check's recipe for the hang | | 64 | 10 | 0 |
+| The output moved or removed: the 11 second commits on both, and 37 afresh | 65000, 72000, 72100 | 48 | 11 | 0 |
+| The output moved, and the command run again at once | | 20 | 10 | 0 |
+| The `schedules` tests: 0..50 on the first, 50..100 on the second | 0 | 100 | 100 | 0 |
+
+The driver failed 72112 for counting no rename: the leader was paused before it could log its one.
+To lower the load, and to change builds, some jobs and the tests' second half were interrupted before
+their verdicts. Those are not counted, and the half was run from the start.
+
+**Open: a wrong answer with exit status 0, when a host's command alone is killed** (70322, `stream` on the
+rig). A shared file is a link to `/proc/PID/fd/N`, and it breaks when the command is killed. That command
+took 2.7 s to exit, presumably because a thread waited for the file server, and its node worked on
+meanwhile. The mapper is a pipeline, whose first command failed for want of the file while its last
+exited 0. The empty results were saved: the output is exactly the right one less tasks 2, 3, 28 and 29,
+which are those that the node ended after the kill.
+
+To repeat it, run two loopback hosts with `--share f --map 'sleep .2; grep -vf "$LOGSTEP_SHARED/f" | cat'`.
+Hold one thread of a host's command at its exit (`PTRACE_SEIZE`, `PTRACE_O_TRACEEXIT`), and kill that
+command. In 5 of 5 trials the other host exited 0 with 16 or 17 of 24 lines, and da23e6d is no better.
+Without the hold, 38 kills on the rig gave no wrong answer, though mappers missed the file in 2.
+
+**Open, minor: exit status 0 just after the output was moved.** When the command was run again at once
+on the rig, one host of two exited 0 in 28 of 30 trials, and the other refused. Nothing was made again.
+We guess that the first had the output's name cached.
+
+**abb8149's replaced test is as strict, and the old one was wrong.** A sealed folder that has gone looks
+just like one that was published and then taken, so to make it again is to risk a second commit. The new
+test needs a refusal by name from every host and from a new launch, and no output. It does give up
+finishing that job. It does not cover a taken output itself, and the guide does not yet list a deleted
+sealed folder under "Not protected".
+
+**ca2ca4d's gap** mattered little, since a process had to end within one search of the 10 s limit. It is
+closed: each command passes on a pipe, whose end times its last process. With searches slowed to 2 s, a
+process of 10.5 s was timed at 8.8 s before, and 10.5 s now. `--short-cuts` is new too, and no seed draws
+differently without it.
+
+Limits: at most four hosts. The 2782a0b seeds are too few for a final check, which must follow the fix.

@@ -101,13 +101,11 @@ pub fn stage(
     let chores = match layout {
         Layout::Parts => chores::links(contents, dates.checked),
         Layout::Joined(name) => {
-            // So that the hosts that fill it do not race to make it.
-            folder.write_from(name.clone(), 0)?;
             unchecked.push(name.clone());
             let pack = pack()?;
             contents.insert(0, write(&pack, &header)?);
             contents.push(write(&pack, &finish.trailer)?);
-            chores::copies(name, &contents, nodes)
+            chores::copies(name, &contents, nodes, chores::STRIPE_BYTES)
         }
     };
     Ok((

@@ -14,9 +14,11 @@ use crate::{
     protocol::{orders::Chore, saved::Content},
 };
 
-/// Stretches of a joined file are whole multiples of this. Smaller ones would only have hosts
-/// queue for the file system's locks.
-const STRIPE_BYTES: u64 = 4 << 20;
+/// Stretches of a joined file are whole multiples of this, the most that a file system is known to
+/// lock as one. Two hosts that wrote within one chunk of MooseFS were held up for 30 s.
+pub const STRIPE_BYTES: u64 = 64 << 20;
+
+const BATCH_BYTES: u64 = 4 << 20;
 
 /// A name in the output for each part.
 pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<Chore> {
@@ -26,9 +28,9 @@ pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<Chore> {
 }
 
 /// At most one stretch of the joined file for each node.
-pub fn copies(name: &str, contents: &[Content], nodes: usize) -> Vec<Chore> {
+pub fn copies(name: &str, contents: &[Content], nodes: usize, stripe: u64) -> Vec<Chore> {
     let total: u64 = contents.iter().map(Content::bytes).sum();
-    let stretch = total.div_ceil(nodes as u64).next_multiple_of(STRIPE_BYTES).max(STRIPE_BYTES);
+    let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
     let mut stretches = vec![Vec::new(); total.div_ceil(stretch).max(1) as usize];
     let mut offset = 0;
     for Content { file, extents } in contents {
@@ -119,7 +121,7 @@ fn batches(sources: &[Source]) -> impl Iterator<Item = &[Source]> {
     let mut bytes = 0;
     sources.chunk_by(move |(_, extent, _), _| {
         bytes += extent.bytes;
-        let full = bytes >= STRIPE_BYTES;
+        let full = bytes >= BATCH_BYTES;
         bytes = if full { 0 } else { bytes };
         !full
     })

@@ -40,7 +40,8 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let mut parts = [3, 0, 5 << 20, 1, 6 << 20].map(|bytes| vec![0; bytes]);
     parts.iter_mut().for_each(|part| fastrand::fill(part));
     let write = |(at, part): (usize, &Vec<u8>)| write(&bench.folders.runs, &at.to_string(), part);
-    let chores = copies("joined", &parts.iter().enumerate().map(write).collect::<Vec<_>>(), 64);
+    let chores =
+        copies("joined", &parts.iter().enumerate().map(write).collect::<Vec<_>>(), 64, 4 << 20);
     assert_eq!(chores.len(), 3);
     for chore in chores.into_iter().rev() {
         verify(&bench.run(chore).unwrap(), &bench.staging.open("joined").unwrap()).unwrap();
@@ -51,7 +52,9 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
 #[test]
 fn an_empty_joined_file_is_still_made() {
     let bench = Bench::new();
-    copies("joined", &[], 4).into_iter().for_each(|chore| drop(bench.run(chore).unwrap()));
+    copies("joined", &[], 4, STRIPE_BYTES)
+        .into_iter()
+        .for_each(|chore| drop(bench.run(chore).unwrap()));
     assert!(fs::read(bench.staging.path().join("joined")).unwrap().is_empty());
 }
 
@@ -64,7 +67,7 @@ fn a_damaged_part_gets_into_no_output() {
         fs::write(folder.path().join("part"), b"s0und").unwrap();
         vec![part]
     });
-    assert!(is_damage(bench.run(copies("joined", &to_copy, 1).remove(0))));
+    assert!(is_damage(bench.run(copies("joined", &to_copy, 1, STRIPE_BYTES).remove(0))));
     assert!(is_damage(bench.run(links(to_link.clone(), UNIX_EPOCH).remove(0))));
     fs::write(out.path().join("part"), b"sound and more").unwrap();
     assert!(is_damage(bench.run(links(to_link, UNIX_EPOCH).remove(0))));

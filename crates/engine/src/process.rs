@@ -24,6 +24,12 @@ pub(crate) fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Whether a process's open files can still be reached through `/proc`. They go when it is killed,
+/// though a thread that waits for storage may keep it, and its pipes, for much longer.
+pub(crate) fn shows_its_files(pid: u32) -> bool {
+    fs::read_link(format!("/proc/{pid}/fd/2")).is_ok()
+}
+
 /// This process's children, dead or alive.
 pub(crate) fn children() -> HashSet<u32> {
     let me = std::process::id();

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     budget::Budget,
     job::{Counters, Stage},
+    process,
     protocol::{
         junction::Junction,
         local::ToHost,
@@ -139,6 +140,10 @@ impl Member<'_> {
                 Ok(())
             })?;
             let report = junction.combine(self.report(), children);
+            // A command that missed a shared file may have succeeded, with the wrong output.
+            if !process::shows_its_files(self.site.host_pid) {
+                return pending().await;
+            }
             let orders = match &mut self.leader {
                 Some(leader) => leader.decide(report),
                 None => tree.ask_parent::<Orders>(&report).await?.unwrap_or_default(),

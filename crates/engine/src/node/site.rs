@@ -25,6 +25,8 @@ use crate::{
 pub struct Site {
     pub assignment: Assignment,
     pub id: NodeId,
+    /// The process that holds the shared files.
+    pub host_pid: u32,
     pub memory_bytes: u64,
     pub budget: Budget,
     pub mapper: Mapper,
@@ -55,6 +57,7 @@ impl Site {
         let budget = Budget::new(welcome.memory_bytes, welcome.threads);
         Self {
             id: welcome.id,
+            host_pid: std::os::unix::process::parent_id(),
             memory_bytes: welcome.memory_bytes,
             budget,
             mapper: Mapper::new(budget.threads, assignment.options.suspect_after),

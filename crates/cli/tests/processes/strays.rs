@@ -4,6 +4,8 @@
 
 use std::thread::sleep;
 
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
 use crate::harness::{Host, Job, MIB, Signal, data, ms, wait_until};
 
 const TASKS: usize = 16;
@@ -69,4 +71,26 @@ fn expect_no_further_attempt(job: &Job, so_far: usize, hosts: Vec<Host>) {
     wait_until("the output appears", || job.output().exists());
     hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
     job.finish(hosts);
+}
+
+#[test]
+fn a_node_that_outlives_its_hosts_shared_files_gives_no_result() {
+    // Without its shared file this mapper gives nothing, and succeeds.
+    let map = r#"sleep 0.2; grep -vf "$LOGSTEP_SHARED/none" | cat"#;
+    let input: String = (0..40).map(|line| format!("{line}\n")).collect();
+    let job = Job::grouping(input.as_bytes());
+    let job = job.args(["--task-lines", "1", "--share", "none", "--map", map]);
+    job.write("none", "no line has this");
+    let mut hosts = job.start_hosts(&[1, 1], "--threads 2 --save-every 100ms --suspect-after 2s");
+    job.await_saved_over(0);
+
+    // As a thread that waits for storage would, this keeps the dead command's sockets open.
+    let doomed = hosts.remove(1);
+    let command = Pid::from_raw(doomed.nodes()[0].parent as i32).unwrap();
+    let command = pidfd_open(command, PidfdFlags::empty()).unwrap();
+    let held: Vec<_> =
+        (0..256).flat_map(|fd| pidfd_getfd(&command, fd, PidfdGetfdFlags::empty())).collect();
+    doomed.signal(Signal::KILL);
+    job.finish(hosts);
+    drop(held);
 }

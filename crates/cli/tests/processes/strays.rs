@@ -76,21 +76,25 @@ fn expect_no_further_attempt(job: &Job, so_far: usize, hosts: Vec<Host>) {
 #[test]
 fn a_node_that_outlives_its_hosts_shared_files_gives_no_result() {
     // Without its shared file this mapper gives nothing, and succeeds.
-    let map = r#"sleep 0.2; grep -vf "$LOGSTEP_SHARED/none" | cat"#;
+    let map = r#"[ $LOGSTEP_TASK -lt 8 ] || until [ -e go ]; do touch "held-${LOGSTEP_SHARED##*/}"; sleep 0.05; done
+sleep 0.2; grep -vf "$LOGSTEP_SHARED/none" | cat"#;
     let input: String = (0..40).map(|line| format!("{line}\n")).collect();
     let job = Job::grouping(input.as_bytes());
     let job = job.args(["--task-lines", "1", "--share", "none", "--map", map]);
     job.write("none", "no line has this");
     let mut hosts = job.start_hosts(&[1, 1], "--threads 2 --save-every 100ms --suspect-after 2s");
     job.await_saved_over(0);
+    wait_until("both hosts hold a task", || job.sh("ls").matches("held-").count() == 2);
 
     // As a thread that waits for storage would, this keeps the dead command's sockets open.
-    let doomed = hosts.remove(1);
+    let mut doomed = hosts.remove(1);
     let command = Pid::from_raw(doomed.nodes()[0].parent as i32).unwrap();
     let command = pidfd_open(command, PidfdFlags::empty()).unwrap();
     let held: Vec<_> =
         (0..256).flat_map(|fd| pidfd_getfd(&command, fd, PidfdGetfdFlags::empty())).collect();
     doomed.signal(Signal::KILL);
+    wait_until("the command is dead", || doomed.has_exited());
+    job.write("go", "");
     job.finish(hosts);
     drop(held);
 }

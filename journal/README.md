@@ -6,6 +6,7 @@ names a commit on main, which is often where the option that lost can still be b
 ## Design
 
 - [The shuffle](shuffle.md): one streaming router, how many rounds, and where direct wins.
+- [Crossing the network once](gateways.md): gateways, for hosts with many nodes.
 - [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.

@@ -1,15 +1,14 @@
 # On many machines
 
-**The run on 8,000 nodes has not been made.** The most so far is 2,403 nodes on 300 machines. The
-request for 699 more did not finish, and the 300 were lost with it, along with their logs and the
-second half of the rehearsal. The figures here, and in `bench/results/scale.json`, are copied from
-what the runs had printed. Most are of one or two runs, not three, on commits between 80f637b and
-17a9abe.
+**8,000 nodes have run, but on 125 machines of 64 nodes, not on 999 of 8.** A request to grow from 300 machines to 999
+never finished, and cost most of the machine hours that we had. Two later requests for 250 got none.
 
-The hosts were one-core virtual machines with 8 nodes each, whose links go through a tunnel on the
-same core. Their speeds differ by up to a factor of two. One MooseFS server held everything.
-`bench/scale/host` is the script, and `bench/scale/plot` draws the results. The earlier steps are in
-[simulator.md](simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
+The hosts were one-core virtual machines, whose links go through a tunnel on the same core. Their speeds differ by up to
+a factor of two. One MooseFS server held everything. `bench/scale/host` is the script, and `bench/scale/plot` draws the
+results. The earlier steps are in [simulator.md](simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
+
+Up to 300 hosts, each had 8 nodes. Those figures, and `bench/results/scale.json`, are copied from what the runs printed,
+since the logs were lost. Most are of one or two runs, on commits between 80f637b and 17a9abe.
 
 ## 16 hosts: faults
 
@@ -64,8 +63,8 @@ The second floor is 58 s of alignment, and the index at 0.8 to 1.3 Gbit/s; the l
 apart. What broke:
 
 - **Planning took 20 s**, five requests for each of 27,792 files, while every host waited. One
-  request a file made it 8 s. Only the unthrottled run has that fix. Loading the index meanwhile
-  would hide the rest.
+  request a file made it 8 s. Only the unthrottled run has that fix. It is now
+  [under 2 s](planning.md).
 - **Three healthy hosts were dropped** in the first run. See "A wrong guess" in
   [throttle.md](throttle.md).
 - With the cores as the limit, the map took 1.27x the alignment's CPU time. The FUSE client and the
@@ -92,6 +91,50 @@ It took 209 s, 1.26x the better fault-free run on 128 hosts; storage is the limi
 fault-free run on 300 was lost. No phase was saved for 110 s, because each epoch restarted the clock
 for the next wave. Work now keeps its age ([recovery.md](recovery.md)).
 
+## 8,000 nodes on 125 hosts
+
+The raw results are `bench/results/scale-many-machines.json`. Jobs had `--memory 32MiB --suspect-after 15s`, and the
+server 800 Mbit/s. With 64 nodes on a core, this is harder than 999 hosts on the cores, and easier on membership, the
+allgather and the server's connections. It shows nothing about those beyond 300 hosts.
+
+![Time against node count](../bench/results/scale-many-machines.svg)
+
+| | Goal | Measured |
+| --- | --- | --- |
+| All joined, after the last launch | 60 s | 2.1 s at most |
+| Peers | 150 | 53 at most; no healthy node dropped |
+| The index | 1.5x, served 1.05x | 24.9 s, 1.22x; 1.03x by the link's counters; one copy a host |
+| Messages at 16 B | a million | 558,250. Direct is refused: 7,999 links need 18.7 MB of 8.4 |
+| The campaign | 1.5x its floor of 126 s | 167 s, **1.33x**, or 120 million bases a second. Earlier builds: 173 and 201 s |
+| A node's memory | 80 MiB | 64 MiB at most |
+| Work goes on after 10 hosts are killed, 10 paused, 50 cut off | 30 s | 4.3, 18.8 and 18.1 s |
+| The campaign with those faults | 1.5x | 252 s, **1.51x: missed**. Earlier builds: a failure at 246 s, and 279 s |
+| Ten million tiny tasks | once each | once each, in 31.5 s, of which 7.3 s until the seal |
+
+Every finished VCF equalled the serial run's. The faults took 56% of these hosts, where they would take 7% of 999. On
+1,000 nodes of the same hosts the campaign took 143 s, 1.14x. Each figure is of one run of its build.
+
+| Bytes a pair | `auto` | Bare sockets, 64x12x11 | 64x125 | Over the better |
+| --- | --- | --- | --- | --- |
+| 16 | 0.93 s (worst of three 1.42) | 0.83 | 3.2 | 1.12 |
+| 256 | 4.8 (6.0) | 3.7 | 3.8 | 1.27 |
+| 2 KiB | 32.8 | 25.9 | 86.9 | 1.27 |
+| 16 KiB | 219 | 190 | not run | 1.15 |
+
+`auto` took [gateways](gateways.md), for which the floor has no counterpart, so the true floor may be lower. In a
+campaign the server's link counted 1.18 times the bytes that the engine read. We suppose that it resends what the throttle drops.
+
+What broke:
+
+- **32 nodes on a core aligned at half speed,** in a rehearsal on 16 hosts. See [huge-pages.md](huge-pages.md).
+- **Two hosts raced to create the VCF,** and MooseFS told the loser that it existed. That failed the first run with faults
+  at its very end. An open that fails so is now repeated.
+- **Our first cure for that cost 31 s.** With the leader creating the file, the two hosts that filled it stalled in both
+  runs, we think on the lock of one 64 MiB chunk. Now no two write within one, and the stall was gone in three runs.
+- **Hosts came back from the cut in up to nine epochs,** each costing a few seconds. Letting them in together, and dealing tasks while
+  a host is silent ([planning.md](planning.md)), are where the missed 1.5x lies. Neither is built.
+- **An output of 8,000 small parts takes 24 s after its seal,** in requests from the one leader. Not mended.
+
 ## The real campaign
 
 1 PB on 8,000 hosts of 32 cores, with links of 10 Gbit/s, storage that reads 100 GB/s, and a failure
@@ -100,18 +143,18 @@ every hour. The costs are those measured above, on simulated reads, which align 
 | Part | Measured cost | Time |
 | --- | --- | --- |
 | Reading and writing | 1.02 bytes a byte of input, at about 85% of the server's rate | **3.3 h** |
-| Mapping | 605 core-seconds a GB, times 1.27 | 50 min |
+| Mapping | 528 core-seconds a GB, times 1.27 | 44 min |
 | Shuffling | 0.55 bytes a byte, over 1.94 links | 2 min |
 | The index | 1.2x its size over the link | seconds |
 | Failures | 18 s and a wave each | under 1% |
 
 They overlap, so it is about 3.4 hours, and storage is the bottleneck. With one core a host it is
-27 hours of alignment. How far this model misses at 8,000 nodes is not known. At 128 hosts, the
-floor plus the time to plan was 9% and 13% short of the time until sealed.
+23 hours of alignment. For the campaign above, this model gives 151 s. It took 167 s on 8,000 nodes and
+143 s on 1,000, so the model was 10% short and 6% long.
 
 Two things would break first, and are not mended:
 
-- **The plan lists every FASTQ file, in one process.** Twenty million would take it over an hour and
-  several GB, and every host would hold the table. Patterns should be stamped by folder.
+- **The plan lists every FASTQ file, in one process.** Twenty million would take it some 9 GB. See
+  [planning.md](planning.md).
 - **The leader keeps an entry for each node's run in each phase,** and a new leader reads the whole
   log. A phase's record is 428 KB at 8,000 nodes, so a thousand phases want a snapshot.

@@ -124,3 +124,11 @@ With `--memory 32MiB`, 1,024 nodes connected in 0.2 s and exchanged 16 B, 256 B 
 
 **One of three launches of 2,048 nodes failed**, at a load of about 1,000, with a link reset from a node whose own fate
 went unreported. [Many nodes on one machine](many-on-one-machine.md) has the likely cause, and its cure.
+
+## A link that nobody watched
+
+The independent check hung a job with a one-way cut of 1.5 s. A node had finished its exchange with its last frames
+still unacknowledged. The kernel gave up on them and told only that node, which no longer looked at the socket, and
+the receiver waited for ever. A mesh now asks all its sockets for errors, four times in `--suspect-after`, between
+exchanges too (854c8a9). The check's recipe had hung 4 jobs of 10, and then hung none of 45. We did not try keepalives: under
+`TCP_USER_TIMEOUT`, a cut as short as their interval can break an idle link.

@@ -264,8 +264,8 @@ The driver failed 72112 for counting no rename: the leader was paused before it 
 To lower the load, and to change builds, some jobs and the tests' second half were interrupted before
 their verdicts. Those are not counted, and the half was run from the start.
 
-**Open: a wrong answer with exit status 0, when a host's command alone is killed** (70322, `stream` on the
-rig). A shared file is a link to `/proc/PID/fd/N`, and it breaks when the command is killed. That command
+**A wrong answer with exit status 0, when a host's command alone is killed** (70322, `stream` on the
+rig; mended by dc47622). A shared file is a link to `/proc/PID/fd/N`, and it breaks when the command is killed. That command
 took 2.7 s to exit, presumably because a thread waited for the file server, and its node worked on
 meanwhile. The mapper is a pipeline, whose first command failed for want of the file while its last
 exited 0. The empty results were saved: the output is exactly the right one less tasks 2, 3, 28 and 29,
@@ -278,7 +278,7 @@ Without the hold, 38 kills on the rig gave no wrong answer, though mappers misse
 
 **Open, minor: exit status 0 just after the output was moved.** When the command was run again at once
 on the rig, one host of two exited 0 in 28 of 30 trials, and the other refused. Nothing was made again.
-We guess that the first had the output's name cached.
+We guess that the first had the output's name cached. At dc47622 it still does so, in 4 of 5 trials.
 
 **abb8149's replaced test is as strict, and the old one was wrong.** A sealed folder that has gone looks
 just like one that was published and then taken, so to make it again is to risk a second commit. The new
@@ -292,3 +292,37 @@ process of 10.5 s was timed at 8.8 s before, and 10.5 s now. `--short-cuts` is n
 differently without it.
 
 Limits: at most four hosts. The 2782a0b seeds are too few for a final check, which must follow the fix.
+
+## The sixth check
+
+All on dc47622, at load averages of about 20 to 300. It found no wrong answer and no hang.
+
+| What | Seeds from | Schedules | Failed |
+| --- | --- | --- | --- |
+| `check.py`: 185 `stream` and 78 `call`, 144 of them on the rig | 80000, 80100, ... 80600 | 263 | 0 |
+| `check.py`, seed 70322, once | | 1 | 0 |
+| `check.py --short-cuts` | 81000 | 25 | 0 |
+| A command alone killed on the rig, mostly while storage is stalled or cut off | 82000, 82100 | 28 | 0 |
+| The fifth check's recipe for its wrong answer | | 10 | 0 |
+| That recipe varied: KILL, HUP, TERM or a second Ctrl-C, with one, all or none of the threads held | | 823 | 0 |
+| As an ordinary user: the command killed or paused, a node killed, a second launch | | 661 | 0 |
+
+Time ran out on 80034, 80334, 80536, 80639 and 81025, each within 13 s of its start. They are not counted.
+
+**The fix holds.** The last two rows had one to three loopback hosts of one or three nodes. The victim was
+mostly the first host, and the mapper, the combiner or the reducer read the shared file. In 358 of those jobs
+a command did miss the file, and the answer was still right. As a control, 2782a0b gave 10 wrong answers in the
+first 25 of the same schedules, through all three kinds of command.
+
+A second Ctrl-C may end with status 1, and says that unsaved work is lost. One host that was started again
+while its dead command still held the port was refused, with that cause.
+
+The promises were listed afresh, and none was new. `check/` has no rule for refusals of changed jobs, nor for
+when leases end; earlier checks tried those by hand, and this one did not.
+
+**Open, minor:** the exit status 0 just after the output was moved, above. And the guide still does not list
+a deleted sealed folder under "Not protected".
+
+Limits: at most four hosts. The last two rows were judged by output, exit status and ending only. No VCF was
+made large to test 81940d7's chunks. `$LOGSTEP_SHARED` lies on shared storage, and no outage lasted long enough
+to make a lookup there fail: a pipeline that hid such an error might still give a wrong result.

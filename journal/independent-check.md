@@ -320,9 +320,9 @@ while its dead command still held the port was refused, with that cause.
 The promises were listed afresh, and none was new. `check/` has no rule for refusals of changed jobs, nor for
 when leases end; earlier checks tried those by hand, and this one did not.
 
-**Open, minor:** the exit status 0 just after the output was moved, above. And the guide still does not list
-a deleted sealed folder under "Not protected".
+**Open, minor:** the exit status 0 just after the output was moved, above. The guide now lists a deleted
+sealed folder under "Not protected".
 
 Limits: at most four hosts. The last two rows were judged by output, exit status and ending only. No VCF was
 made large to test 81940d7's chunks. `$LOGSTEP_SHARED` lies on shared storage, and no outage lasted long enough
-to make a lookup there fail: a pipeline that hid such an error might still give a wrong result.
+to make a lookup there fail: a pipeline that hid such an error might still give a wrong result, as the guide says.

@@ -28,6 +28,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
 use crate::{
+    files,
     launcher::resources::MemoryLimit,
     parallel,
     protocol::{
@@ -97,12 +98,9 @@ impl Drop for SharedFiles {
 /// output is sealed: until then, a host that has been left out may come back and need them.
 pub(crate) fn sweep(state: &Path, living: &[Host]) {
     let living: HashSet<_> = living.iter().map(|host| host.id.to_string()).collect();
-    let is_stale = |entry: &fs::DirEntry| {
-        let name = entry.file_name();
-        name.to_string_lossy().split_once('-').is_some_and(|(host, _)| !living.contains(host))
-    };
-    let entries = fs::read_dir(state.join("hosts")).into_iter().flatten().flatten();
-    let stale: Vec<_> = entries.filter(is_stale).map(|entry| entry.path()).collect();
+    let is_stale =
+        |name: &str| name.split_once('-').is_some_and(|(host, _)| !living.contains(host));
+    let stale = files::list(&state.join("hosts"), is_stale);
     parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));
 }
 

@@ -7,9 +7,9 @@
 use std::{env, path::PathBuf};
 
 use anyhow::{Context as _, Result};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
 use logstep_engine::job::{Context, FileStamp, Node};
 use logstep_genomics::fastq::{Batch, Reader};
-use logstep_minibwa::{Aligner, Alignments, Index, InsertSize, Query};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Fits the libraries of `logstep simulate`.

@@ -13,8 +13,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
 use logstep_engine::job::Context;
-use logstep_minibwa::{Aligner, Alignments, Index, InsertSize, Query};
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::{crew::Crew, router::Router};

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 
 pub use self::pipeline::version;
 use self::pipeline::{CONTIG, Pipeline};

@@ -9,10 +9,10 @@ use std::{
     sync::OnceLock,
 };
 
+use logstep_align::Index;
 use logstep_engine::job::{
     Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, WrittenPart,
 };
-use logstep_minibwa::Index;
 
 use self::tasks::Tasks;
 use crate::{

@@ -11,8 +11,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use logstep_align::{Index, SUFFIXES, with_suffix};
 use logstep_engine::job::FileStamp;
-use logstep_minibwa::{Index, SUFFIXES, with_suffix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 

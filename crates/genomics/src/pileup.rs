@@ -9,7 +9,7 @@ mod snp;
 use std::ops::Range;
 
 use anyhow::Result;
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 
 use crate::{
     allele::Allele,

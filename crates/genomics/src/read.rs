@@ -9,7 +9,7 @@ pub mod plain;
 use std::ops::Range;
 
 use anyhow::Result;
-use logstep_minibwa::Hit;
+use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::AddAssign};
 
 use anyhow::Result;
+use logstep_align::Genome;
 use logstep_engine::job::{Table, Values};
-use logstep_minibwa::Genome;
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -6,7 +6,7 @@ pub mod tabix;
 use std::io::Write;
 
 use anyhow::Result;
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 
 pub use self::bgzf::END_OF_FILE;
 use crate::{Caller, allele::Allele, genotype::Variant};

@@ -1,6 +1,6 @@
 //! The insert size of a lane, from its first batch.
 
-use logstep_minibwa::{Alignments, InsertSize};
+use logstep_align::{Alignments, InsertSize};
 
 /// Fits any short-read library loosely. The first batch is aligned with it, and only once.
 pub const UNKNOWN: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };

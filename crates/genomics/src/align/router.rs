@@ -1,8 +1,8 @@
 //! Turns aligned reads into the pairs of the first shuffle.
 
 use anyhow::Result;
+use logstep_align::{Alignments, Genome};
 use logstep_engine::job::{Context, Emit};
-use logstep_minibwa::{Alignments, Genome};
 
 use crate::{
     Caller,

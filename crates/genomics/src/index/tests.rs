@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 use tempfile::TempDir;
 
 use super::*;

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 
 use super::{Gap, Pileup, REGION, Read};
 use crate::{

@@ -4,7 +4,7 @@
 //! is the mean quality, the strand, the gaps, the mismatches, then the matches of poor quality.
 
 use anyhow::{Context, Result};
-use logstep_minibwa::{Genome, Operation};
+use logstep_align::{Genome, Operation};
 
 use super::{Aligned, Envelope, Written, append, mean_quality};
 use crate::allele::{self, Allele, BASES};

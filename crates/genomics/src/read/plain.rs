@@ -3,7 +3,7 @@
 use std::{io::Write, ops::Range};
 
 use anyhow::Result;
-use logstep_minibwa::Operation;
+use logstep_align::Operation;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io::Write, ops::Range};
 
 use anyhow::Result;
-use logstep_minibwa::Genome;
+use logstep_align::Genome;
 use serde::{Deserialize, Serialize};
 
 use super::bgzf;

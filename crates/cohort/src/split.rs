@@ -80,7 +80,8 @@ fn read_input(options: &Options) -> Result<(Sheet, PathBuf)> {
             let files = options.fastq.iter().map(|path| Ok((path.clone(), FileStamp::of(path)?)));
             let lanes = vec![Lane { sample: 0, files: files.collect::<Result<_>>()? }];
             let names = vec![name.clone()];
-            Ok((Sheet { patients: names.clone(), samples: names, lanes }, PathBuf::new()))
+            let sexes = vec![Default::default(); names.len()];
+            Ok((Sheet { patients: names.clone(), sexes, samples: names, lanes }, PathBuf::new()))
         }
         _ => bail!("give --samples, or --sample with a name"),
     }

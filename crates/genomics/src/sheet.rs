@@ -1,6 +1,7 @@
 //! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
 
 mod pattern;
+mod phenotype;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,8 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_engine::{job::FileStamp, parallel};
 use serde::{Deserialize, Serialize};
 
-use self::pattern::Folders;
+pub use self::phenotype::Sex;
+use self::{pattern::Folders, phenotype::Phenotypes};
 
 /// A sheet whose files have all been found.
 #[derive(Debug)]
@@ -24,6 +26,8 @@ pub struct Sheet {
     pub samples: Vec<String>,
     /// Whose each sample is.
     pub patients: Vec<String>,
+    /// Each sample's sex.
+    pub sexes: Vec<Sex>,
     /// By sample, then by path, so that the order of the rows does not matter.
     pub lanes: Vec<Lane>,
 }
@@ -45,7 +49,7 @@ impl Sheet {
     }
 
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
-        let (names, rows) = read_rows(text)?;
+        let (names, sexes, rows) = read_rows(text)?;
         let (samples, patients) = names.into_iter().unzip();
         let mut found = find_lanes(&rows, folder)?;
         refuse_twins(&found, folder)?;
@@ -56,7 +60,7 @@ impl Sheet {
             files: paths.into_iter().zip(&mut stamps).collect(),
         };
         let lanes = found.into_iter().map(lane).collect();
-        Ok(Self { samples, patients, lanes })
+        Ok(Self { samples, patients, sexes, lanes })
     }
 }
 
@@ -140,7 +144,7 @@ fn files_of<'f>(found: &'f [Found]) -> impl Iterator<Item = (&'f Path, &'f Place
 /// A sample's name, and its patient's.
 type Names = (String, String);
 
-fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Row>)> {
+fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
     let mut reader =
         csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
     let header = reader.headers().context("line 1")?.clone();
@@ -155,6 +159,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Row>)> {
     let columns = [column("patient")?, column("sample")?, column("fastq_1")?, column("fastq_2")?];
 
     let (mut samples, mut rows) = (Vec::new(), Vec::new());
+    let mut phenotypes = Phenotypes::new(&header);
     let mut known: HashMap<String, (u32, Cell)> = HashMap::new();
     let mut lines = LineCounter { text, at: 0, line: 1 };
     for record in reader.records() {
@@ -187,11 +192,12 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Row>)> {
             sample.text,
             owner.text
         );
+        phenotypes.read(&record, line, *number, &sample.text)?;
         let files = [first, second].into_iter().filter(|cell| !cell.text.is_empty()).collect();
         rows.push(Row { sample: *number, files });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
-    Ok((samples, rows))
+    Ok((samples, phenotypes.into_sexes(), rows))
 }
 
 /// The CSV reader's own count stops short of the blank lines before a record.

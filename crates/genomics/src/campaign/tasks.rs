@@ -75,7 +75,8 @@ mod tests {
             Lane { sample: task as u32 / 400, files: [1, 2].map(file).into() }
         };
         let samples = vec!["a".to_owned(), "b".to_owned()];
-        let sheet = Sheet { lanes: (0..count).map(lane).collect(), patients: vec![], samples };
+        let lanes = (0..count).map(lane).collect();
+        let sheet = Sheet { lanes, patients: vec![], sexes: vec![], samples };
         let table = Tasks::encode(&sheet).unwrap();
         assert_eq!(Tasks(&table).samples().unwrap(), ["a", "b"]);
         for (task, lane) in (0..).zip(&sheet.lanes) {

@@ -112,3 +112,25 @@ fn a_long_sheet_names_its_missing_file() {
     assert!(error.starts_with("line 502, column 4 (fastq_1): cannot read"), "{error}");
     assert!(error.contains("3/500"), "{error}");
 }
+
+#[test]
+fn one_row_is_enough_to_give_a_samples_sex() {
+    let text = "patient,sample,fastq_1,fastq_2,sex\np,A,a,,NA\nq,B,b,,XX\np,A,c,,XY\nr,C,d\n";
+    let sheet = parse(&["a", "b", "c", "d"], text).unwrap();
+    assert_eq!(sheet.sexes, [Sex::Male, Sex::Female, Sex::Unknown]);
+}
+
+#[test]
+fn a_tumour_and_a_doubtful_sex_are_refused() {
+    let cases = [
+        ("p,S,a,,XX,0\np,T,b,,XX,1", "line 3, column 6 (status): status 1 marks T as a tumour"),
+        ("p,S,a,,XX,normal", "line 2, column 6 (status): the status must be 0"),
+        ("p,S,a,,male,0", "line 2, column 5 (sex): the sex must be XX, XY or NA"),
+        ("p,S,a,,XX,0\np,S,b,,XY,0", "line 3, column 5 (sex): line 2 says that S is XX, not XY"),
+    ];
+    for (rows, expected) in cases {
+        let text = format!("patient,sample,fastq_1,fastq_2,sex,status\n{rows}");
+        let error = format!("{:#}", parse(&["a", "b"], &text).unwrap_err());
+        assert!(error.starts_with(expected), "{error}");
+    }
+}

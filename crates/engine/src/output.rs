@@ -33,6 +33,8 @@ pub struct Staged {
     pub files: Vec<Content>,
     /// What the job has to say in the report.
     pub tables: Vec<Table>,
+    /// What the job finds doubtful.
+    pub warnings: Vec<String>,
     dates: Dates,
     has_parts: bool,
     /// The job's own files, and a joined one.
@@ -112,6 +114,7 @@ pub fn stage(
         Staged {
             files,
             tables: finish.tables,
+            warnings: finish.warnings,
             dates,
             has_parts: *layout == Layout::Parts,
             unchecked,

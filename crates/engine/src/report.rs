@@ -58,6 +58,8 @@ pub struct Report {
     pub timeline: Vec<Event>,
     /// What the job had to say.
     pub tables: Vec<Table>,
+    /// What the job found doubtful.
+    pub warnings: Vec<String>,
     /// What the job read. Too many for `report.json`.
     #[serde(skip)]
     pub inputs: Vec<Input>,
@@ -151,6 +153,13 @@ pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) -> Result<
     replace(&state.join("report.json"), &serde_json::to_vec_pretty(&report)?)
 }
 
+/// Tells the user what a job finds doubtful about its output.
+pub(crate) fn warn(warnings: &[String]) {
+    let lines: String = warnings.iter().map(|it| format!("logstep: warning: {it}\n")).collect();
+    // One write, so that other hosts' lines cannot come between. A closed stderr is no failure.
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), lines.as_bytes());
+}
+
 /// Puts a whole file in place.
 fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     let draft = path.with_added_extension(format!("{:x}", fastrand::u64(..)));
@@ -213,6 +222,7 @@ impl Report {
             version: env!("CARGO_PKG_VERSION"),
             settings: launch.settings,
             tables: sealed.tables.clone(),
+            warnings: sealed.warnings.clone(),
             inputs: basis.inputs,
             ..report
         })

@@ -26,7 +26,7 @@ use logstep_store::storage::sync_dir;
 use crate::{
     Assignment, ClusterOptions, Job, attempt,
     job::{Context, FileStamp, Layout, Node, Pairs, Part, Plan, Stage, TaskId, WrittenPart},
-    launch,
+    launch, report,
     shape::Shape,
 };
 
@@ -42,14 +42,16 @@ pub fn run(assignment: &Assignment) -> Result<()> {
 
     let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
         let staging = scratch.join("output");
-        serial.write(&staging)?;
+        let warnings = serial.write(&staging)?;
         launch::check_output_is_free(output)?;
         let commit = || {
             sync_dir(&staging)?;
             fs::rename(&staging, output)?;
             output.parent().map_or(Ok(()), sync_dir)
         };
-        commit().with_context(|| format!("cannot create {}", output.display()))
+        commit().with_context(|| format!("cannot create {}", output.display()))?;
+        report::warn(&warnings);
+        Ok(())
     });
     let _ = fs::remove_dir_all(&scratch);
     done
@@ -86,7 +88,8 @@ impl<'a> Serial<'a> {
         Ok(Self { job, shape: Shape::of(&plan)?, plan, node, threads })
     }
 
-    fn write(&self, staging: &Path) -> Result<()> {
+    /// Fills `staging`, and returns the job's warnings.
+    fn write(&self, staging: &Path) -> Result<Vec<String>> {
         let pairs = self.last_stage()?;
         let cx = Context::new(self.node.clone());
         let (name, header) = match &self.plan.layout {
@@ -119,7 +122,8 @@ impl<'a> Serial<'a> {
                 file.sync_all()
             })
         };
-        complete().with_context(unwritable)
+        complete().with_context(unwritable)?;
+        Ok(finish.warnings)
     }
 
     /// All pairs of the last stage, sorted.

@@ -8,13 +8,13 @@ use std::{path::PathBuf, time::Instant};
 
 use anyhow::{Context as _, Result};
 use logstep_engine::job::{Context, Emit, Job, Node, Pair, PairSource, Pairs, Stage, TaskId};
-use logstep_genomics::{Caller, Campaign};
+use logstep_genomics::{Caller, Campaign, Options};
 
 fn main() -> Result<()> {
     let mut args = std::env::args_os().skip(1).map(PathBuf::from);
     let (reference, sheet) = args.next().zip(args.next()).context("give REF.fa and SHEET.csv")?;
     let caller = args.next().map_or(Caller::Builtin, |_| Caller::Bcftools);
-    let job = Campaign::new(reference.clone(), sheet, caller);
+    let job = Campaign::new(reference.clone(), sheet, Options { caller, ..Options::default() });
     let plan = job.plan()?;
     let node = Node::new(plan.data, reference.with_file_name(""), 1, 1 << 30);
     let cx = Context::new(node.clone());

@@ -16,6 +16,7 @@ use logstep_engine::job::{
 
 use self::tasks::Tasks;
 use crate::{
+    Options,
     align::{self, Crew, Router},
     bcftools,
     evidence::Findings,
@@ -33,7 +34,7 @@ use crate::{
 pub struct Campaign {
     reference: PathBuf,
     sheet: PathBuf,
-    caller: Caller,
+    options: Options,
     index: OnceLock<Index>,
     crew: Crew,
 }
@@ -53,8 +54,8 @@ impl Campaign {
     pub const VCF: &str = "cohort.vcf.gz";
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
-    pub fn new(reference: PathBuf, sheet: PathBuf, caller: Caller) -> Self {
-        Self { reference, sheet, caller, index: OnceLock::new(), crew: Crew::default() }
+    pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
+        Self { reference, sheet, options, index: OnceLock::new(), crew: Crew::default() }
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -70,11 +71,11 @@ impl Campaign {
 
 impl Job for Campaign {
     fn settings(&self) -> Vec<Setting> {
-        vec![Setting::new("--caller", self.caller), Setting::new("the caller's version", VERSION)]
+        [self.options.settings(), vec![Setting::new("the caller's version", VERSION)]].concat()
     }
 
     fn plan(&self) -> Result<Plan> {
-        plan::make(&self.reference, &self.sheet, self.caller)
+        plan::make(&self.reference, &self.sheet, self.options.caller)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -85,13 +86,14 @@ impl Job for Campaign {
         let lane = Tasks(cx.plan_data()).lane(task)?;
         let reader = Reader::open(&sheet::folder_of(&self.sheet), &lane.files, cx)?;
         let (index, paired) = (self.index(cx)?, lane.files.len() == 2);
-        let router = Router::new(lane.sample, paired, self.caller, index.genome(), out);
+        let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
         align::Task::new(index, reader, router, cx).run(&self.crew)
     }
 
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (genome, regions) = (self.index(cx)?.genome(), self.caller.regions());
-        let (mut sieve, mut findings) = (Sieve::new(regions), Findings::new(regions.size));
+        let (genome, regions) = (self.index(cx)?.genome(), self.options.caller.regions());
+        let mut sieve = Sieve::new(regions, self.options.keep_duplicates);
+        let mut findings = Findings::new(regions.size);
         let mut pileup = Pileup::default();
         let mut owner = None;
         while let Some(mut values) = pairs.next_key()? {
@@ -102,7 +104,7 @@ impl Job for Campaign {
                 continue;
             };
             let origin = regions.span(region).start;
-            sieve.tally.covered += match self.caller {
+            sieve.tally.covered += match self.options.caller {
                 Caller::Builtin => {
                     sieve.sift(region, &mut values, |read| pileup.add(read, &mut findings))?;
                     pileup.weigh(genome, origin, &mut findings)
@@ -123,7 +125,7 @@ impl Job for Campaign {
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let samples = Tasks(cx.plan_data()).samples()?.len();
-        let mut evidence = Window::new(self.caller, samples, cx.scratch_bytes());
+        let mut evidence = Window::new(self.options.caller, samples, cx.scratch_bytes());
         let mut records = vcf::Writer::new(self.index(cx)?.genome(), &mut *out);
         let mut summary = Summary::default();
         while let Some(mut values) = pairs.next_key()? {
@@ -145,7 +147,11 @@ impl Job for Campaign {
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {
-        vcf::header(self.index(cx)?.genome(), &Tasks(cx.plan_data()).samples()?, self.caller)
+        vcf::header(
+            self.index(cx)?.genome(),
+            &Tasks(cx.plan_data()).samples()?,
+            self.options.caller,
+        )
     }
 
     fn finish(&self, parts: &[WrittenPart], cx: &Context) -> Result<Finish> {
@@ -155,11 +161,12 @@ impl Job for Campaign {
             tiles.append(its_tiles, part.offset);
             summary.merge(its_summary);
         }
-        let genome = self.index(cx)?.genome();
+        let (genome, samples) = (self.index(cx)?.genome(), Tasks(cx.plan_data()).samples()?);
         Ok(Finish {
             trailer: vcf::END_OF_FILE.to_vec(),
             files: vec![(format!("{}.tbi", Self::VCF), tiles.index(genome)?)],
-            tables: summary.tables(&Tasks(cx.plan_data()).samples()?, genome),
+            tables: summary.tables(&samples, genome),
+            warnings: summary.warnings(&samples),
         })
     }
 
@@ -189,4 +196,4 @@ impl fmt::Display for Caller {
 }
 
 /// Raise it with any change to the reads or evidence that are saved, so that old work is refused.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;

@@ -20,6 +20,7 @@ pub mod fastq;
 mod genotype;
 mod grid;
 pub mod index;
+mod options;
 mod pileup;
 mod read;
 pub mod sheet;
@@ -28,3 +29,4 @@ mod summary;
 mod vcf;
 
 pub use campaign::{Caller, Campaign};
+pub use options::Options;

@@ -52,6 +52,29 @@ impl Tally {
         }
         Ok(sum)
     }
+
+    /// The ways in which a whole sample has lost most of its reads.
+    fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.reads == 0 {
+            warnings.push("its files hold no reads".to_owned());
+        }
+        if 2 * self.mapped < self.reads {
+            warnings.push(format!(
+                "only {:.1}% of its {} reads map: check that the reference is the right one",
+                ratio(100 * self.mapped, self.reads),
+                self.reads
+            ));
+        }
+        if 2 * self.duplicates > self.sifted {
+            warnings.push(format!(
+                "{:.1}% of its mapped reads were dropped as duplicates: if they are amplicons, \
+                 use --keep-duplicates",
+                ratio(100 * self.duplicates, self.sifted)
+            ));
+        }
+        warnings
+    }
 }
 
 impl AddAssign for Tally {
@@ -116,6 +139,15 @@ impl Summary {
                 region_rows.collect(),
             ),
         ]
+    }
+
+    /// What is doubtful about each sample.
+    pub fn warnings(&self, samples: &[&str]) -> Vec<String> {
+        let each = (0..).zip(samples).flat_map(|(sample, name)| {
+            let tally = self.tallies.get(&sample).copied().unwrap_or_default();
+            tally.warnings().into_iter().map(move |warning| format!("sample {name}: {warning}"))
+        });
+        each.collect()
     }
 
     fn rank(&mut self, arrivals: u64, window: u32) {

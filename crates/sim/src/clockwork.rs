@@ -106,7 +106,7 @@ impl Shift {
         if world.nodes.stopping.contains(&self.pid) {
             Some(Record::Halt(Halt::Stopped))
         } else if world.nodes.finish {
-            let (staging, output, files, tables) = <_>::default();
+            let (staging, output, files, tables, warnings) = <_>::default();
             Some(Record::Sealed(Sealed {
                 staging,
                 output,
@@ -114,6 +114,7 @@ impl Shift {
                 progress,
                 usage,
                 tables,
+                warnings,
                 unix_ms,
             }))
         } else {

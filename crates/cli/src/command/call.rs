@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use logstep_engine::ClusterOptions;
-use logstep_genomics::{Caller, Campaign};
+use logstep_genomics::{Campaign, Options};
 
 /// Align a cohort's reads, and call its variants into one VCF
 ///
@@ -26,9 +26,8 @@ pub struct Args {
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
 
-    /// What turns reads into genotypes
-    #[arg(long, value_enum, default_value_t)]
-    caller: Caller,
+    #[command(flatten)]
+    options: Options,
 
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -40,7 +39,7 @@ const EXAMPLE: &str = "Example:
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let job = Campaign::new(self.reference, self.samples, self.caller);
+        let job = Campaign::new(self.reference, self.samples, self.options);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
 }

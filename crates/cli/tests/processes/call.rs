@@ -133,6 +133,35 @@ fn a_bad_sheet_a_stale_index_or_a_missing_caller_stops_the_job_before_it_starts(
 }
 
 #[test]
+fn samples_that_lose_most_of_their_reads_are_named_in_warnings() {
+    let (job, data) = campaign("--patients 1 --genome-size 20k");
+    job.sh(&format!(
+        "cd '{}' && for mate in 1 2; do
+             gzip -dc reads/P0001/*_R$mate.fq.gz >once
+             cat once once once >copied_$mate.fq
+             sed '2~4y/ACGT/CATG/' once >foreign_$mate.fq
+         done
+         for name in copied foreign; do
+             echo $name,$name,1,${{name}}_1.fq,${{name}}_2.fq >>samples.csv
+         done",
+        data.path().display()
+    ));
+    for options in ["--serial", "--nodes 3 --quiet", "--nodes 2 --keep-duplicates"] {
+        job.reset();
+        let exit = job.run(options);
+        exit.assert_success();
+        let times = |words: [&str; 2]| {
+            let warnings = exit.stderr.lines().filter(|it| it.starts_with("logstep: warning:"));
+            warnings.filter(|line| words.iter().all(|word| line.contains(word))).count()
+        };
+        let drops = usize::from(!options.contains("--keep-duplicates"));
+        assert_eq!(times(["copied", "--keep-duplicates"]), drops, "{}", exit.stderr);
+        assert_eq!(times(["foreign", "reads map"]), 1, "{}", exit.stderr);
+        assert_eq!(times(["P0001", "reads"]), 0, "{}", exit.stderr);
+    }
+}
+
+#[test]
 fn storage_moves_little_more_than_the_input_even_at_6x() {
     let (job, data) = campaign("--patients 4 --genome-size 1M --depth 6");
     job.finish([job.start("--nodes 4 --threads 1")]);

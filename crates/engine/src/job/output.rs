@@ -41,6 +41,9 @@ pub struct Finish {
     pub files: Vec<(String, Vec<u8>)>,
     /// What the job has to say in the report.
     pub tables: Vec<Table>,
+    /// What is doubtful about the output. Each is printed after `logstep: warning:` once the output
+    /// is in place, and kept in the report.
+    pub warnings: Vec<String>,
 }
 
 /// A table of figures for the report.

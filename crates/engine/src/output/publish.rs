@@ -104,7 +104,10 @@ fn put_in_place(
     if let Some(name) = names.into_iter().next() {
         return Err(folder.damaged(name, "it is missing").into());
     }
-    fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))
+    fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))?;
+    // Only one process's rename succeeds, so the user is told once.
+    report::warn(&sealed.warnings);
+    Ok(())
 }
 
 /// Whether the folder at the output's place is the one that was sealed.

@@ -102,6 +102,8 @@ pub struct Sealed {
     pub usage: Usage,
     /// What the job has to say in the report.
     pub tables: Vec<Table>,
+    /// What the job finds doubtful.
+    pub warnings: Vec<String>,
     /// When it was sealed, in milliseconds since 1970. For people only.
     pub unix_ms: u64,
 }

@@ -29,6 +29,10 @@ pub fn page(report: &Report) -> String {
             section("Storage", &storage(report))
         ),
     ];
+    if !report.warnings.is_empty() {
+        let items = report.warnings.iter().map(|warning| format!("<li>{}</li>", escape(warning)));
+        sections.insert(1, section("Warnings", &format!("<ul>{}</ul>", items.collect::<String>())));
+    }
     sections.extend(report.tables.iter().map(|table| section(&table.title, &tables::draw(table))));
     sections.push(section("Settings", &settings(report)));
     format!(

@@ -125,6 +125,7 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
             progress,
             usage: Usage::default(),
             tables: Vec::new(),
+            warnings: Vec::new(),
             unix_ms: 0,
         })],
     );

@@ -4,7 +4,7 @@ use std::{fmt::Write as _, fs, io::Read, ops::Range, path::PathBuf, sync::Arc};
 
 use clap::Parser;
 use logstep_engine::{Assignment, ClusterOptions, serial};
-use logstep_genomics::{Caller, Campaign, index};
+use logstep_genomics::{Caller, Campaign, Options, index};
 use tempfile::TempDir;
 
 pub const READ: usize = 100;
@@ -98,17 +98,20 @@ impl Cohort {
         #[derive(Parser)]
         struct Command {
             #[command(flatten)]
-            options: ClusterOptions,
+            campaign: Options,
+            #[command(flatten)]
+            cluster: ClusterOptions,
         }
         let sheet = self.path("samples.csv");
         fs::write(&sheet, format!("patient,sample,lane,fastq_1,fastq_2\n{}", self.rows)).unwrap();
         let _ = fs::remove_dir_all(self.path("out"));
+        let words = format!("test --serial --caller {caller} {options}");
+        let command = Command::parse_from(words.split_whitespace());
         serial::run(&Assignment {
-            job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, caller)),
+            job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, command.campaign)),
             output: self.path("out"),
             state: self.path("out.state"),
-            options: Command::parse_from(format!("test --serial {options}").split_whitespace())
-                .options,
+            options: command.cluster,
         })
         .unwrap();
 

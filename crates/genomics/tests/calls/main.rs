@@ -137,6 +137,21 @@ fn a_deep_pile_is_thinned_fairly_and_alike_on_any_threads_and_memory() {
 }
 
 #[test]
+fn amplicons_thousands_deep_are_called_if_duplicates_are_kept() {
+    let mut cohort = Cohort::new(&[3000], &[(1050, "T"), (1230, "GTCAGA")]);
+    // One chromosome's reads all come first, and its deletion makes its second mates start sooner.
+    for edits in [&[(1050, 1, "G"), (1232, 3, "")][..], &[]] {
+        let amplicon = cohort.chromosome(1000..1280, edits);
+        cohort.sequence("a", &[amplicon.as_str(); 2000]);
+    }
+    for caller in callers() {
+        let records = cohort.call(caller, "--keep-duplicates");
+        let calls: Vec<_> = records.iter().map(|record| (&*record[1], &record[9][..3])).collect();
+        assert_eq!(calls, [("1051", "0/1"), ("1232", "0/1")], "{caller}");
+    }
+}
+
+#[test]
 fn odd_reads_do_no_harm() {
     let mut cohort = Cohort::new(&[9000], &[(1500, "T")]);
     let read = |span| cohort.chromosome(span, &[(1500, 1, "G")]);

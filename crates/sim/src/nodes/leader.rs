@@ -146,9 +146,10 @@ impl Actor<'_> {
                 self.spawn_in_epoch(staging, |node, outcome| node.conclude(outcome));
             }
             Effect::Seal { files, progress } => {
-                let (staging, output, tables) =
-                    (leader.staging.clone().into(), "out".into(), vec![]);
-                let sealed = Sealed { staging, output, files, progress, usage, tables, unix_ms };
+                let (staging, output, tables, warnings) =
+                    (leader.staging.clone().into(), "out".into(), vec![], vec![]);
+                let sealed =
+                    Sealed { staging, output, files, progress, usage, tables, warnings, unix_ms };
                 self.append(Record::Sealed(sealed), Vec::new());
             }
             Effect::Halt(halt) => self.append(Record::Halt(halt), Vec::new()),

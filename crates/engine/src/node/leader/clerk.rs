@@ -185,6 +185,7 @@ impl Clerk {
             progress,
             usage,
             tables: staged.tables,
+            warnings: staged.warnings,
             unix_ms: unix_ms(),
         };
         if !self.append(&Record::Sealed(sealed.clone()))? {

@@ -1,0 +1,27 @@
+//! What the user decides about a campaign, apart from its files.
+
+use logstep_engine::job::Setting;
+
+use crate::Caller;
+
+/// The options of `logstep call` that decide its answer.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// What turns reads into genotypes
+    #[arg(long, value_enum, default_value_t)]
+    pub caller: Caller,
+
+    /// Count pairs with the same two ends as different molecules. Amplicon panels need this
+    #[arg(long)]
+    pub keep_duplicates: bool,
+}
+
+impl Options {
+    /// The options that must stay the same for a job to resume.
+    pub(crate) fn settings(&self) -> Vec<Setting> {
+        vec![
+            Setting::new("--caller", self.caller),
+            Setting::new("--keep-duplicates", self.keep_duplicates),
+        ]
+    }
+}

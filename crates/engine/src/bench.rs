@@ -91,7 +91,7 @@ impl Trial {
             xxh3_64(format!("{description} {:?}", (&options.hosts, options.port)).as_bytes());
         let state = options.state.clone().unwrap_or(format!("logstep-bench-{name:016x}").into());
         Self {
-            setting: Setting { name: "bench".into(), value: description.into() },
+            setting: Setting::new("bench", description),
             shared: shared.map(Path::to_owned),
             options: options.clone(),
             state: path::absolute(&state).unwrap_or(state),
@@ -168,7 +168,7 @@ impl Work for Trial {
             Ok(SharedFile { name: SHARED_NAME.into(), path: path::absolute(path)?, stamp })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;
-        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared })
+        Ok(Launch { id, unix_ms: 0, reducer: 0, settings, tasks: 0, shared })
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

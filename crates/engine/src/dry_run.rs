@@ -37,7 +37,7 @@ pub fn run(assignment: &Assignment) -> Result<()> {
     }
     let (plan, basis, shared) = launch::plan(assignment)?;
     let history = History::open(state, "dry-run")?;
-    let (saved, sealed) = standing(assignment, &history)?;
+    let (saved, sealed) = standing(&history)?;
     resume::check(state, &history, history.count()?, &basis)?;
     if !sealed {
         launch::check_output_is_free(output)?;
@@ -89,15 +89,13 @@ pub fn run(assignment: &Assignment) -> Result<()> {
 }
 
 /// What is saved, and whether the output is sealed.
-fn standing(assignment: &Assignment, history: &History) -> Result<(Progress, bool)> {
-    let (mut saved, mut sealed, mut launch) = (Progress::default(), false, None);
+fn standing(history: &History) -> Result<(Progress, bool)> {
+    let (mut saved, mut sealed) = (Progress::default(), false);
     history.replay(0..history.count()?, |record| match record {
-        Record::Epoch(opening) => launch = Some(opening.launch),
         Record::Phase(phase) => saved = phase.progress,
         Record::Sealed(seal) => sealed = !output::is_withdrawn(&seal),
-        Record::Halt(_) => {}
+        Record::Epoch(_) | Record::Halt(_) => {}
     })?;
-    launch.map_or(Ok(()), |launch| launch::check_settings(assignment, &launch))?;
     Ok((saved, sealed))
 }
 

@@ -71,6 +71,11 @@ pub trait Work: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Refuses to go on from the saved work of a launch, which may be running or over.
+    fn check_can_resume(&self, launch: &Launch) -> Result<()> {
+        self.check_settings(launch)
+    }
+
     /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
     fn finish(&self, _sealed: &Sealed) -> Result<bool> {
         Ok(true)

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 /// be cheap and must not touch storage.
 pub trait Job: Send + Sync + 'static {
     /// Everything apart from the input files that decides the answer. A job refuses to resume if
-    /// any of these has changed.
+    /// one that its saved work depends on has changed.
     fn settings(&self) -> Vec<Setting>;
 
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.

@@ -49,28 +49,26 @@ pub fn prepare(assignment: &Assignment) -> Result<Launch> {
         out,
     };
     shared.push(plans::write(state, id, &basis, &blueprint, &plan.data)?);
-    Ok(Launch { id, unix_ms, settings: settings(assignment), tasks: plan.tasks, shared })
+    let (settings, reducer) = (settings(assignment), basis.reducer());
+    Ok(Launch { id, unix_ms, settings, reducer, tasks: plan.tasks, shared })
 }
 
-/// Refuses a command that differs from the one that the state folder was made for.
+/// Refuses to join a launch that was started with another command.
 pub fn check_settings(assignment: &Assignment, launch: &Launch) -> Result<()> {
-    fn by_name(settings: &[Setting]) -> BTreeMap<&str, Vec<&str>> {
-        settings.iter().fold(BTreeMap::new(), |mut named, Setting { name, value }| {
-            named.entry(name).or_default().push(value);
-            named
-        })
-    }
     let ours = settings(assignment);
-    let (was, is) = (by_name(&launch.settings), by_name(&ours));
-    let show = |values: Option<&Vec<&str>>| match values {
-        Some(values) => format!("`{}`", values.join("`, `")),
-        None => "not given".to_owned(),
-    };
-    let names = was.keys().chain(is.keys().filter(|name| !was.contains_key(*name)));
-    let differences = names.filter(|name| was.get(*name) != is.get(*name)).map(|name| {
-        format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
-    });
-    resume::refuse(&assignment.state, differences.collect())
+    resume::refuse(&assignment.state, resume::changed_settings(&launch.settings, &ours, |_| true))
+}
+
+/// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
+/// too, but that ends the launch on every host, and only this host may have the wrong command.
+pub fn check_can_resume(assignment: &Assignment, launch: &Launch) -> Result<()> {
+    let ours = settings(assignment);
+    let changed = resume::changed_settings(&launch.settings, &ours, |it| !it.last_reduce_only);
+    let state = &assignment.state;
+    if changed.is_empty() || !resume::has_saved_tasks(&History::open(state, "checker")?)? {
+        return Ok(());
+    }
+    resume::refuse(state, changed)
 }
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
@@ -121,6 +119,7 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFile>)> {
     let mut plan = assignment.job.plan()?;
     let mut inputs = std::mem::take(&mut plan.inputs);
+    let settings = [settings(assignment), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
         let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
@@ -130,7 +129,7 @@ pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFi
         }
         shared.push(SharedFile { name: name.to_owned(), path, stamp });
     }
-    let basis = Basis { shape: Shape::of(&plan)?, inputs };
+    let basis = Basis { shape: Shape::of(&plan)?, settings, inputs };
     Ok((plan, basis, shared))
 }
 

@@ -25,6 +25,8 @@ pub struct Ledger {
     parts: Vec<SavedPart>,
     /// Whether the parts cover the whole last stage.
     finished: bool,
+    /// Identifies the settings that the parts were reduced with.
+    reducer: u64,
     phases: u64,
 }
 
@@ -42,7 +44,7 @@ impl Ledger {
     /// A job with nothing saved.
     pub fn new(shape: Shape) -> Self {
         let stages = shape.stages().map(|_| StageLedger::default()).collect();
-        Self { shape, stages, parts: Vec::new(), finished: false, phases: 0 }
+        Self { shape, stages, parts: Vec::new(), finished: false, reducer: 0, phases: 0 }
     }
 
     /// The job's numbering.
@@ -103,6 +105,15 @@ impl Ledger {
     pub fn files(&self) -> BTreeSet<&String> {
         let runs = self.stages.iter().flat_map(|stage| stage.deposit.files()).map(|(file, _)| file);
         runs.chain(self.parts.iter().map(|part| &part.content.file)).collect()
+    }
+
+    /// Takes the reducer of a launch. If it is a new one, the parts of the old one are dropped.
+    pub fn set_reducer(&mut self, reducer: u64) {
+        if std::mem::replace(&mut self.reducer, reducer) != reducer
+            && let Some(last) = self.shape.stages().next_back()
+        {
+            self.restart_last_stage(last);
+        }
     }
 
     /// Applies a change, and gives the files of pairs that nothing needs once it is durable.

@@ -58,6 +58,10 @@ impl Work for Assignment {
         launch::check_settings(self, launch)
     }
 
+    fn check_can_resume(&self, launch: &Launch) -> Result<()> {
+        launch::check_can_resume(self, launch)
+    }
+
     fn finish(&self, sealed: &Sealed) -> Result<bool> {
         launch::finish(self, sealed)
     }

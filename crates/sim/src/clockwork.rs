@@ -53,7 +53,14 @@ struct Shift {
 
 impl NodeSide for Clockwork {
     fn prepare(world: &mut World<Self>, _: Pid) -> Launch {
-        Launch { id: world.rng.u64(..), unix_ms: 0, settings: vec![], tasks: 1, shared: vec![] }
+        Launch {
+            id: world.rng.u64(..),
+            unix_ms: 0,
+            reducer: 0,
+            settings: vec![],
+            tasks: 1,
+            shared: vec![],
+        }
     }
 
     fn handle(world: &mut World<Self>, pid: Pid, message: ToNode) {

@@ -145,7 +145,7 @@ impl Nodes {
 impl NodeSide for Nodes {
     fn prepare(world: &mut World<Self>, _: Pid) -> Launch {
         let (id, tasks) = (world.rng.u64(..), world.nodes.job.shape.tasks().len());
-        Launch { id, unix_ms: 0, settings: vec![], tasks, shared: vec![] }
+        Launch { id, unix_ms: 0, reducer: 0, settings: vec![], tasks, shared: vec![] }
     }
 
     fn handle(world: &mut World<Self>, pid: Pid, message: ToNode) {

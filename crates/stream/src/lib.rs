@@ -53,7 +53,7 @@ impl Job for Stream {
         vec![
             command("--map", &self.map),
             command("--combine", &self.combine),
-            command("--reduce", &self.reduce),
+            command("--reduce", &self.reduce).for_last_reduce(),
             Setting::new("--task-size or --task-lines", self.task_size),
         ]
     }

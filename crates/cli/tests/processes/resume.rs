@@ -137,6 +137,40 @@ fn a_changed_command_is_refused_with_what_differs() {
 }
 
 #[test]
+fn a_corrected_mapper_just_runs_if_nothing_is_saved() {
+    let mut job = Job::grouping(b"b\na\n").args(["--map", "cta"]);
+    job.run("--nodes 2").assert_refused(&["cta"]);
+    job.set("--map", "cat");
+    job.finish([job.start("--nodes 2")]);
+}
+
+#[test]
+fn a_corrected_reducer_keeps_the_map_and_is_refused_once_the_job_is_finished() {
+    let mut job = job();
+    job.set("--reduce", "cta");
+    job.run("--nodes 2").assert_refused(&["cta"]);
+    assert_eq!(job.count("saved_tasks"), TASKS);
+    job.set("--reduce", "cat");
+    assert_resumes(&job, 3);
+
+    job.set("--reduce", "cat -u");
+    job.run("").assert_refused(&["--reduce", "cat -u"]);
+    job.assert_answer();
+}
+
+#[test]
+fn a_new_reducer_drops_the_parts_that_the_old_one_saved() {
+    const SMALL: &str = "--nodes 1 --threads 1 --memory 32MiB";
+    // The pairs take several waves. The first is reduced wrongly, and the second fails.
+    let mut job = Job::paced(&data::skewed(24 * MIB), TASKS);
+    job.set("--reduce", "mkdir first && tr a-z A-Z");
+    job.run(SMALL).assert_refused(&["mkdir first"]);
+    assert!(!job.sh("find out.state -name '*.part' -size +1k").is_empty());
+    job.set("--reduce", "cat");
+    assert_resumes(&job, 2);
+}
+
+#[test]
 fn a_changed_input_or_shared_file_is_refused_by_name() {
     let job = job().args(["--share", "table"]);
     job.write("table", "one\n");

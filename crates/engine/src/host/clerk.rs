@@ -205,7 +205,7 @@ impl Registry {
 
     fn sighting(&mut self, pulse: Option<&Pulse>) -> Result<Sighting<Opened, Ending>> {
         if let Some(opened) = self.registrar.opened() {
-            self.work.check_settings(&opened.opening.launch)?;
+            self.work.check_can_resume(&opened.opening.launch)?;
         }
         if let Some(sealed) = self.registrar.sealed()
             && !self.call(|work| work.finish(sealed))?

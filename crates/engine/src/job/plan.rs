@@ -31,6 +31,9 @@ pub struct Plan {
     pub combine: bool,
     /// What the tasks read.
     pub inputs: Vec<Input>,
+    /// Settings that can be known only by reading storage, such as the version of a script. They
+    /// are treated like [`Job::settings`](super::Job::settings).
+    pub settings: Vec<Setting>,
     /// Files that every host needs whole. Their names must differ. Storage serves each byte once.
     pub shared: Vec<PathBuf>,
     /// How the parts become the output.
@@ -57,12 +60,16 @@ pub struct Input {
 }
 
 /// An option that decides the answer.
+///
+/// It may change between launches while nothing is saved, and never once the job is finished.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setting {
     /// As the user would write it, such as `--map`.
     pub name: String,
     /// Its value.
     pub value: String,
+    /// See [`Setting::for_last_reduce`].
+    pub last_reduce_only: bool,
 }
 
 /// Tells one version of a file from another without reading it.
@@ -83,6 +90,7 @@ impl Plan {
             stages: 1,
             combine: false,
             inputs: Vec::new(),
+            settings: Vec::new(),
             shared: Vec::new(),
             layout: Layout::Parts,
             data: Vec::new(),
@@ -99,9 +107,16 @@ impl Input {
 }
 
 impl Setting {
-    /// Names a value.
+    /// A setting that all saved work depends on. The job refuses to resume with another value.
     pub fn new(name: &str, value: impl ToString) -> Self {
-        Self { name: name.to_owned(), value: value.to_string() }
+        Self { name: name.to_owned(), value: value.to_string(), last_reduce_only: false }
+    }
+
+    /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job
+    /// resumes with another value: it keeps the saved pairs, and reduces the last stage again.
+    #[must_use]
+    pub fn for_last_reduce(self) -> Self {
+        Self { last_reduce_only: true, ..self }
     }
 }
 

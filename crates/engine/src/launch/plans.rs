@@ -11,10 +11,10 @@ use anyhow::{Context, Result};
 use logstep_store::storage::sync_dir;
 use memmap2::Mmap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    job::{FileStamp, Input, Layout},
+    job::{FileStamp, Input, Layout, Setting},
     protocol::record::SharedFile,
     shape::Shape,
 };
@@ -38,6 +38,7 @@ pub struct Blueprint {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Basis {
     pub shape: Shape,
+    pub settings: Vec<Setting>,
     pub inputs: Vec<Input>,
 }
 
@@ -90,6 +91,13 @@ pub fn open_blueprint(shared_dir: &Path) -> Result<(Blueprint, PlanData)> {
 }
 
 impl Basis {
+    /// See [`Launch::reducer`](crate::protocol::record::Launch::reducer).
+    pub fn reducer(&self) -> u64 {
+        let settings = self.settings.iter().filter(|setting| setting.last_reduce_only);
+        let fields = settings.flat_map(|setting| [&setting.name, &setting.value]);
+        fields.fold(0, |digest, field| xxh3_64_with_seed(field.as_bytes(), digest))
+    }
+
     /// The size of the inputs, apart from the shared files among them.
     pub fn input_bytes(&self, shared: &[SharedFile]) -> u64 {
         let is_shared =

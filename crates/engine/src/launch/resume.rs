@@ -3,7 +3,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    path::Path,
+};
 
 use anyhow::{Result, bail};
 use logstep_store::ranges::RangeSet;
@@ -11,8 +14,9 @@ use logstep_store::ranges::RangeSet;
 use super::plans::{self, Basis};
 use crate::{
     history::History,
-    job::{Input, Stage},
+    job::{Input, Setting, Stage},
     ledger::Ledger,
+    output,
     protocol::{record::Record, saved::Change},
 };
 
@@ -33,6 +37,43 @@ pub fn check_launch(state: &Path, history: &History, records: u64, launch: u64) 
     let Some(earlier) = earlier else { return Ok(()) };
     let (old, new) = (plans::read_basis(state, earlier)?, plans::read_basis(state, launch)?);
     compare(state, history, records, &old, &new)
+}
+
+/// Describes each difference between two lists of settings, among those that are `relevant`.
+pub fn changed_settings(
+    old: &[Setting],
+    new: &[Setting],
+    relevant: impl Fn(&Setting) -> bool,
+) -> Vec<String> {
+    let [was, is] = [old, new].map(|settings| {
+        let mut named = BTreeMap::<&str, Vec<&str>>::new();
+        for setting in settings.iter().filter(|setting| relevant(setting)) {
+            named.entry(&setting.name).or_default().push(&setting.value);
+        }
+        named
+    });
+    let show = |values: Option<&Vec<&str>>| match values {
+        Some(values) => format!("`{}`", values.join("`, `")),
+        None => "not given".to_owned(),
+    };
+    let names: BTreeSet<_> = was.keys().chain(is.keys()).copied().collect();
+    names
+        .into_iter()
+        .filter(|name| was.get(name) != is.get(name))
+        .map(|name| {
+            format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
+        })
+        .collect()
+}
+
+/// Whether the log's last phase left any task saved.
+pub fn has_saved_tasks(history: &History) -> Result<bool> {
+    for position in (0..history.count()?).rev() {
+        if let Record::Phase(phase) = history.read(position)? {
+            return Ok(phase.progress.saved_tasks > 0);
+        }
+    }
+    Ok(false)
 }
 
 /// Fails unless there are no differences.
@@ -59,15 +100,32 @@ fn compare(state: &Path, history: &History, records: u64, old: &Basis, new: &Bas
     let mut ledger = Ledger::new(old.shape.clone());
     // Every record will be read under the new numbering, even those that damage has undone.
     let mut ever_saved = ledger.clone();
-    history.replay(0..records, |record| {
-        if let Record::Phase(phase) = record {
+    let mut seal = None;
+    history.replay(0..records, |record| match record {
+        Record::Epoch(opening) => {
+            seal = None;
+            ledger.set_reducer(opening.launch.reducer);
+            ever_saved.set_reducer(opening.launch.reducer);
+        }
+        Record::Phase(phase) => {
+            seal = None;
             if !matches!(phase.change, Change::Discarded(_)) {
                 ever_saved.apply(phase.change.clone());
             }
             ledger.apply(phase.change);
         }
+        Record::Sealed(sealed) => seal = Some(sealed),
+        Record::Halt(_) => {}
     })?;
-    let mut differences = changed_inputs(&old.inputs, &new.inputs, &ledger);
+    let is_sealed = seal.is_some_and(|sealed| !output::is_withdrawn(&sealed));
+    if !is_sealed {
+        ledger.set_reducer(new.reducer());
+        ever_saved.set_reducer(new.reducer());
+    }
+    let has_work = !ledger.saved_tasks().is_empty() || ledger.is_finished();
+    let binds = |setting: &Setting| is_sealed || has_work && !setting.last_reduce_only;
+    let mut differences = changed_settings(&old.settings, &new.settings, binds);
+    differences.extend(changed_inputs(&old.inputs, &new.inputs, &ledger));
     if differences.is_empty() && !is_numbered_alike(&ever_saved, new) {
         differences.push("the input is cut into other tasks or groups than it was".to_owned());
     }

@@ -48,6 +48,9 @@ pub struct Launch {
     pub unix_ms: u64,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
+    /// A digest of the settings that only the last reduce depends on. Saved parts count only while
+    /// it stays the same.
+    pub reducer: u64,
     /// The number of map tasks.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.

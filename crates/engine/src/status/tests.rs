@@ -40,7 +40,14 @@ fn epoch(epoch: u32, port: u16) -> Record {
     };
     Record::Epoch(Opening {
         view: View { epoch: Epoch(epoch), hosts: vec![host] },
-        launch: Launch { id: 9, unix_ms: 0, settings: Vec::new(), tasks: 100, shared: Vec::new() },
+        launch: Launch {
+            id: 9,
+            unix_ms: 0,
+            reducer: 0,
+            settings: Vec::new(),
+            tasks: 100,
+            shared: Vec::new(),
+        },
         missing: "h[2-3]".into(),
         unix_ms: 0,
     })

@@ -21,7 +21,8 @@ fn basis(inputs: &[(&str, &str, u64)]) -> Basis {
     };
     let inputs: Vec<_> = inputs.iter().map(input).collect();
     let groups = inputs.iter().map(|input| input.tasks.start).collect();
-    Basis { shape: Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap(), inputs }
+    let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
+    Basis { shape, settings: Vec::new(), inputs }
 }
 
 /// The refusal, if any, of new inputs after a launch on `a` and `b` has saved some changes.
@@ -36,7 +37,8 @@ fn refusal(changes: &[Change], inputs: &[(&str, &str, u64)]) -> Option<String> {
         task_bytes: 0,
     };
     plans::write(state, 7, &old, &blueprint, &[]).unwrap();
-    let launch = Launch { id: 7, unix_ms: 0, settings: vec![], tasks: 20, shared: vec![] };
+    let launch =
+        Launch { id: 7, unix_ms: 0, reducer: 0, settings: vec![], tasks: 20, shared: vec![] };
     let view = View { epoch: Epoch(1), hosts: vec![] };
     let opening = Record::Epoch(Opening { view, launch, missing: String::new(), unix_ms: 0 });
     let phase = |change: &Change| {

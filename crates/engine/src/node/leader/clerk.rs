@@ -110,10 +110,10 @@ impl Clerk {
                 Books { ledger: Ledger::new(workshop.plan.shape.clone()), records: 0 }
             }
         };
-        history.replay(books.records..self.next, |record| {
-            if let Record::Phase(phase) = record {
-                books.ledger.apply(phase.change);
-            }
+        history.replay(books.records..self.next, |record| match record {
+            Record::Epoch(opening) => books.ledger.set_reducer(opening.launch.reducer),
+            Record::Phase(phase) => drop(books.ledger.apply(phase.change)),
+            Record::Halt(_) | Record::Sealed(_) => {}
         })?;
         let ledger = books.ledger.clone();
         *lock(&self.site.books) = Some(Books { records: self.next, ..books });

@@ -58,7 +58,7 @@ fn a_long_campaign_gives_a_small_page_with_every_patient() {
 fn text_from_users_and_jobs_cannot_become_markup() {
     let attack = || "<img src=x>".to_owned();
     let mut report = long_campaign();
-    report.settings.push(Setting { name: attack(), value: attack() });
+    report.settings.push(Setting::new(&attack(), attack()));
     report.all_launches.counters.insert(attack() + "_cpu_ns", 1 << 60);
     let (columns, rows) = (vec![attack()], vec![(attack(), vec![1.0])]);
     report.tables.push(Table { title: attack(), subject: attack(), columns, rows });

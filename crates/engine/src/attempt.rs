@@ -4,7 +4,10 @@ use std::{thread, time::Duration};
 
 use anyhow::Result;
 
-use crate::job::{Context, Job, TaskId};
+use crate::{
+    job::{Context, Job, TaskId},
+    panics,
+};
 
 /// The pause before each further attempt.
 const PAUSES: [Duration; 3] =
@@ -32,6 +35,7 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
 
 /// Names a task that failed, with its input.
 pub fn task_failed(job: &dyn Job, task: TaskId, cx: &Context) -> String {
-    let input = job.describe(task, cx).map(|input| format!(" ({input})")).unwrap_or_default();
+    let input = panics::catch("describe", || Ok(job.describe(task, cx))).ok().flatten();
+    let input = input.map(|input| format!(" ({input})")).unwrap_or_default();
     format!("task {task}{input} failed")
 }

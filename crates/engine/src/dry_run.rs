@@ -49,9 +49,7 @@ pub fn run(assignment: &Assignment) -> Result<()> {
     let shared_bytes = shared.iter().map(|file| file.stamp.bytes).sum();
     let (hosts, nodes_a_host) = (host_count(options)?, options.nodes.unwrap_or(1));
     let resources = Resources::of_this_machine();
-    let memory =
-        options.memory.map_or_else(|| resources.memory.budget(nodes_a_host, shared_bytes), Ok)?;
-    let threads = options.threads.unwrap_or_else(|| resources.threads(nodes_a_host, memory));
+    let (memory, threads) = resources.node_size(options, nodes_a_host, shared_bytes)?;
     let budget = Budget::new(memory, threads);
     let topology = Topology::new(&vec![nodes_a_host; hosts], &options.radix, budget.router)?;
 

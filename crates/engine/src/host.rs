@@ -34,7 +34,8 @@ pub use child::Berth;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::{
-    ClusterOptions, launcher,
+    ClusterOptions, allocator, launcher, panics,
+    process::OrphanKiller,
     protocol::{
         local::Ending,
         record::{Halt, Launch, Sealed},
@@ -84,17 +85,26 @@ pub trait Work: Send + Sync + 'static {
 
 /// Runs this process as a host, or as `node` if a host has started it. Prints its own errors.
 pub fn run(work: impl Work, node: impl AsyncFnOnce(Berth)) -> ExitCode {
+    panics::enter_engine();
     trace_if_asked();
     let options = work.options().clone();
     let status = child::channel_to_host().and_then(|channel| match channel {
         Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
-        None => launcher::once_a_host(&options, || run_to_end(start::run(Arc::new(work)))),
+        None => launcher::once_a_host(&options, || {
+            allocator::tune(0);
+            // Without a shell there are no commands to kill.
+            let _killer = OrphanKiller::start();
+            run_to_end(start::run(Arc::new(work)))
+        }),
     });
     status.unwrap_or_else(|error| exit_status(failure(&error)))
 }
 
 fn run_to_end(process: impl Future<Output = Result<Ending>>) -> ExitCode {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .on_thread_start(panics::enter_engine)
+        .enable_all()
+        .build();
     let ending = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(process));
     exit_status(ending.unwrap_or_else(|error| failure(&error)))
 }

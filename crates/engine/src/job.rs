@@ -5,7 +5,8 @@
 //! output. A job with more than one stage has [`Job::chain`] between the two.
 //!
 //! Any call may be made twice, on any node, or be cancelled half-way. Exactly one attempt counts.
-//! If what each call emits depends on its input alone, so does the output.
+//! If what each call emits depends on its input alone, so does the output. A call that panics has
+//! failed, like one that returns an error.
 
 mod context;
 mod lease;

@@ -22,6 +22,7 @@ use crate::{
     host::unix_ms,
     job::{FileStamp, Input, Plan, Setting},
     output::{self, Fate},
+    panics,
     protocol::record::{Launch, Sealed, SharedFile},
     shape::Shape,
     shared,
@@ -117,7 +118,7 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 
 /// The job's plan, with what saved work would depend on, and its shared files.
 pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFile>)> {
-    let mut plan = assignment.job.plan()?;
+    let mut plan = panics::catch("plan", || assignment.job.plan())?;
     let mut inputs = std::mem::take(&mut plan.inputs);
     let settings = [settings(assignment), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();

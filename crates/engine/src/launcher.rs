@@ -9,6 +9,7 @@ mod rendezvous;
 pub mod resources;
 mod roster;
 mod task;
+pub mod ulimits;
 
 use std::{
     collections::HashSet,
@@ -70,8 +71,8 @@ pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Resul
     let resources = Resources::of_this_machine();
     resources.memory.check_shared(shared_bytes)?;
     let memory = resources.memory.divided(seat.hosts_on_this_machine());
-    let memory_bytes = options.memory.map_or_else(|| memory.budget(nodes, shared_bytes), Ok)?;
-    let threads = options.threads.unwrap_or_else(|| resources.threads(nodes, memory_bytes));
+    let (memory_bytes, threads) =
+        Resources { memory, ..resources }.node_size(options, nodes, shared_bytes)?;
     let Seat { roster, names, index } = seat;
     Ok(Placement { roster, names, index, nodes, threads, memory_bytes })
 }

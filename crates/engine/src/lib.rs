@@ -20,6 +20,7 @@ pub mod ledger;
 mod node;
 pub mod options;
 mod output;
+mod panics;
 pub mod parallel;
 pub mod process;
 pub mod protocol;

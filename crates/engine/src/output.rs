@@ -21,6 +21,7 @@ use writer::ContentWriter;
 use crate::{
     Job,
     job::{Context, Layout, Table, WrittenPart},
+    panics,
     protocol::{
         orders::Chore,
         saved::{Content, SavedPart},
@@ -80,7 +81,11 @@ pub fn stage(
     let dates = fs::create_dir(folder.path())
         .and_then(|()| Dates::before(folder.path()))
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
-    let header = if *layout == Layout::Parts { Vec::new() } else { job.header(cx)? };
+    let header = if *layout == Layout::Parts {
+        Vec::new()
+    } else {
+        panics::catch("header", || job.header(cx))?
+    };
     let mut offset = header.len() as u64;
     let describe = |SavedPart { content, note, .. }| {
         let (start, bytes) = (offset, content.bytes());
@@ -88,7 +93,7 @@ pub fn stage(
         (content, WrittenPart { offset: start, bytes, note })
     };
     let (mut contents, written): (Vec<_>, Vec<_>) = parts.into_iter().map(describe).unzip();
-    let finish = job.finish(&written, cx)?;
+    let finish = panics::catch("finish", || job.finish(&written, cx))?;
 
     let write = |file: &Appender, bytes: &[u8]| {
         let mut writer = ContentWriter::new(file, 1 << 20);

@@ -3,8 +3,11 @@
 //! They stay in the command's process group, so that whoever signals the group reaches them all.
 //! The price is that one family of them has to be found through `/proc`.
 
+mod orphans;
+
 use std::{collections::HashSet, fs, path::Path};
 
+pub(crate) use orphans::OrphanKiller;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// Kills a process and all its descendants. It does not reap them.
@@ -16,6 +19,7 @@ pub fn kill_tree(pid: u32) {
 
 /// Does some work, and then kills whatever its commands have left running.
 pub(crate) fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
+    let _killer = OrphanKiller::start();
     // Orphans then become our children, where they can be found.
     let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
     let inherited = children();

@@ -16,17 +16,16 @@ use std::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
-    thread,
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_store::storage::sync_dir;
 
 use crate::{
-    Assignment, ClusterOptions, Job, attempt,
+    Assignment, ClusterOptions, Job, allocator, attempt,
     job::{Context, FileStamp, Layout, Node, Pairs, Part, Plan, Stage, TaskId, WrittenPart},
-    launch, report,
+    launch, launcher::resources::Resources, panics, parallel, report,
     shape::Shape,
 };
 
@@ -81,10 +80,12 @@ impl<'a> Serial<'a> {
                 format!("cannot link {} into {}", file.display(), shared.display())
             })?;
         }
-        let cores = || thread::available_parallelism().map_or(1, usize::from);
-        let threads = options.threads.map_or_else(cores, usize::from);
+        let memory = options.memory.unwrap_or(16 << 30);
+        allocator::tune(memory);
+        let threads =
+            options.threads.unwrap_or_else(|| Resources::of_this_machine().serial_threads()).into();
         let data = std::mem::take(&mut plan.data);
-        let node = Node::new(data, shared, threads, options.memory.unwrap_or(16 << 30));
+        let node = Node::new(data, shared, threads, memory);
         Ok(Self { job, shape: Shape::of(&plan)?, plan, node, threads })
     }
 
@@ -103,7 +104,9 @@ impl<'a> Serial<'a> {
                 BufWriter::new(File::create(staging.join(name)).with_context(unwritable)?);
             file.write_all(&header).with_context(unwritable)?;
             let mut part = Part::new(&mut file);
-            self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)?;
+            panics::catch("reduce", || {
+                self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)
+            })?;
             let note = part.note;
             Ok((file, note))
         })
@@ -156,12 +159,14 @@ impl<'a> Serial<'a> {
         let cx = Context::new(self.node.clone());
         let attempt = || {
             let mut mapped = Heap::for_task(task);
-            self.job.map(TaskId(task), &mut mapped, &cx)?;
+            panics::catch("map", || self.job.map(TaskId(task), &mut mapped, &cx))?;
             if !self.plan.combine || mapped.is_empty() {
                 return Ok(mapped);
             }
             let (mapped, mut combined) = (Heap::sorted(vec![mapped]), Heap::for_task(task));
-            self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, &cx)?;
+            panics::catch("combine", || {
+                self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, &cx)
+            })?;
             Ok(combined)
         };
         attempt::retry(&cx, attempt)
@@ -173,7 +178,9 @@ impl<'a> Serial<'a> {
         attempt::retry(&cx, || {
             let mut chained = Heap::for_group(group);
             if !pairs.is_empty() {
-                self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)?;
+                panics::catch("chain", || {
+                    self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)
+                })?;
             }
             Ok(chained)
         })
@@ -202,14 +209,7 @@ impl<'a> Serial<'a> {
             }
             all
         };
-        let heaps: Result<_, _> = thread::scope(|scope| {
-            let workers: Vec<_> = (0..self.threads).map(|_| scope.spawn(worker)).collect();
-            workers.into_iter().map(|worker| worker.join()).collect()
-        });
-        match (failure.into_inner().unwrap_or_else(PoisonError::into_inner), heaps) {
-            (Some(error), _) => Err(error),
-            (None, Err(_)) => bail!("the job panicked"),
-            (None, Ok(heaps)) => Ok(heaps),
-        }
+        let heaps = parallel::each(0..self.threads, |_| worker());
+        failure.into_inner().unwrap_or_else(PoisonError::into_inner).map_or(Ok(heaps), Err)
     }
 }

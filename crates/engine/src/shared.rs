@@ -14,7 +14,6 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -66,7 +65,7 @@ impl SharedFiles {
         let (alive, dropped) = oneshot::channel();
         let work = load_and_serve(launch.shared.clone(), dir.clone(), peers, report);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        thread::Builder::new().name("allgather".into()).spawn(move || {
+        crate::panics::spawn("allgather", move || {
             runtime.block_on(async {
                 tokio::select! {
                     () = work => {}

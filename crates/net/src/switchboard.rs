@@ -14,6 +14,7 @@ use std::{
 };
 
 use logstep_collective::view::Epoch;
+use serde::{Deserialize, Serialize};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, oneshot},
@@ -34,9 +35,9 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
 /// How often to dial again after being displaced or timed out as a silent connection.
 const REDIALS: u32 = 6;
 
-/// What every process of one job knows, and nobody else.
-#[derive(Clone, Copy)]
-pub struct Secret(pub [u8; 32]);
+/// What every process of one job knows, and nobody else. It cannot be printed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Secret([u8; 32]);
 
 /// Dials and answers for one process. The port closes when the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -118,6 +119,13 @@ impl Switchboard {
         let oldest = parked.oldest.max(epoch);
         parked.oldest = oldest;
         parked.links.retain(|(label, _)| is_current(label, oldest));
+    }
+}
+
+impl Secret {
+    /// Takes random bytes.
+    pub const fn new(bytes: [u8; 32]) -> Self {
+        Self(bytes)
     }
 }
 

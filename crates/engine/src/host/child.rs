@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_net::{Secret, Switchboard, identity};
+use logstep_net::{Switchboard, identity};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     net::{UnixStream, unix::OwnedWriteHalf},
@@ -91,7 +91,7 @@ pub(super) async fn run(
         process::die_with_family()
     });
 
-    let listening = listen(welcome.address, identity(welcome.id), Secret(welcome.secret)).await;
+    let listening = listen(welcome.address, identity(welcome.id), welcome.secret).await;
     match listening.with_context(|| format!("a node on {} cannot start", welcome.host_name)) {
         Ok(switchboard) => {
             let _ = to_host.send(ToHost::Listening(switchboard.port()));

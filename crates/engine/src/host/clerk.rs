@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     launcher::Placement,
+    panics,
     protocol::{
         local::{Ending, uptime},
         pulse::Pulse,
@@ -231,7 +232,7 @@ fn serve<T: Send + 'static>(
     queue: mpsc::Receiver<T>,
     handle: impl FnMut(T) + Send + 'static,
 ) -> io::Result<()> {
-    thread::Builder::new().name(name.into()).spawn(|| queue.into_iter().for_each(handle)).map(drop)
+    panics::spawn(name, || queue.into_iter().for_each(handle))
 }
 
 /// Runs a blocking call on a thread that nobody will wait for at exit.
@@ -239,6 +240,9 @@ pub(super) fn detached<T: Send + 'static>(
     call: impl FnOnce() -> T + Send + 'static,
 ) -> oneshot::Receiver<T> {
     let (result, receiver) = oneshot::channel();
-    thread::spawn(|| drop(result.send(call())));
+    thread::spawn(|| {
+        panics::enter_engine();
+        drop(result.send(call()));
+    });
     receiver
 }

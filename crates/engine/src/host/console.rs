@@ -6,7 +6,6 @@ use std::{
     collections::VecDeque,
     io::{self, IsTerminal, Write},
     sync::mpsc,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -14,7 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::oneshot;
 
 use super::clerk::LAST_WAIT;
-use crate::protocol::progress::Progress;
+use crate::{panics, protocol::progress::Progress};
 
 /// A log gets its first line of progress soon, and then fewer and fewer.
 const FIRST_GAP: Duration = Duration::from_secs(2);
@@ -48,7 +47,7 @@ impl Console {
         let mut screen =
             Screen { bar: None, last_line: Instant::now(), gap: FIRST_GAP, history: [].into() };
         let show = move || queue.into_iter().for_each(|note| screen.show(note));
-        thread::Builder::new().name("console".into()).spawn(show)?;
+        panics::spawn("console", show)?;
         Ok(Self { notes, quiet })
     }
 

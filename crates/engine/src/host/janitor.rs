@@ -25,7 +25,7 @@ use super::{
     event_loop::{Event, Events},
     nodes::NodeEvent,
 };
-use crate::process;
+use crate::{panics, process};
 
 /// How long to wait for killed processes. One that hangs in a file call may take longer.
 const LAST_WAIT: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ impl Janitor {
         let (chores, queue) = mpsc::channel();
         let inherited = process::children();
         let children = Children { nodes: HashMap::new(), inherited, truce, events };
-        thread::Builder::new().name("janitor".into()).spawn(move || children.serve(&queue))?;
+        panics::spawn("janitor", move || children.serve(&queue))?;
         Ok(Self(chores))
     }
 

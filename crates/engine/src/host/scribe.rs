@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::pipe::{self, Frame};
-use crate::protocol::local::{Favour, Passage, Ticket, ToNode};
+use crate::{panics, protocol::local::{Favour, Passage, Ticket, ToNode}};
 
 /// A share waits this long for each host, so all together sync at most 500 times a second.
 const WAIT_A_HOST: Duration = Duration::from_millis(2);
@@ -97,6 +97,7 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Company)>) {
             let shares: Vec<_> = shares.extract_if(.., |share| share.path == path).collect();
             // A thread each time, so that a file which hangs holds up no other.
             thread::spawn(move || {
+                panics::enter_engine();
                 let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
                 let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
                 shares.iter().for_each(|share| share.asker.answer(answer.map(|()| 0)));

@@ -60,7 +60,7 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
     file.read_exact(&mut secret).with_context(|| {
         format!("cannot read the job's secret {name}: remove it, and a new one will be made")
     })?;
-    Ok(Secret(secret))
+    Ok(Secret::new(secret))
 }
 
 /// The file gets its name only when it is whole, and only if the name is free.
@@ -88,7 +88,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let state = dir.path().join("state");
         let secrets: Vec<_> = std::thread::scope(|scope| {
-            let hosts: Vec<_> = (0..8).map(|_| scope.spawn(|| obtain(&state).unwrap().0)).collect();
+            let hosts: Vec<_> = (0..8)
+                .map(|_| scope.spawn(|| postcard::to_stdvec(&obtain(&state).unwrap()).unwrap()))
+                .collect();
             hosts.into_iter().map(|host| host.join().unwrap()).collect()
         });
         assert!(secrets.iter().all(|secret| *secret == secrets[0]));

@@ -33,7 +33,7 @@ use super::{
 use crate::{
     files,
     launcher::{self, Placement},
-    process,
+    panics, process,
     protocol::{
         local::{Ending, Welcome},
         record::Halt,
@@ -107,7 +107,7 @@ async fn take_part(
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
         host_name: placement.host_name().to_owned(),
-        secret: secret.0,
+        secret,
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
     };
@@ -155,7 +155,7 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
     let placement = launcher::place(work.options(), work.state(), work.shared_bytes())?;
     registry.learn_names(&placement);
     let secret = if work.is_benchmark() && placement.roster.len() == 1 {
-        Secret(secret::random()?)
+        Secret::new(secret::random()?)
     } else {
         secret::obtain(work.state())?
     };
@@ -165,7 +165,7 @@ fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Fin
 /// Says what a slow call to storage waits for, since there is no console yet.
 fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
     let (_calling, ended) = mpsc::channel::<()>();
-    std::thread::spawn(move || {
+    let _ = panics::spawn("delay", move || {
         if ended.recv_timeout(SILENT_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
             eprintln!("logstep: waiting for the file system to answer");
         }

@@ -4,8 +4,8 @@ use std::{env, fs, num::NonZero, path::Path, thread};
 
 use anyhow::{Result, ensure};
 
-use super::task::Task;
-use crate::options::format_size;
+use super::{task::Task, ulimits::Ulimits};
+use crate::options::{ClusterOptions, format_size};
 
 const MIB: u64 = 1 << 20;
 
@@ -46,8 +46,34 @@ impl Resources {
         Self { cores, memory: MemoryLimit::of_this_machine() }
     }
 
+    /// The budget and the worker threads of each of `nodes`: as the options say, or else as many as
+    /// fit.
+    pub fn node_size(
+        &self,
+        options: &ClusterOptions,
+        nodes: u32,
+        shared_bytes: u64,
+    ) -> Result<(u64, u16)> {
+        let limits = Ulimits::current();
+        let max_budget = limits.max_budget(shared_bytes, options.threads);
+        let budget = match options.memory {
+            Some(budget) => budget,
+            None => self.memory.budget(nodes, shared_bytes)?.min(max_budget),
+        };
+        let fitting = self.threads(nodes, budget.min(max_budget)).min(limits.max_threads(nodes));
+        let threads = options.threads.unwrap_or(fitting);
+        limits.check(nodes, threads, budget, shared_bytes)?;
+        Ok((budget, threads))
+    }
+
+    /// The default number of threads of the serial run.
+    pub fn serial_threads(&self) -> u16 {
+        let limits = Ulimits::current();
+        self.threads(1, limits.max_budget(0, None)).min(limits.max_threads(1))
+    }
+
     /// The default number of worker threads for each of `nodes`.
-    pub fn threads(&self, nodes: u32, budget_bytes: u64) -> u16 {
+    fn threads(&self, nodes: u32, budget_bytes: u64) -> u16 {
         let threads = (self.cores as u64 / u64::from(nodes)).min(budget_bytes / THREAD_BYTES);
         threads.clamp(1, u16::MAX.into()) as u16
     }

@@ -2,7 +2,6 @@
 
 use std::{
     sync::{Arc, Condvar, Mutex, PoisonError},
-    thread,
     time::{Duration, Instant},
 };
 
@@ -17,6 +16,7 @@ use crate::{
     attempt,
     director::desk::{BATCH_TIME, Batch, Desk},
     job::{Context, Counters, Lease, Pairs, Stage, TaskId},
+    panics,
     protocol::usage::add_counters,
     shape,
 };
@@ -82,10 +82,7 @@ impl Mapper {
 pub fn start_workers(workshop: &Arc<Workshop>) -> Result<()> {
     for _ in 0..workshop.site.budget.threads {
         let workshop = workshop.clone();
-        let thread = thread::Builder::new().name("map".to_owned());
-        thread
-            .spawn(move || Worker::new(&workshop).run())
-            .context("cannot start a worker thread")?;
+        panics::spawn("map", move || Worker::new(&workshop).run())?;
     }
     Ok(())
 }
@@ -185,20 +182,21 @@ fn run_task(
         shape.has_prefix(Stage::FIRST).then(|| shape::prefix(shape.group_of(task))),
     );
     if !workshop.plan.combine {
-        return job.map(TaskId(task), out, cx).and_then(|()| out.check());
+        return panics::catch("map", || job.map(TaskId(task), out, cx)).and_then(|()| out.check());
     }
     // The combiner sees all of one task's pairs and no other's, so its result depends on the input
     // alone, even if it rounds.
     let mut mapped = Collector::new(workshop, cx, sorter);
     mapped.begin_task(task, None);
-    job.map(TaskId(task), &mut mapped, cx).and_then(|()| mapped.check())?;
+    panics::catch("map", || job.map(TaskId(task), &mut mapped, cx))
+        .and_then(|()| mapped.check())?;
     let mut mapped = mapped.finish(&task.into())?;
     let limits = workshop.site.budget.merge_limits(workshop.site.budget.threads);
     workshop.bound_fan_in(&mut mapped.pieces, &KeyRange::ALL, limits)?;
     let mut feed =
         Feed::open(&mapped.pieces, KeyRange::ALL, false, limits, workshop, cx)?.for_combiner();
     let combined = feed.next_group().and_then(|any| match any {
-        Some(_) => job.combine(&mut Pairs::new(&mut feed), out, cx),
+        Some(_) => panics::catch("combine", || job.combine(&mut Pairs::new(&mut feed), out, cx)),
         None => Ok(()),
     });
     feed.conclude(combined).and_then(|()| out.check())

@@ -15,7 +15,7 @@ use crate::{
     files::Own,
     job::{Context, Layout, Pairs, Part, Stage},
     output::writer::ContentWriter,
-    parallel,
+    panics, parallel,
     protocol::{orders::Phase, report::Answer, saved::SavedPart, usage::Usage},
 };
 
@@ -115,7 +115,8 @@ impl Reduction<'_> {
         let (mut out, mut groups) = (Collector::new(self.workshop, cx, &mut sorter), Vec::new());
         while let Some(group) = feed.next_group()? {
             out.begin_group(group);
-            self.workshop.job().chain(stage, &mut Pairs::new(feed), &mut out, cx)?;
+            let job = self.workshop.job();
+            panics::catch("chain", || job.chain(stage, &mut Pairs::new(feed), &mut out, cx))?;
             groups.push(group..group + 1);
         }
         out.check()?;
@@ -153,7 +154,8 @@ impl Reduction<'_> {
         let mut writer =
             ContentWriter::new(file, self.workshop.site.budget.sorter.clamp(1 << 16, 1 << 20));
         let mut part = Part::new(&mut writer);
-        self.workshop.job().reduce(&mut Pairs::new(feed), &mut part, cx)?;
+        let job = self.workshop.job();
+        panics::catch("reduce", || job.reduce(&mut Pairs::new(feed), &mut part, cx))?;
         let note = part.note;
         Ok(SavedPart { place, note, content: writer.finish()? })
     }

@@ -1,6 +1,6 @@
 //! What a node needs to work on pairs: the job, its plan and its folders.
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_collective::view::Epoch;
@@ -9,7 +9,11 @@ use logstep_store::{
     run::{Appender, Error, KeyRange, Merge, MergeLimits, Piece, Run},
 };
 
-use super::{mapper, pack::Pack, site::Site};
+use super::{
+    mapper,
+    pack::Pack,
+    site::{Site, blocking},
+};
 use crate::{
     Job,
     files::{self, Folders, Own},
@@ -38,11 +42,11 @@ pub enum Durability {
 impl Workshop {
     /// Reads the plan and starts the map workers.
     pub fn open_in_background(site: Arc<Site>, loaded: Loaded) {
-        thread::spawn(move || {
+        drop(blocking(move || {
             if let Err(error) = Self::open(&site, loaded) {
                 site.fail(&error);
             }
-        });
+        }));
     }
 
     pub fn job(&self) -> &dyn Job {

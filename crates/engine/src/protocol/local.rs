@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::view::{Epoch, NodeId};
+use logstep_net::Secret;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub struct Welcome {
     /// The machine's name, for error messages.
     pub host_name: String,
     /// The job's secret.
-    pub secret: [u8; 32],
+    pub secret: Secret,
     /// Worker threads.
     pub threads: u16,
     /// Its memory budget.
@@ -159,4 +160,24 @@ pub enum Ending {
 /// A clock that a host shares with its nodes, and that runs on while the machine is suspended.
 pub fn uptime() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_collective::view::HostId;
+
+    use super::*;
+
+    #[test]
+    fn a_welcome_does_not_show_the_secret() {
+        let welcome = Welcome {
+            id: NodeId { host: HostId(1), serial: 0 },
+            address: ([127, 0, 0, 1], 0).into(),
+            host_name: String::new(),
+            secret: Secret::new([213; 32]),
+            threads: 1,
+            memory_bytes: 0,
+        };
+        assert!(!format!("{welcome:?}").contains("213"));
+    }
 }

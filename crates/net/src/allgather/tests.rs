@@ -56,7 +56,7 @@ struct Cluster {
 impl Cluster {
     fn new(hosts: u64, sizes: &[usize]) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
-        let bind = |me| Switchboard::bind(address, me, Secret([7; 32])).unwrap();
+        let bind = |me| Switchboard::bind(address, me, Secret::new([7; 32])).unwrap();
         let views = watch::Sender::new(Arc::new(View { epoch: Epoch(0), hosts: Vec::new() }));
         Self {
             originals: Originals::new(sizes),

@@ -10,7 +10,7 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
         let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 0).into());
         let nodes = (0..nodes).map(|serial| {
             let me = identity(NodeId { host: id, serial });
-            switchboards.push(Switchboard::bind(address, me, Secret([1; 32])).unwrap());
+            switchboards.push(Switchboard::bind(address, me, Secret::new([1; 32])).unwrap());
             Node { serial, port: switchboards.last().unwrap().port() }
         });
         Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }

@@ -5,7 +5,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::*;
 use crate::frame::FrameError;
 
-const SECRET: Secret = Secret([7; 32]);
+const SECRET: Secret = Secret::new([7; 32]);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 fn bind(me: u64, secret: Secret) -> Switchboard {
@@ -55,7 +55,7 @@ async fn an_oversized_frame_is_refused() {
 
 #[tokio::test]
 async fn another_job_and_another_process_are_told_apart() {
-    let (ours, theirs, target) = (bind(1, SECRET), bind(1, Secret([8; 32])), bind(2, SECRET));
+    let (ours, theirs, target) = (bind(1, SECRET), bind(1, Secret::new([8; 32])), bind(2, SECRET));
     let dialled = theirs.dial(target.address, None, label(1), PATIENCE).await;
     assert!(matches!(dialled, Err(LinkError::Stranger)));
     let dialled = ours.dial(target.address, Some(3), label(1), PATIENCE).await;

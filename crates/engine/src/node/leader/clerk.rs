@@ -1,6 +1,6 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use logstep_collective::view::View;
@@ -14,7 +14,7 @@ use crate::{
     launch::resume,
     ledger::Ledger,
     node::{
-        site::{Site, lock},
+        site::{Site, blocking, lock},
         workshop::Workshop,
     },
     output::{self, Fate, Staged, Staging},
@@ -120,7 +120,7 @@ impl Clerk {
 
         let (folders, opening) = (workshop.folders.clone(), self.opening.clone());
         let saved = ledger.files().into_iter().cloned().collect();
-        thread::spawn(move || folders.sweep(&opening.view, &saved));
+        drop(blocking(move || folders.sweep(&opening.view, &saved)));
         Ok(ledger)
     }
 
@@ -144,7 +144,7 @@ impl Clerk {
             books.records = self.next;
         }
         if !superseded.is_empty() {
-            thread::spawn(move || folders.delete(&superseded));
+            drop(blocking(move || folders.delete(&superseded)));
         }
         Ok(Some(Outcome::Committed))
     }

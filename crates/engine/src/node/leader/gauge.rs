@@ -9,7 +9,7 @@ use std::{
 
 use logstep_store::storage::knock;
 
-use crate::{director::CONGESTED, node::site::lock};
+use crate::{director::CONGESTED, node::site::lock, panics};
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -27,7 +27,8 @@ impl Gauge {
     pub fn start(dir: PathBuf) -> Self {
         let readings = Arc::new(Mutex::new(Readings::default()));
         let weak = Arc::downgrade(&readings);
-        thread::spawn(move || {
+        // Without the thread there are no readings, and the throttle keeps its first guess.
+        let _ = panics::spawn("gauge", move || {
             while let Some(readings) = weak.upgrade() {
                 let asked = Instant::now();
                 lock(&readings).asked = Some(asked);

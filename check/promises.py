@@ -77,9 +77,9 @@ def saved_stays_saved(events):
 
 
 def saved_tasks_rest(events):
-    """When N tasks are called saved, N tasks have ended that never start again, bar damage.
+    """When N tasks are called saved, N tasks have ended that are never dealt again, bar damage.
 
-    A host that was paused or cut off at that moment cannot know, and may start what it was dealt.
+    A host that was paused or cut off may start what it had been dealt, until it hears the news.
     """
     if select(events, "job")[0]["workload"] != "Stream":
         return
@@ -87,10 +87,18 @@ def saved_tasks_rest(events):
     starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
     ends, absences = select(events, "mapper end"), select(events, "absence")
 
+    def back_in_touch(command, away):
+        """When the fault ended or, if the host was left out meanwhile, when it said so."""
+        lines = select(events, "stderr", command=command)
+        told = [line["t"] for line in lines if "went on without this host" in line["text"]]
+        soon = [when for when in told if away["t"] < when < away["t"] + AT_ONCE_SECONDS]
+        return min(soon, default=away["t"])
+
     def informed(start, when):
         return start["t"] > when + START_LAG_SECONDS and not any(
             start["command"] in away["commands"]
-            and away["since"] < start["t"] < away["t"] + START_LAG_SECONDS
+            and away["since"] < start["t"]
+            and start["t"] < back_in_touch(start["command"], away) + START_LAG_SECONDS
             for away in absences
         )
 

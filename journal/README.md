@@ -32,7 +32,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [The baseline](baseline.md): the first commit that ran a campaign.
 - [The campaign](campaign.md): against its floor, and against bwa + samtools + bcftools.
 - [Grouping, and tiny tasks](grouping.md): the engine alone, against MR-MPI and Spark.
-- [Leases](leases.md): why a node that has been left out starts no saved task.
+- [Leases](leases.md): a promise stricter than anyone needed, what it cost, and its removal.
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.
 - [Many nodes on one machine](many-on-one-machine.md): 2,048 processes and then 8,000, and what broke.
 - [Many machines](scale.md): the same questions across a network.

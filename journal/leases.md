@@ -1,6 +1,12 @@
-# No saved task is run again
+# Leases, and why they were removed
 
-Code: `director/lease.rs` and `director/tenure.rs` in `crates/engine`, since f0f894c.
+**Leases are gone.** They were added in f0f894c, and 1202b75 still has them, in `director/lease.rs` and `director/tenure.rs`.
+They kept a promise that we had made stricter than anyone needed: that no saved task is ever *started* again. The promise is
+now that no saved task is *dealt* again, and that exactly one attempt counts. The epoch's fence keeps that by itself.
+
+The stricter promise was expensive. A lease could be renewed only by a tick that every node had answered, so one silent host
+stopped task starts everywhere: from 67 a second to 1 on eight hosts. It delayed the first save after a kill by 0.7 s or more.
+And it could never be kept in full, as the last section admits. The rest of this page describes the design as it was.
 
 ## The problem
 A node that has been left out may not know it, and still has tasks in its queue, or failed ones to retry. Its attempts

@@ -16,8 +16,6 @@ mod crew;
 mod cuts;
 mod dealer;
 pub mod desk;
-mod lease;
-mod tenure;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -27,9 +25,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 pub use crew::Crew;
 use dealer::Dealer;
-use lease::Lessor;
 use logstep_store::ranges::RangeSet;
-pub use tenure::Tenure;
 pub use throttle::CONGESTED;
 use throttle::Throttle;
 use wave::{Next, Wave};
@@ -42,7 +38,7 @@ use crate::{
         progress::Progress,
         record::Halt,
         report::{Answer, Demand, Report},
-        saved::{Change, Content, Deposit, SavedPart},
+        saved::{Change, Content, SavedPart},
     },
 };
 
@@ -69,10 +65,6 @@ pub struct Director {
     announced: Progress,
     dealer: Dealer,
     throttle: Throttle,
-    lessor: Lessor,
-    has_tenure: bool,
-    /// While they do, nothing is written to the log.
-    old_leases_run: bool,
     /// The tasks being saved, and the answers so far.
     save: Option<(RangeSet, Answer)>,
     /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
@@ -159,9 +151,6 @@ impl Director {
             announced: Progress::default(),
             dealer,
             throttle: Throttle::new(0),
-            lessor: Lessor::default(),
-            has_tenure: true,
-            old_leases_run: false,
             save: None,
             save_is_void: false,
             work: Work::Nothing,
@@ -192,11 +181,6 @@ impl Director {
         self.throttle.handle_delay(delay, now);
     }
 
-    /// Takes whether the leader's [`Tenure`] holds.
-    pub fn handle_tenure(&mut self, holds: bool) {
-        self.has_tenure = holds;
-    }
-
     /// Takes the sum of all nodes' reports.
     pub fn handle_report(&mut self, mut report: Report, now: Duration) {
         // What nodes have lost may be in a save that is still being committed, ahead of the repair.
@@ -206,7 +190,6 @@ impl Director {
         report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.crew.set_slow(&report.claims.slow);
-        self.old_leases_run = report.claims.old_leases_run;
         let at_work = report.claims.outstanding > 0;
         self.dealer.handle_claims(report.claims, now);
         if report.stop {
@@ -229,18 +212,16 @@ impl Director {
         if self.is_settled() && !forgetting {
             self.start_work(now);
             self.start_save(now);
-            self.regain_tenure();
         }
         let relief_due = matches!(&self.work, Work::Wave(wave) if wave.frees_memory());
         let mut deal = self.dealer.poll_deal(self.ending.is_some());
         (deal.pace.relief_due, deal.pace.slow_excused) = (relief_due, self.crew.has_slow());
-        deal.pace.grant = self.lessor.poll_grant(!self.has_tenure, now);
         Orders { deal, commands: mem::take(&mut self.commands) }
     }
 
     /// Gives the next thing to do on storage, unless the last one is still under way.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        if self.awaiting_outcome || self.old_leases_run {
+        if self.awaiting_outcome {
             return None;
         }
         let effect = match self.changes.pop_front() {
@@ -346,15 +327,6 @@ impl Director {
             self.commands.push(Command::Save(self.phase.advance()));
         } else if let Some(halt) = self.ending.clone() {
             self.halt(halt);
-        }
-    }
-
-    /// Any record will do, so it saves no tasks. Only tasks need it.
-    fn regain_tenure(&mut self) {
-        let is_mapping = || !self.dealer.done().covers(&self.ledger.shape().tasks());
-        if !self.has_tenure && self.changes.is_empty() && self.ending.is_none() && is_mapping() {
-            let (tasks, deposit) = (RangeSet::default(), Deposit::default());
-            self.changes.push_back(Change::Mapped { tasks, deposit });
         }
     }
 

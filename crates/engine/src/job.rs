@@ -9,7 +9,6 @@
 //! failed, like one that returns an error.
 
 mod context;
-mod lease;
 mod output;
 mod pairs;
 mod plan;
@@ -18,7 +17,6 @@ use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
 pub use context::{Context, Counters, LargePair, Node};
-pub use lease::Lease;
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 pub(crate) use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};

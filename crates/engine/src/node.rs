@@ -56,7 +56,6 @@ pub async fn run(assignment: Assignment, berth: Berth) {
             }
             Some(ToNode::Loaded(loaded)) => Workshop::open_in_background(site.clone(), loaded),
             Some(ToNode::Stop) => site.request_stop(),
-            Some(ToNode::Wrote(write)) => site.handle_write(write),
             Some(ToNode::Answer { ticket, answer }) => site.favours.handle_answer(ticket, answer),
             None => return,
         }

@@ -25,7 +25,9 @@ use logstep_store::storage::sync_dir;
 use crate::{
     Assignment, ClusterOptions, Job, allocator, attempt,
     job::{Context, FileStamp, Layout, Node, Pairs, Part, Plan, Stage, TaskId, WrittenPart},
-    launch, launcher::resources::Resources, panics, parallel, report,
+    launch,
+    launcher::resources::Resources,
+    panics, parallel, report,
     shape::Shape,
 };
 

@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use anyhow::Result;
 use logstep_collective::{
     membership::{Action, Config, Local, Membership, Message, Reply, Roster, Seat, Sighting},
-    view::{Epoch, Host, HostId, Node, View},
+    view::{Host, HostId, Node, View},
 };
 use logstep_engine::{
     host::registrar::{Next, Opened, Registrar},
     protocol::{
-        local::{Ending, ToHost, ToNode, Write},
+        local::{Ending, ToHost, ToNode},
         pulse::Pulse,
         record::{Halt, Launch, Opening},
     },
@@ -68,8 +68,6 @@ pub struct HostProcess<N> {
     membership: Option<Membership<Opened, Ending>>,
     /// Taken while it runs an errand.
     registrar: Option<Registrar<Mount>>,
-    /// The latest epoch that it has proposed, and when it first did.
-    proposed: (Epoch, Duration),
     timer: Option<Duration>,
     next_serial: u32,
     starting_nodes: u32,
@@ -130,7 +128,6 @@ impl<N: NodeSide> World<N> {
             links: BTreeMap::new(),
             membership: None,
             registrar: None,
-            proposed: Default::default(),
             timer: None,
             next_serial: 0,
             starting_nodes: 0,
@@ -255,9 +252,6 @@ impl<N: NodeSide> World<N> {
             }
             Action::Propose(view) => {
                 self.trace(format_args!("machine {machine} proposes {}", describe(&view)));
-                if view.epoch > self.hosts[pid].proposed.0 {
-                    self.hosts[pid].proposed = (view.epoch, self.now());
-                }
                 self.visit_log(pid, Some(view), move |w, seen| w.reply(pid, Reply::Looked(seen)));
             }
             Action::Enter(opened) => self.enter(pid, opened),
@@ -289,15 +283,11 @@ impl<N: NodeSide> World<N> {
         self.see_opened(&opened);
         let host = &mut self.hosts[pid];
         (host.entered, host.log_len) = (Some(opened), position + 1);
-        let (leads, began) = (opening.view.hosts[0].id == host.id, host.proposed.1);
-        if leads {
+        if opening.view.hosts[0].id == host.id {
             self.trace(format_args!("the leader enters {}", describe(&opening.view)));
             self.write_pulses(pid, position, 0);
         }
         N::handle(self, pid, ToNode::Epoch { opening, position });
-        if leads {
-            N::handle(self, pid, ToNode::Wrote(Write::Record { began }));
-        }
         if self.hosts[pid].stopping {
             N::handle(self, pid, ToNode::Stop);
         }
@@ -320,11 +310,8 @@ impl<N: NodeSide> World<N> {
             suspect_after: self.setup.suspect_after,
             unix_ms: 0,
         };
-        let (mount, began) = (self.mount(pid), self.now());
-        self.spawn(pid, async move { mount.write_pulse(pulse).await }, move |world, written| {
-            if written.is_ok() {
-                N::handle(world, pid, ToNode::Wrote(Write::Pulse { began }));
-            }
+        let mount = self.mount(pid);
+        self.spawn(pid, async move { mount.write_pulse(pulse).await }, move |world, _| {
             let next = move |world: &mut Self| world.write_pulses(pid, position, beat + 1);
             world.after_on(pid, Pulse::PERIOD, next);
         });

@@ -29,7 +29,7 @@ use logstep_collective::{
     view::{Epoch, NodeId},
 };
 use logstep_engine::{
-    director::{Tenure, desk::Desk},
+    director::desk::Desk,
     files::{self, Own},
     protocol::{
         local::ToNode,
@@ -80,10 +80,6 @@ pub enum Plant {
     SentTwice,
     /// The sweep forgets that members may be holding spills.
     EagerSweep,
-    /// A new epoch saves without waiting for the old one's leases.
-    EagerSave,
-    /// A leader renews leases however long it has been away.
-    EndlessTenure,
 }
 
 /// What outlives epochs.
@@ -91,7 +87,6 @@ struct Node {
     id: NodeId,
     pid: Pid,
     desk: Desk,
-    tenure: Tenure,
     holdings: Holdings,
     /// The running batches, each with its attempt.
     batches: Vec<u64>,
@@ -165,12 +160,6 @@ impl NodeSide for Nodes {
                 let Nodes { all, by_id, .. } = &mut world.nodes;
                 ids.iter().filter_map(|id| by_id.get(id)).for_each(|&at| all[at].stop = true);
             }
-            ToNode::Wrote(write) => {
-                let (now, Nodes { all, by_id, .. }) = (world.now(), &mut world.nodes);
-                if let Some(&first) = ids.iter().find_map(|id| by_id.get(id)) {
-                    all[first].tenure.handle_write(write, now);
-                }
-            }
             ToNode::Loaded(_) | ToNode::Answer { .. } => {}
         }
     }
@@ -185,8 +174,7 @@ impl World<Nodes> {
             None => all.push(Node {
                 id,
                 pid,
-                desk: Desk::new(self.setup.threads.into(), self.setup.suspect_after),
-                tenure: Tenure::new(self.setup.suspect_after),
+                desk: Desk::new(self.setup.threads.into()),
                 holdings: Holdings::default(),
                 batches: Vec::new(),
                 files_made: 0,

@@ -34,24 +34,11 @@ fn every_pair_comes_out_once_whatever_fails() {
 }
 
 #[test]
-fn a_node_that_was_left_out_starts_no_saved_task() {
+fn with_nodes_left_out_no_saved_task_is_dealt_again_and_one_attempt_counts() {
     on_all_cores(0..200, |seed| {
         let outcome = Campaign::with_strays(seed, false).run();
         Some(outcome.unwrap_or_else(|e| panic!("seed {seed}: {e:#}")))
     });
-}
-
-#[test]
-fn a_save_under_old_leases_and_a_lease_without_tenure_are_caught() {
-    for plant in [Plant::EagerSave, Plant::EndlessTenure] {
-        let is_caught = |seed| {
-            let mut campaign = Campaign::with_strays(seed, false);
-            campaign.world.plant(plant);
-            campaign.run().is_err_and(|e| format!("{e:#}").contains("run again"))
-        };
-        let any_of = |seeds| !on_all_cores(seeds, |seed| is_caught(seed).then_some(())).is_empty();
-        assert!((0..20).any(|at| any_of(100 * at..100 * (at + 1))), "no seed caught {plant:?}");
-    }
 }
 
 #[test]

@@ -5,7 +5,6 @@
 
 use std::{
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
-    mem,
     process::{Child, Command, ExitStatus},
     time::Duration,
 };
@@ -28,11 +27,6 @@ const PIPE_BYTES: usize = 256 << 10;
 const STDERR_KEPT_BYTES: usize = 2 << 10;
 /// How late a cancellation or an exit may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
-
-/// Goes before a mapper: the shell says that it is up, and waits for a line in reply. Starting it
-/// closes its copies of the node's files, which on a network file system waits for the server. So
-/// only afterwards can we tell whether the task is still wanted.
-const GATE: &str = "echo; read -r _ || exit; ";
 
 /// A command that is yet to start.
 pub struct Shell<'a> {
@@ -74,18 +68,13 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
         let mut command = Command::new("sh");
-        let gate = if self.task.is_some() { GATE } else { "" };
-        command
-            .arg("-c")
-            .arg([gate, self.script].concat())
-            .env("LOGSTEP_SHARED", self.cx.shared_dir());
+        command.arg("-c").arg(self.script).env("LOGSTEP_SHARED", self.cx.shared_dir());
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
             None => command.env_remove("LOGSTEP_TASK"),
         };
         Ok(Running {
             child: command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?,
-            at_gate: !gate.is_empty(),
             exited: false,
             stdin: Some(stdin),
             stdout: Some(stdout),
@@ -104,7 +93,6 @@ struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
     child: Child,
-    at_gate: bool,
     exited: bool,
     stdin: Option<PipeWriter>,
     stdout: Option<PipeReader>,
@@ -117,7 +105,6 @@ struct Running<'a> {
 
 impl Running<'_> {
     fn feed(&mut self, mut bytes: &[u8]) -> Result<()> {
-        self.open_gate()?;
         while let Some(stdin) = &mut self.stdin
             && !bytes.is_empty()
         {
@@ -135,7 +122,6 @@ impl Running<'_> {
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.open_gate()?;
         self.stdin = None;
         while !self.is_done() {
             self.turn()?;
@@ -145,24 +131,6 @@ impl Running<'_> {
 
     fn is_done(&self) -> bool {
         self.exited && self.stdout.is_none()
-    }
-
-    /// Lets the script begin. A shell that could not parse it is gone, and its status will say so.
-    fn open_gate(&mut self) -> Result<()> {
-        if !mem::take(&mut self.at_gate) {
-            return Ok(());
-        }
-        let timeout = Timespec::try_from(LONGEST_WAIT)?;
-        while read(&mut self.stdout, &mut [0])?.is_empty()
-            && let Some(stdout) = &self.stdout
-        {
-            // If this fails, the next read will too.
-            let _ = poll(&mut [PollFd::new(stdout, PollFlags::IN)], Some(&timeout));
-            self.read_stderr()?;
-            ensure!(!self.shell.cx.is_cancelled(), "cancelled");
-        }
-        self.shell.cx.confirm_wanted()?;
-        self.feed(b"\n")
     }
 
     /// Waits a short while for something to happen, and deals with it.

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use logstep_engine::job::{Lease, Node};
+use logstep_engine::job::Node;
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -217,18 +217,4 @@ fn wait_until(condition: impl Fn() -> bool) {
         assert!(start.elapsed() < Duration::from_secs(60), "waited in vain");
         thread::sleep(Duration::from_millis(5));
     }
-}
-
-#[test]
-fn a_mapper_whose_shell_comes_up_after_the_lease_has_ended_never_begins() {
-    let mut fixture = Fixture::one_task(b"line\n", Some("touch begun"));
-    fixture.cx = fixture.cx.under(Lease::new(Instant::now()).into());
-    thread::scope(|scope| {
-        let call =
-            scope.spawn(|| fixture.job.map(TaskId(0), &mut Collected::default(), &fixture.cx));
-        thread::sleep(Duration::from_millis(200));
-        fixture.cx.cancel();
-        assert!(call.join().unwrap().is_err());
-    });
-    assert!(!fixture.dir.path().join("begun").exists());
 }

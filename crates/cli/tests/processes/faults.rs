@@ -226,8 +226,9 @@ fn the_same_job_started_twice_commits_once() {
 }
 
 #[test]
-fn a_failed_task_is_not_tried_again_by_a_node_that_is_out_of_touch() {
-    let map = "echo >>ran; until [ -e fail ]; do sleep 0.1; done; [ -e mended ] && cat";
+fn a_task_that_fails_while_its_node_is_out_of_touch_counts_once() {
+    let map =
+        "echo >>ran; until [ -e fail ]; do sleep 0.1; done; cat; ! mkdir failed-$LOGSTEP_TASK";
     let job = Job::grouping(&data::skewed(MIB)).args(["--task-size", "256KiB", "--map", map]);
     let host = job.start("--nodes 2 --threads 1 --suspect-after 2s");
     let attempts = || job.sh("cat ran || true").len();
@@ -239,8 +240,6 @@ fn a_failed_task_is_not_tried_again_by_a_node_that_is_out_of_touch() {
     std::thread::sleep(ms(2000));
     job.write("fail", "");
     std::thread::sleep(ms(1000));
-    assert_eq!(attempts(), 2);
-    job.write("mended", "");
     host.signal_all(Signal::CONT);
     job.finish([host]);
 }

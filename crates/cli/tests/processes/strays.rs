@@ -1,6 +1,7 @@
-//! A node that has been left out, and has no way to know, starts no task that is saved.
+//! A node that has been left out, and has no way to know, may waste its own time. But nothing that
+//! it makes counts, and no saved task is dealt again, to it or to anyone.
 //!
-//! A stray's attempts hang until the test fails them. It would then try again at once.
+//! A stray's attempts hang until all tasks are saved. They then succeed, with the wrong output.
 
 use std::thread::sleep;
 
@@ -9,8 +10,8 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use crate::harness::{Host, Job, MIB, Signal, data, ms, wait_until};
 
 const TASKS: usize = 16;
-const MAP: &str = r#"[ -z "$STRAY" ] && { until [ -e go ]; do sleep 0.1; done; exec cat; }
-echo >>strayed; until [ -e fail ]; do sleep 0.02; done; false"#;
+const MAP: &str = r#"[ -z "$STRAY" ] && { echo >>ran; until [ -e go ]; do sleep 0.1; done; exec cat; }
+echo >>strayed; until [ -e stray ]; do sleep 0.02; done; echo wrong"#;
 /// Keeps the job from ending.
 const REDUCE: &str = "until [ -e end ]; do sleep 0.1; done; cat";
 
@@ -29,7 +30,7 @@ fn a_host_is_dropped_long_before_suspect_after() {
     hosts[2].signal(Signal::STOP);
     [3, 1].into_iter().for_each(|neighbour| hosts.remove(neighbour).kill());
     save_every_task(&job);
-    expect_no_further_attempt(&job, 1, hosts);
+    expect_no_saved_task_dealt(&job, hosts);
 }
 
 #[test]
@@ -44,7 +45,7 @@ fn a_whole_launch_wakes_after_another_has_taken_over() {
     // Their host stays asleep, as if it were slow to read the log.
     let woken = stray.processes().into_iter().filter(|it| it.parent != std::process::id());
     woken.for_each(|process| process.signal(Signal::CONT));
-    expect_no_further_attempt(&job, 2, vec![stray, second]);
+    expect_no_saved_task_dealt(&job, vec![stray, second]);
 }
 
 fn job() -> Job {
@@ -62,15 +63,19 @@ fn save_every_task(job: &Job) {
     job.await_saved_over(TASKS - 1);
 }
 
+/// Lets the strays go on by themselves, and then wakes their host.
 #[track_caller]
-fn expect_no_further_attempt(job: &Job, so_far: usize, hosts: Vec<Host>) {
-    job.write("fail", "");
+fn expect_no_saved_task_dealt(job: &Job, hosts: Vec<Host>) {
+    let by_members = job.sh("cat ran").len();
+    job.write("stray", "");
     sleep(ms(2000));
-    assert_eq!(attempts(job), so_far);
-    job.write("end", "");
-    wait_until("the output appears", || job.output().exists());
+    let by_strays = attempts(job);
     hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
+    sleep(ms(2000));
+    assert_eq!(job.count("saved_tasks"), TASKS);
+    job.write("end", "");
     job.finish(hosts);
+    assert_eq!((job.sh("cat ran").len(), attempts(job)), (by_members, by_strays));
 }
 
 #[test]

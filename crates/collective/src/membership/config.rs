@@ -59,7 +59,7 @@ pub(super) struct Timing {
     pub stale: Duration,
     /// How long the pulse must stand still before outsiders take over. It outlasts the
     /// replacement of a silent leader.
-    pub lease: Duration,
+    pub takeover: Duration,
     /// A stay or an epoch shorter than this suggests a fault that has not gone away.
     pub brief: Duration,
     /// Between the storage probes of the few hosts that may have to judge others.
@@ -138,7 +138,7 @@ impl Timing {
             quiet,
             inquiry: 2 * quiet + beat,
             stale: 3 * quiet + ms(1000),
-            lease: 2 * suspect_after + 5 * quiet,
+            takeover: 2 * suspect_after + 5 * quiet,
             brief: 3 * suspect_after + 10 * quiet,
             probe_often: ms(500),
             probe_rarely: ms(500.max(10 * hosts)),

@@ -212,7 +212,7 @@ impl Outsider {
     fn members_are_gone(&self, site: &Site, handicap: Duration) -> bool {
         let Vigil { has_moved, still_for, .. } = self.vigil;
         let proven = matches!(self.knock, Knock::AllGone) && (!has_moved || still_for >= FALTERING);
-        proven || still_for >= site.timing.lease + handicap
+        proven || still_for >= site.timing.takeover + handicap
     }
 
     fn knock(&mut self, site: &Site, view: &View) -> Option<Wish> {

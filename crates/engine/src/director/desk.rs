@@ -10,7 +10,7 @@ use std::{mem, time::Duration};
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
-use super::{ages::Ages, lease::Lessee};
+use super::ages::Ages;
 use crate::protocol::{
     orders::{Deal, Pace, Supply},
     report::{Claims, Demand},
@@ -25,7 +25,6 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// One node's map tasks.
 pub struct Desk {
     threads: u64,
-    lease: Lessee,
     queue: RangeSet,
     running: Vec<Running>,
     next_batch: u64,
@@ -64,12 +63,10 @@ struct Running {
 }
 
 impl Desk {
-    /// A desk for `threads` workers, of a node that the others leave out once it has been silent
-    /// for `suspect_after`.
-    pub fn new(threads: usize, suspect_after: Duration) -> Self {
+    /// A desk for `threads` workers.
+    pub fn new(threads: usize) -> Self {
         Self {
             threads: threads as u64,
-            lease: Lessee::new(suspect_after),
             queue: RangeSet::default(),
             running: Vec::new(),
             next_batch: 0,
@@ -91,9 +88,9 @@ impl Desk {
         &self.held
     }
 
-    /// Whether it waits for nothing: neither for a task, nor for the end of an earlier epoch's leases.
+    /// Whether it has no task, running or queued.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.running.is_empty() && !self.lease.old_leases_run()
+        self.queue.is_empty() && self.running.is_empty()
     }
 
     /// Whether a task waits for a thread.
@@ -106,11 +103,6 @@ impl Desk {
         self.pace
     }
 
-    /// No task may start from this time on, since the others may have gone on and saved it.
-    pub fn lease_end(&self) -> Duration {
-        if self.has_failed { Duration::ZERO } else { self.lease.end() }
-    }
-
     /// Whether a running batch should stop.
     pub fn is_revoked(&self, batch: u64) -> bool {
         let revoked = |running: &Running| running.batch.id == batch && !running.revoked.is_empty();
@@ -119,7 +111,6 @@ impl Desk {
 
     /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
     pub fn handle_epoch(&mut self) {
-        self.lease.handle_epoch();
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.queue = RangeSet::default();
         let inherited =
@@ -133,7 +124,6 @@ impl Desk {
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
         self.claimed = mem::take(&mut self.finished);
-        self.lease.handle_claims(now);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let usual = self.pace.task_time;
@@ -158,7 +148,6 @@ impl Desk {
             outstanding: self.queue.len() + self.running.len() as u64,
             demand: if wanted { self.demand() } else { Demand::default() },
             slow: slow.then_some(me).into_iter().collect(),
-            old_leases_run: self.lease.old_leases_run(),
             ..mem::take(&mut self.news)
         }
     }
@@ -166,7 +155,6 @@ impl Desk {
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_deal(&mut self, deal: &Deal, now: Duration) -> RangeSet {
         self.tick = (now - self.last_deal).min(Duration::from_secs(1));
-        self.lease.handle_grant(deal.pace.grant);
         (self.pace, self.last_deal) = (deal.pace.bounded(), now);
         let accepted = self.claimed.within(&deal.accepted);
         self.held.add(&accepted);
@@ -208,7 +196,7 @@ impl Desk {
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        if self.queue.is_empty() || now >= self.lease_end() {
+        if self.queue.is_empty() || self.has_failed {
             return None;
         }
         let share = self.queue.len().div_ceil(self.free_threads().max(1));

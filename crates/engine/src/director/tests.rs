@@ -124,28 +124,16 @@ fn a_save_is_announced_only_once_it_is_durable() {
 }
 
 #[test]
-fn tasks_are_dealt_but_not_saved_while_a_node_that_was_left_out_may_start_them() {
+fn a_saved_task_is_neither_dealt_nor_accepted_again() {
     let mut bench = Bench::new(1);
-    let wary = |claims| Claims { old_leases_run: true, ..claims };
-    assert_eq!(bench.claim(wary(asking(5))).deal.now, (0..5).into());
     bench.finish(0..5);
     bench.await_save();
     bench.answer_save("pack", 0..5);
-    bench.claim(wary(Claims::default()));
-    assert_eq!(bench.commit(), None);
-    bench.tick(Report::default());
-    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
-}
-
-#[test]
-fn a_leader_without_tenure_renews_no_lease_and_tries_for_a_record() {
-    let mut bench = Bench::new(1);
-    bench.director.handle_tenure(false);
-    assert!(bench.tick(Report::default()).deal.pace.grant.withheld);
-    assert!(matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks.is_empty()));
-    bench.director.handle_tenure(true);
-    assert!(!bench.tick(Report::default()).deal.pace.grant.withheld);
-    assert_eq!(bench.commit(), None);
+    bench.commit();
+    let saved = RangeSet::from(0..5);
+    let (finished, returned, overdue) = (saved.clone(), saved.clone(), saved.clone());
+    let deal = bench.claim(Claims { finished, returned, overdue, ..asking(100) }).deal;
+    assert_eq!((deal.now, deal.accepted), ((5..30).into(), RangeSet::default()));
 }
 
 #[test]

@@ -31,7 +31,7 @@ use crate::{
     launcher::Placement,
     panics,
     protocol::{
-        local::{Ending, uptime},
+        local::Ending,
         pulse::Pulse,
         record::{Halt, Opening},
         waiting::Waiting,
@@ -84,10 +84,9 @@ impl Clerk {
             }
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
-        let (work, replies) = (Arc::clone(&registry.work), events.clone());
+        let work = Arc::clone(&registry.work);
         let mut led = None;
         serve("pulse", sign_queue, move |sign| {
-            let began = uptime();
             let written = match &sign {
                 _ if work.is_benchmark() => return,
                 Sign::Pulse(pulse) if led.replace(pulse.epoch) != Some(pulse.epoch) => {
@@ -96,14 +95,12 @@ impl Clerk {
                 Sign::Pulse(pulse) => pulse.write(work.state()),
                 Sign::Waiting(waiting) => waiting.write(work.state()),
             };
-            match (written, sign) {
-                (Ok(()), Sign::Pulse(_)) => drop(replies.send(Event::Pulsed(began))),
-                (Ok(()), Sign::Waiting(_)) => {}
-                (Err(error), _) => tracing::debug!(%error, "cannot write a sign of life"),
+            if let Err(error) = written {
+                tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
         serve("registry", errand_queue, move |errand| {
-            let _ = events.send(match registry.run(errand, &events) {
+            let _ = events.send(match registry.run(errand) {
                 Ok(None) => return,
                 Ok(Some(reply)) => Event::Reply(reply),
                 Err(error) if may_pass(&error) => {
@@ -155,11 +152,11 @@ impl Registry {
         self.sighting(pulse.as_ref())
     }
 
-    fn run(&mut self, errand: Errand, events: &Events) -> Result<Option<Reply<Opened, Ending>>> {
+    fn run(&mut self, errand: Errand) -> Result<Option<Reply<Opened, Ending>>> {
         match errand {
             Errand::Learn(opened) => self.registrar.learn(opened),
             Errand::Look => return Ok(Some(Reply::Looked(Some(self.look()?)))),
-            Errand::Propose(view) => return self.propose(view, events).map(Some),
+            Errand::Propose(view) => return self.propose(view).map(Some),
             Errand::Halt { epoch, halt, done } => {
                 block_on(self.registrar.halt(epoch, halt))?;
                 let _ = done.send(());
@@ -168,7 +165,7 @@ impl Registry {
         Ok(None)
     }
 
-    fn propose(&mut self, view: View, events: &Events) -> Result<Reply<Opened, Ending>> {
+    fn propose(&mut self, view: View) -> Result<Reply<Opened, Ending>> {
         let (pulse, next) = if self.work.is_benchmark() {
             (None, Next::Launch)
         } else {
@@ -190,7 +187,6 @@ impl Registry {
                 self.registrar.learn(Opened { opening: Arc::new(opening), position: 0 });
             }
             Some(opening) => {
-                let _ = events.send(Event::Opening(opening.view.epoch, uptime()));
                 block_on(self.registrar.open(opening, &next))?;
             }
             None => {}

@@ -1,6 +1,6 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc};
 
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
@@ -33,7 +33,7 @@ use super::{
     vigil::alive_period,
 };
 use crate::protocol::{
-    local::{Ending, ToHost, ToNode, Welcome, Write},
+    local::{Ending, ToHost, ToNode, Welcome},
     record::Halt,
 };
 
@@ -45,10 +45,6 @@ pub(super) enum Event {
     Reply(Reply<Opened, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
-    /// This host starts to write the record that opens an epoch, at this uptime.
-    Opening(Epoch, Duration),
-    /// It has written a pulse, which it started at this uptime.
-    Pulsed(Duration),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }
@@ -75,8 +71,6 @@ pub(super) struct EventLoop {
     membership: Membership<Opened, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<Opened>,
-    /// The latest epoch that it has tried to open, and when it first did.
-    opening: (Epoch, Duration),
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
@@ -117,7 +111,6 @@ impl EventLoop {
             events,
             membership: Membership::new(config, started.elapsed(), sighting),
             entered: None,
-            opening: Default::default(),
             stopping: false,
             interrupted: false,
             clerk: Clerk::start(registry, sender.clone(), console.clone())?,
@@ -220,9 +213,6 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
-            Event::Opening(epoch, began) if epoch > self.opening.0 => self.opening = (epoch, began),
-            Event::Opening(..) => {}
-            Event::Pulsed(began) => self.nodes.tell_first(&ToNode::Wrote(Write::Pulse { began })),
             Event::Fatal(error) => return Err(error),
         }
         Ok(())
@@ -315,7 +305,6 @@ impl EventLoop {
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
             if index == 0 {
                 self.herald.lead(self.entered.as_ref(), &opened);
-                self.nodes.tell_first(&ToNode::Wrote(Write::Record { began: self.opening.1 }));
             }
         }
         self.follow(&opened)?;

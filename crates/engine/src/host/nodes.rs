@@ -211,13 +211,6 @@ impl Nodes {
         }
     }
 
-    /// Tells the node that leads, if this host does.
-    pub fn tell_first(&self, message: &ToNode) {
-        if let Some(first) = self.processes.values().find(|process| process.is_working()) {
-            first.send(&pipe::encode(message));
-        }
-    }
-
     pub fn stop(&self) {
         let frame = pipe::encode(&ToNode::Stop);
         let working = self.processes.values().filter(|process| process.is_working());

@@ -20,7 +20,10 @@ use tokio::{
 };
 
 use super::pipe::{self, Frame};
-use crate::{panics, protocol::local::{Favour, Passage, Ticket, ToNode}};
+use crate::{
+    panics,
+    protocol::local::{Favour, Passage, Ticket, ToNode},
+};
 
 /// A share waits this long for each host, so all together sync at most 500 times a second.
 const WAIT_A_HOST: Duration = Duration::from_millis(2);

@@ -7,11 +7,7 @@ use std::{
         Arc, Condvar, Mutex, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    thread,
-    time::Duration,
 };
-
-use super::Lease;
 
 /// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
 /// influence what the call emits.
@@ -19,7 +15,6 @@ use super::Lease;
 pub struct Context {
     node: Arc<Node>,
     call: Arc<Call>,
-    lease: Option<Arc<Lease>>,
 }
 
 /// Sums that a job keeps, by name.
@@ -55,13 +50,7 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, call: Arc::default(), lease: None }
-    }
-
-    /// The same, for map calls that may start only while `lease` holds.
-    #[must_use]
-    pub fn under(self, lease: Arc<Lease>) -> Self {
-        Self { lease: Some(lease), ..self }
+        Self { node, call: Arc::default() }
     }
 
     /// [`Plan::data`](super::Plan::data).
@@ -116,17 +105,6 @@ impl Context {
         self.call.cancelled.load(Ordering::Relaxed)
     }
 
-    /// Waits while this node is out of touch with the others, who may have saved the task meanwhile,
-    /// and fails if the call is cancelled. It is asked before each map call. A call that may be held
-    /// up before its first side effect can ask again.
-    pub fn confirm_wanted(&self) -> anyhow::Result<()> {
-        while self.lease.as_ref().is_some_and(|lease| !lease.holds()) {
-            self.check_wanted()?;
-            thread::sleep(Duration::from_millis(5));
-        }
-        self.check_wanted()
-    }
-
     /// Tells the call that its result is no longer wanted.
     pub fn cancel(&self) {
         self.call.cancelled.store(true, Ordering::Relaxed);
@@ -140,7 +118,7 @@ impl Context {
     /// The context of another call, which is cancelled together with this one.
     pub(crate) fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
-        Self { call: Arc::new(call), ..self.clone() }
+        Self { node: self.node.clone(), call: Arc::new(call) }
     }
 
     /// Waits until no other reducer on this node has a large pair before it.

@@ -110,7 +110,6 @@ impl Leader {
         if let Some(delay) = self.gauge.as_ref().and_then(Gauge::read) {
             director.handle_storage_delay(delay, now);
         }
-        director.handle_tenure(self.site.has_tenure());
         director.handle_report(report, now);
         let mut orders = director.poll_orders(now);
         let effect = director.poll_effect();
@@ -165,9 +164,7 @@ impl Leader {
 
 fn saver(effect: &Effect) -> Option<Saver> {
     match effect {
-        Effect::Commit { change: Change::Mapped { tasks, .. }, .. } if !tasks.is_empty() => {
-            Some(Saver::Save)
-        }
+        Effect::Commit { change: Change::Mapped { .. }, .. } => Some(Saver::Save),
         Effect::Commit { change: Change::Reduced(wave), .. } if wave.stage == Stage::FIRST => {
             Some(Saver::Wave)
         }

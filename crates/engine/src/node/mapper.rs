@@ -15,7 +15,7 @@ use super::{collector::Collector, feed::Feed, parcel::Parcel, site::lock, worksh
 use crate::{
     attempt,
     director::desk::{BATCH_TIME, Batch, Desk},
-    job::{Context, Counters, Lease, Pairs, Stage, TaskId},
+    job::{Context, Counters, Pairs, Stage, TaskId},
     panics,
     protocol::usage::add_counters,
     shape,
@@ -29,8 +29,6 @@ pub struct Mapper {
     bench: Mutex<Bench>,
     work_dealt: Condvar,
     started: Instant,
-    /// The desk's, for calls that are already under way.
-    lease: Arc<Lease>,
 }
 
 struct Bench {
@@ -40,11 +38,9 @@ struct Bench {
 }
 
 impl Mapper {
-    pub fn new(threads: usize, suspect_after: Duration) -> Self {
-        let bench = Bench { desk: Desk::new(threads, suspect_after), calls: Vec::new() };
-        let started = Instant::now();
-        let lease = Arc::new(Lease::new(started));
-        Self { bench: Mutex::new(bench), work_dealt: Condvar::new(), started, lease }
+    pub fn new(threads: usize) -> Self {
+        let bench = Bench { desk: Desk::new(threads), calls: Vec::new() };
+        Self { bench: Mutex::new(bench), work_dealt: Condvar::new(), started: Instant::now() }
     }
 
     /// Uses the desk, given the time. Then cancels or wakes workers to match.
@@ -52,7 +48,6 @@ impl Mapper {
         let Bench { desk, calls } = &mut *lock(&self.bench);
         let result = act(desk, self.started.elapsed());
         calls.iter().filter(|(batch, _)| desk.is_revoked(*batch)).for_each(|(_, cx)| cx.cancel());
-        self.lease.set_end(desk.lease_end());
         if desk.has_queue() {
             self.work_dealt.notify_all();
         }
@@ -113,7 +108,7 @@ impl<'a> Worker<'a> {
         let _ = rustix::process::nice(NICENESS);
         let site = &self.workshop.site;
         loop {
-            let cx = self.workshop.context().under(site.mapper.lease.clone());
+            let cx = self.workshop.context();
             let batch = site.mapper.next_batch(&cx);
             let started = Instant::now();
             let output = self.run_batch(&batch.tasks, &cx);
@@ -174,8 +169,7 @@ fn run_task(
     workshop: &Workshop,
     cx: &Context,
 ) -> Result<()> {
-    // Storage may have held up an earlier attempt, or the task before, for any length of time.
-    cx.confirm_wanted()?;
+    cx.check_wanted()?;
     let (job, shape) = (workshop.job(), &workshop.plan.shape);
     out.begin_task(
         task,

@@ -13,10 +13,9 @@ use super::{holdings::Holdings, leader::Books, mapper::Mapper, pack::Favours, wo
 use crate::{
     Assignment,
     budget::Budget,
-    director::Tenure,
     files::{self, Own},
     protocol::{
-        local::{ToHost, Welcome, Write, uptime},
+        local::{ToHost, Welcome},
         usage::Usage,
     },
 };
@@ -45,7 +44,6 @@ pub struct Site {
     stop: AtomicBool,
     failure: Mutex<Option<String>>,
     usage: Mutex<Usage>,
-    tenure: Mutex<Tenure>,
 }
 
 impl Site {
@@ -60,7 +58,7 @@ impl Site {
             host_pid: std::os::unix::process::parent_id(),
             memory_bytes: welcome.memory_bytes,
             budget,
-            mapper: Mapper::new(budget.threads, assignment.options.suspect_after),
+            mapper: Mapper::new(budget.threads),
             holdings: Holdings::new(budget.holdings),
             books: Mutex::default(),
             workshop: SetOnce::new(),
@@ -74,7 +72,6 @@ impl Site {
             stop: AtomicBool::new(false),
             failure: Mutex::default(),
             usage: Mutex::default(),
-            tenure: Mutex::new(Tenure::new(assignment.options.suspect_after)),
             assignment,
         }
     }
@@ -93,14 +90,6 @@ impl Site {
     pub fn file_name(&self, kind: Own) -> String {
         let epoch = Epoch(self.epoch.load(Relaxed));
         files::own_name(epoch, self.id, self.files_made.fetch_add(1, Relaxed), kind)
-    }
-
-    pub fn handle_write(&self, write: Write) {
-        lock(&self.tenure).handle_write(write, uptime());
-    }
-
-    pub fn has_tenure(&self) -> bool {
-        lock(&self.tenure).holds(uptime())
     }
 
     pub fn request_stop(&self) {

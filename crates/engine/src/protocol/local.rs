@@ -4,7 +4,6 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::view::{Epoch, NodeId};
 use logstep_net::Secret;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -44,29 +43,12 @@ pub enum ToNode {
     Loaded(Loaded),
     /// The user wants the job to save and stop.
     Stop,
-    /// For the leader: its host has shown outsiders that the launch lives.
-    Wrote(Write),
     /// Answers [`ToHost::Ask`].
     Answer {
         /// The question's.
         ticket: Ticket,
         /// The offset, if one was asked for, or the system's number for what went wrong.
         answer: Result<u64, i32>,
-    },
-}
-
-/// A sign of life that has reached storage.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Write {
-    /// A pulse.
-    Pulse {
-        /// The [`uptime`] before it was written.
-        began: Duration,
-    },
-    /// A record that won its place in the log.
-    Record {
-        /// The [`uptime`] before it was written.
-        began: Duration,
     },
 }
 
@@ -155,11 +137,6 @@ pub enum Ending {
     Measured(String),
     /// The job is unfinished.
     Halted(Halt),
-}
-
-/// A clock that a host shares with its nodes, and that runs on while the machine is suspended.
-pub fn uptime() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -59,17 +59,6 @@ pub struct Pace {
     pub relief_due: bool,
     /// Whether slow nodes are few enough to leave the last tasks to the others.
     pub slow_excused: bool,
-    /// For how long nodes may start tasks.
-    pub grant: Grant,
-}
-
-/// The terms on which a tick renews each node's lease.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Grant {
-    /// How much longer than usual it is, since ticks are slow.
-    pub extra: Duration,
-    /// It is not renewed, since another launch may have taken over.
-    pub withheld: bool,
 }
 
 /// How many tasks are left to deal.

@@ -58,8 +58,6 @@ pub struct Claims {
     pub timed: (u64, Duration),
     /// Nodes that take far longer over a task than the others do.
     pub slow: Vec<Rank>,
-    /// Whether a node that has been left out may still start tasks.
-    pub old_leases_run: bool,
 }
 
 /// A number of tasks asked for.
@@ -132,7 +130,6 @@ impl Claims {
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);
         self.timed.1 = self.timed.1.saturating_add(other.timed.1);
         self.slow.extend(other.slow);
-        self.old_leases_run |= other.old_leases_run;
     }
 }
 

@@ -55,9 +55,9 @@ pub(super) fn find(state: &Path, history: &History) -> Life {
     let last_sign = open.map_or(0, |opening| opening.unix_ms);
     let last_sign = history.pulse.as_ref().map_or(last_sign, |pulse| pulse.unix_ms.max(last_sign));
     // The others may take this long to replace a leader that has fallen silent.
-    let lease = history.pulse.as_ref().map_or(Duration::ZERO, |pulse| 2 * pulse.suspect_after);
+    let grace = history.pulse.as_ref().map_or(Duration::ZERO, |pulse| 2 * pulse.suspect_after);
     let quiet = age(last_sign);
-    if answer == Knock::Answered || answer == Knock::Unanswered && quiet < lease + 2 * STILL {
+    if answer == Knock::Answered || answer == Knock::Unanswered && quiet < grace + 2 * STILL {
         let silence = || format!("its leader or the file system, silent for {} s", quiet.as_secs());
         return Life::Working { silence: (quiet > 2 * STILL).then(silence) };
     }

@@ -28,7 +28,7 @@ impl Campaign {
         self.world.launch(&self.command, Duration::ZERO);
         self.await_epoch();
         (0..self.world.rng.u8(1..4)).for_each(|_| self.await_moment());
-        self.lengthen_leases();
+        self.hold_up_the_leader();
         self.faults += 1;
         let stray = self.world.rng.u32(..HOSTS);
         match self.world.rng.u8(..5) {
@@ -42,8 +42,7 @@ impl Campaign {
         self.world.network.rejects = false;
     }
 
-    /// One slow tick does it, for a while.
-    fn lengthen_leases(&mut self) {
+    fn hold_up_the_leader(&mut self) {
         let world = &mut self.world;
         let pause = world.up_to(world.setup.suspect_after / 2);
         world.inject(Fault::Pause(0));

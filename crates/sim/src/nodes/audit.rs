@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use logstep_collective::view::NodeId;
+use logstep_collective::view::Epoch;
 use logstep_engine::{
     ledger::Ledger,
     protocol::{
@@ -144,10 +144,12 @@ impl World<Nodes> {
         self.server.borrow_mut().shelf.remove(name);
     }
 
-    pub(super) fn see_started(&mut self, node: NodeId, tasks: &RangeSet) {
+    /// A leader that has been replaced cannot know what was saved since, and can commit nothing.
+    pub(super) fn see_dealt(&mut self, epoch: Epoch, tasks: &RangeSet, records_known: u64) {
         self.audit();
-        if let Some(task) = tasks.within(&self.nodes.auditor.saved).first() {
-            self.violate(format!("task {task} was run again after it was saved, by {node}"));
+        let is_current = self.nodes.auditor.log.len() as u64 <= records_known;
+        if let Some(task) = tasks.within(&self.nodes.auditor.saved).first().filter(|_| is_current) {
+            self.violate(format!("epoch {epoch} dealt task {task} again after it was saved"));
         }
     }
 

@@ -7,7 +7,7 @@ use logstep_engine::{
     files,
     ledger::Ledger,
     protocol::{
-        local::{Ending, ToHost, Write},
+        local::{Ending, ToHost},
         orders::{Chore, Orders},
         record::{Record, SavedPhase, Sealed},
         report::Report,
@@ -79,11 +79,8 @@ impl Actor<'_> {
     }
 
     /// Answers the sum of all reports.
-    pub fn decide(&mut self, mut report: Report) -> Orders {
-        let (time, plant) = (self.world.now(), self.world.nodes.plant);
-        report.claims.old_leases_run &= plant != Some(Plant::EagerSave);
-        let has_tenure = self.node().tenure.holds(time) || plant == Some(Plant::EndlessTenure);
-        self.leader().director.handle_tenure(has_tenure);
+    pub fn decide(&mut self, report: Report) -> Orders {
+        let time = self.world.now();
         let heard = self.world.nodes.transcript.is_some().then(|| report.clone());
         let now = time - self.leader().started;
         if self.world.nodes.job.task_bytes > 0 {
@@ -106,6 +103,7 @@ impl Actor<'_> {
         if let Some((transcript, report)) = nodes.transcript.as_mut().zip(heard) {
             transcript.push(Tick { now, is_waiting, report, orders: orders.clone() });
         }
+        self.world.see_dealt(epoch, &orders.deal.now.plus(&orders.deal.ahead), log_len);
         for command in &orders.commands {
             self.world.trace(format_args!("epoch {epoch} orders {command:?}"));
         }
@@ -158,7 +156,7 @@ impl Actor<'_> {
 
     fn append(&mut self, record: Record, superseded: Vec<String>) {
         let (epoch, position) = (self.epoch(), self.leader().log_len);
-        let (log, mount, began) = (self.log(), self.mount(), self.world.now());
+        let (log, mount) = (self.log(), self.mount());
         let bytes = postcard::to_stdvec(&record).expect("it is plain data");
         let appending = self.slowly(async move {
             mount.on_shelf(|shelf| shelf.sync_names()).await;
@@ -173,8 +171,6 @@ impl Actor<'_> {
                 node.world.nodes.mark("leaders fenced");
                 return node.tell_host(ToHost::Fenced);
             }
-            let now = node.world.now();
-            node.node().tenure.handle_write(Write::Record { began }, now);
             node.world.see_committed(epoch, position, &record);
             node.world.audit();
             node.delete(superseded);

@@ -32,7 +32,6 @@ impl Actor<'_> {
 
     fn start_batch(&mut self, Batch { id, mut tasks }: Batch) {
         let me = self.node().id;
-        self.world.see_started(me, &tasks);
         self.node().batches.push(id);
         // A batch that runs over its time ends early.
         let (job, rng) = (&self.world.nodes.job, &mut self.world.rng);

@@ -134,7 +134,7 @@ fn a_director_outlives_garbled_reports() {
 #[test]
 fn a_desk_outlives_garbled_orders() {
     fuzz(2000, |rng| {
-        let (mut desk, mut running) = (Desk::new(2, Duration::MAX), Vec::new());
+        let (mut desk, mut running) = (Desk::new(2), Vec::new());
         let mut junction = junction();
         for Tick { now, report, orders, .. } in &Sample::any(rng).ticks {
             // Slow enough for the desk to trust its own timing.

@@ -2,7 +2,6 @@ use std::ops::Range;
 
 use super::*;
 
-const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const NOW: Duration = Duration::ZERO;
 
 fn tick(desk: &mut Desk, deal: Deal) -> (Claims, RangeSet) {
@@ -20,7 +19,7 @@ fn run_one(desk: &mut Desk) -> RangeSet {
 
 #[test]
 fn only_accepted_tasks_are_held() {
-    let mut desk = Desk::new(1, SUSPECT_AFTER);
+    let mut desk = Desk::new(1);
     tick(&mut desk, dealing(0..2));
     assert_eq!(run_one(&mut desk).plus(&run_one(&mut desk)), (0..2).into());
     let (claims, dropped) = tick(&mut desk, Deal { accepted: 1.into(), ..Deal::default() });
@@ -29,7 +28,7 @@ fn only_accepted_tasks_are_held() {
 
 #[test]
 fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back() {
-    let mut desk = Desk::new(1, SUSPECT_AFTER);
+    let mut desk = Desk::new(1);
     tick(&mut desk, dealing(0..4));
     run_one(&mut desk);
     tick(&mut desk, Deal { accepted: 0.into(), ..Deal::default() });
@@ -44,7 +43,7 @@ fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back(
 
 #[test]
 fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
-    let (mut desk, seconds) = (Desk::new(1, SUSPECT_AFTER), Duration::from_secs);
+    let (mut desk, seconds) = (Desk::new(1), Duration::from_secs);
     tick(&mut desk, dealing(0..2));
     for finished in [seconds(1), seconds(5)] {
         let batch = desk.poll_batch(NOW).unwrap();
@@ -60,7 +59,7 @@ fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
 
 #[test]
 fn of_two_attempts_on_one_node_only_the_first_is_kept() {
-    let mut desk = Desk::new(2, SUSPECT_AFTER);
+    let mut desk = Desk::new(2);
     tick(&mut desk, dealing(7..8));
     let slow = desk.poll_batch(NOW).unwrap();
     tick(&mut desk, dealing(7..8));
@@ -70,32 +69,10 @@ fn of_two_attempts_on_one_node_only_the_first_is_kept() {
 
 #[test]
 fn a_task_decided_elsewhere_is_cancelled_whether_running_or_queued() {
-    let mut desk = Desk::new(1, SUSPECT_AFTER);
+    let mut desk = Desk::new(1);
     tick(&mut desk, dealing(0..2));
     let batch = desk.poll_batch(NOW).unwrap();
     tick(&mut desk, Deal { decided: (0..2).into(), ..Deal::default() });
     assert!(desk.is_revoked(batch.id));
     assert!(desk.handle_batch_end(batch.id, &batch.tasks, NOW).is_empty() && desk.is_idle());
-}
-
-#[test]
-fn a_node_that_wakes_to_old_orders_starts_none_of_their_tasks() {
-    let mut desk = Desk::new(1, SUSPECT_AFTER);
-    desk.poll_claims(Rank(0), true, NOW);
-    desk.handle_deal(&dealing(0..2), 2 * SUSPECT_AFTER);
-    assert!(desk.poll_batch(2 * SUSPECT_AFTER).is_none());
-    // The next tick may yet be made of reports from before the pause.
-    for starts in [false, true] {
-        desk.poll_claims(Rank(0), true, 2 * SUSPECT_AFTER);
-        desk.handle_deal(&Deal::default(), 2 * SUSPECT_AFTER);
-        assert_eq!(desk.poll_batch(2 * SUSPECT_AFTER).is_some(), starts);
-    }
-}
-
-#[test]
-fn the_lease_ends_before_the_others_can_go_on_without_the_node() {
-    let mut desk = Desk::new(1, SUSPECT_AFTER);
-    tick(&mut desk, dealing(0..2));
-    let heartbeat = SUSPECT_AFTER / 8;
-    assert!(desk.poll_batch(SUSPECT_AFTER - heartbeat).is_none());
 }

@@ -19,7 +19,7 @@ use crate::{
     },
     output::{self, Fate, Staged, Staging},
     protocol::{
-        local::{Ending, ToHost, Write, uptime},
+        local::{Ending, ToHost},
         orders::Phase,
         progress::Progress,
         record::{Halt, Opening, Record, SavedPhase, Sealed},
@@ -205,11 +205,9 @@ impl Clerk {
 
     /// Says whether the record is durable. If not, a later epoch has fenced this one.
     fn append(&mut self, record: &Record) -> Result<bool> {
-        let began = uptime();
         let won = self.history()?.append(self.next, record)?;
         if won {
             self.next += 1;
-            self.site.handle_write(Write::Record { began });
         } else {
             self.site.tell_host(ToHost::Fenced);
         }

@@ -181,6 +181,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                     member.handle_broken_link(&self.site, view, peer.host, timed_out);
                 }
             }
+            (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
             (Local::Fenced, _) => self.errands.look_now = true,
             (Local::Stop, Role::Member(_)) => self.site.roll.raise_stop(),
             (Local::Ended(ending), Role::Member(_)) => self.end_epoch(self.epoch(), ending),

@@ -14,6 +14,19 @@ pub struct View {
     pub epoch: Epoch,
     /// Every host has at least one node.
     pub hosts: Vec<Host>,
+    /// Hosts that are alive, and left out because something is wrong with them.
+    pub excluded: Vec<Exclusion>,
+}
+
+/// Why a host is left out. It stays out until it has passed a health check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// Where it listens. This names it even after its command has been started again.
+    pub address: SocketAddr,
+    /// What is wrong, for people.
+    pub reason: String,
+    /// Whether it is only slow. Such a host is still of some use, so few are left out at a time.
+    pub is_slow: bool,
 }
 
 /// One run of the command on one machine.
@@ -64,6 +77,11 @@ pub struct NodeId {
 }
 
 impl View {
+    /// A view with no exclusions.
+    pub fn new(epoch: Epoch, hosts: Vec<Host>) -> Self {
+        Self { epoch, hosts, excluded: Vec::new() }
+    }
+
     /// The number of nodes.
     pub fn node_count(&self) -> usize {
         self.hosts.iter().map(|host| host.nodes.len()).sum()

@@ -14,6 +14,7 @@
 mod ages;
 mod crew;
 mod cuts;
+mod damage;
 mod dealer;
 pub mod desk;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 pub use crew::Crew;
 use dealer::Dealer;
+use logstep_collective::view::Exclusion;
 use logstep_store::ranges::RangeSet;
 pub use throttle::CONGESTED;
 use throttle::Throttle;
@@ -37,7 +39,7 @@ use crate::{
         orders::{Chore, Command, Orders, Phase, Step},
         progress::Progress,
         record::Halt,
-        report::{Answer, Demand, Report},
+        report::{Answer, Damage, Demand, Report},
         saved::{Change, Content, SavedPart},
     },
 };
@@ -75,6 +77,7 @@ pub struct Director {
     effect: Option<Effect>,
     awaiting_outcome: bool,
     commands: Vec<Command>,
+    exclusions: Vec<Exclusion>,
     phase: Phase,
     /// When this epoch's last wave started.
     last_wave: Option<Duration>,
@@ -137,6 +140,10 @@ enum Work {
     AwaitingSave(Change, RangeSet),
     Staging(Phase),
     Assembling(Box<Answer>),
+    /// Other hosts are looking for reported damage.
+    Verifying(Box<Answer>),
+    /// A host is being excluded, and the next epoch will go on without it.
+    AwaitingEpoch,
     Over,
 }
 
@@ -158,6 +165,7 @@ impl Director {
             effect: None,
             awaiting_outcome: false,
             commands: Vec::new(),
+            exclusions: Vec::new(),
             phase: Phase::default(),
             last_wave: None,
             repairs: 0,
@@ -239,6 +247,11 @@ impl Director {
         Some(effect)
     }
 
+    /// Gives the hosts that the next epoch is to do without.
+    pub fn poll_exclusions(&mut self) -> Vec<Exclusion> {
+        mem::take(&mut self.exclusions)
+    }
+
     /// Takes what came of the last effect.
     pub fn handle_outcome(&mut self, outcome: Outcome) {
         self.awaiting_outcome = false;
@@ -252,7 +265,12 @@ impl Director {
             (Outcome::Staged(_), _) => {}
             (Outcome::Withdrawn(folder, problem), _) => {
                 self.work = Work::Nothing;
-                self.repair(vec![(folder, problem)]);
+                self.repairs += 1;
+                if self.repairs > MAX_REPAIRS {
+                    self.give_up_on_storage(&problem);
+                } else {
+                    self.discard(vec![folder]);
+                }
             }
         }
     }
@@ -264,6 +282,8 @@ impl Director {
             _ if self.loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
             Work::Wave(wave) => wave.activity(self.crew.nodes()),
+            Work::Verifying(_) => "checking files that seem damaged".to_owned(),
+            Work::AwaitingEpoch => "excluding a host".to_owned(),
             Work::Staging(_) | Work::Assembling(_) | Work::Over => "writing the output".to_owned(),
             _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
             _ if self.throttle.is_below(self.crew.threads()) => {
@@ -406,7 +426,7 @@ impl Director {
         }
         let answers = match &mut self.work {
             Work::Wave(wave) => &mut wave.answers,
-            Work::Assembling(answers) => &mut **answers,
+            Work::Assembling(answers) | Work::Verifying(answers) => &mut **answers,
             _ => return,
         };
         answers.add(answer, now.as_nanos() as u64);
@@ -415,7 +435,8 @@ impl Director {
         }
         let answers = mem::take(answers);
         match mem::replace(&mut self.work, Work::Nothing) {
-            _ if !answers.damaged.is_empty() => self.repair(answers.damaged),
+            Work::Verifying(_) => self.conclude_verification(&answers),
+            _ if !answers.damaged.is_empty() => self.handle_damage(&answers.damaged),
             Work::Wave(mut wave) => {
                 match wave.advance(answers, &self.ledger, &self.crew, &mut self.phase, now) {
                     Next::Step(step) => {
@@ -441,16 +462,38 @@ impl Director {
         }
     }
 
-    /// Has whatever lay in damaged files made again.
-    fn repair(&mut self, damaged: Vec<(String, String)>) {
+    /// Asks other hosts for a second opinion, if there are any.
+    fn handle_damage(&mut self, reported: &[Damage]) {
         self.repairs += 1;
         if self.repairs > MAX_REPAIRS {
-            let problem = &damaged[0].1;
-            return self.halt(Halt::Failed(format!(
-                "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
-            )));
+            self.give_up_on_storage(&reported[0].to_string());
+        } else if self.crew.hosts().len() == 1 {
+            self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
+        } else {
+            self.commands
+                .push(Command::Step(Step::Verify(damage::witnesses(reported, &self.crew))));
+            self.work = Work::Verifying(Box::default());
         }
-        let mut files: Vec<_> = damaged.into_iter().map(|(file, _)| file).collect();
+    }
+
+    fn conclude_verification(&mut self, answers: &Answer) {
+        let damage::Findings { confirmed, unfit } = damage::weigh(answers, &self.crew);
+        if !unfit.is_empty() {
+            (self.exclusions, self.work) = (unfit, Work::AwaitingEpoch);
+        }
+        if !confirmed.is_empty() {
+            self.discard(confirmed.into_iter().map(|damage| damage.file).collect());
+        }
+    }
+
+    fn give_up_on_storage(&mut self, problem: &str) {
+        self.halt(Halt::Failed(format!(
+            "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
+        )));
+    }
+
+    /// Has whatever lay in damaged files made again.
+    fn discard(&mut self, mut files: Vec<String>) {
         files.sort();
         files.dedup();
         self.save_is_void = true;

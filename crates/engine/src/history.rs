@@ -39,7 +39,7 @@ impl History {
             thread::sleep(Duration::from_millis(pause_ms));
         }
         bail!(
-            "{} is missing: restore it, or remove the state folder to start again",
+            "{} is missing: check this host's mount, restore the file, or start again with another --state",
             path().display()
         )
     }

@@ -89,7 +89,7 @@ pub fn finish(assignment: &Assignment, sealed: &Sealed) -> Result<bool> {
 pub fn check_output_is_free(output: &Path) -> Result<()> {
     ensure!(
         output.symlink_metadata().is_err(),
-        "{} exists and is not this job's output: remove it, or choose another --output",
+        "{} exists and is not this job's output: choose another --output",
         output.display()
     );
     Ok(())

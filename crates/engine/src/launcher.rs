@@ -88,6 +88,12 @@ impl Placement {
         &self.names[self.index]
     }
 
+    /// The name of the host that listens at an address.
+    pub fn name_of(&self, address: SocketAddr) -> String {
+        let index = self.roster.iter().position(|&known| known == address);
+        index.map_or_else(|| address.ip().to_string(), |index| self.names[index].clone())
+    }
+
     /// The other hosts that a view lacks, as a Slurm hostlist.
     pub fn missing_from(&self, view: &View) -> String {
         let members = view.hosts.iter().map(|host| host.address);

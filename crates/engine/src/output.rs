@@ -15,7 +15,7 @@ use std::{fs, io::Write, time::SystemTime};
 use anyhow::{Context as _, Result};
 use inspection::Dates;
 use logstep_store::run::{Appender, Folder};
-pub use publish::{Fate, finish_for_leader, is_withdrawn, publish};
+pub use publish::{Fate, finish_for_leader, is_withdrawn, locate, publish};
 use writer::ContentWriter;
 
 use crate::{

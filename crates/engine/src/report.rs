@@ -14,7 +14,7 @@ use crate::{
     job::{Counters, Input, Setting, Table},
     launch::plans,
     protocol::{
-        record::{Halt, Opening, Record, SavedPhase, Sealed},
+        record::{ExcludedHost, Halt, Opening, Record, SavedPhase, Sealed},
         saved::Change,
         usage::Usage,
     },
@@ -38,7 +38,9 @@ pub struct Report {
     pub launches: u32,
     /// The hosts of the last epoch.
     pub hosts: usize,
-    /// Their nodes.
+    /// The hosts that it left out because something was wrong with them.
+    pub excluded_hosts: Vec<ExcludedHost>,
+    /// The nodes of the last epoch.
     pub nodes: usize,
     /// Their worker threads.
     pub threads: u64,
@@ -143,14 +145,22 @@ pub enum EventKind {
     Sealed,
 }
 
-/// Writes the report of a sealed job into its state folder.
-pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) -> Result<()> {
-    let report = Report::of(state, history, sealed)?;
-    let provenance = provenance::Provenance::of(&report);
-    replace(&state.join(provenance::NAME), &serde_json::to_vec_pretty(&provenance)?)?;
-    replace(&state.join(multiqc::NAME), &serde_json::to_vec_pretty(&multiqc::content(&report))?)?;
-    replace(&state.join("report.html"), html::page(&report).as_bytes())?;
-    replace(&state.join("report.json"), &serde_json::to_vec_pretty(&report)?)
+/// Writes the report of a sealed job into its state folder. The output does not depend on it, so
+/// whatever cannot be written gets a warning and no more.
+pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) {
+    let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
+    let Ok(report) = Report::of(state, history, sealed).map_err(complain) else { return };
+    let files = [
+        (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report))),
+        (multiqc::NAME, serde_json::to_vec_pretty(&multiqc::content(&report))),
+        ("report.html", Ok(html::page(&report).into_bytes())),
+        ("report.json", serde_json::to_vec_pretty(&report)),
+    ];
+    for (name, bytes) in files {
+        let written =
+            bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), &bytes));
+        written.unwrap_or_else(complain);
+    }
 }
 
 /// Tells the user what a job finds doubtful about its output.
@@ -200,7 +210,7 @@ impl Report {
         reader.event(sealed.unix_ms, EventKind::Sealed);
 
         let Reader { mut report, opening, saved_before_launch, .. } = reader;
-        let Opening { view, launch, .. } = opening.context("the log has no epoch")?;
+        let Opening { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
         // A leader that dies takes its last few counts with it.
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
         least(&mut report.last_launch, launch.tasks.saturating_sub(saved_before_launch));
@@ -213,6 +223,7 @@ impl Report {
             phases: sealed.progress.saved_phases,
             epochs: view.epoch.0,
             hosts: view.hosts.len(),
+            excluded_hosts: excluded,
             nodes: view.node_count(),
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),

@@ -26,7 +26,7 @@ use crate::{
         local::Ending,
         progress::Progress,
         pulse::Pulse,
-        record::{Halt, Opening, Record, Sealed},
+        record::{ExcludedHost, Halt, Opening, Record, Sealed},
     },
 };
 
@@ -43,6 +43,8 @@ pub struct Status {
     pub live_hosts: usize,
     /// The hosts that were started with that epoch's and are not in it, as a Slurm hostlist.
     pub lost_hosts: String,
+    /// Those of them that are left out because something is wrong with them.
+    pub excluded_hosts: Vec<ExcludedHost>,
     /// Phases in the commit log.
     pub saved_phases: u64,
     /// Tasks that will not be run again.
@@ -86,13 +88,17 @@ pub fn read(state: &Path) -> Result<Status> {
     let mut status = history.saved();
     let life =
         if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
-    match (&history.sealed, &history.ending, life) {
-        (Some(sealed), ..) if !sealed.staging.exists() && sealed.output.exists() => {
+    let sealed = history.sealed.as_ref().map(|sealed| (sealed, output::locate(sealed)));
+    match (sealed, &history.ending, life) {
+        (Some((sealed, (false, true))), ..) => {
             (status.state, status.output) = (State::Complete, Some(sealed.output.clone()));
         }
-        (Some(sealed), ..) if !sealed.staging.exists() => {
+        (Some((sealed, (false, false))), ..) => {
             status.state = State::Failed;
-            status.error = Some(format!("its output {} has been removed", sealed.output.display()));
+            let output = sealed.output.display();
+            status.error = Some(format!(
+                "its output {output} has been removed, or is out of this machine's sight"
+            ));
         }
         (_, None | Some(Ending::Complete), Life::Working { silence }) => {
             history.describe_work(&mut status);
@@ -136,7 +142,10 @@ impl fmt::Display for Status {
             ("waiting for", self.waiting_for.clone()),
             ("cause", self.error.clone()),
         ];
+        let excluded =
+            |it: &ExcludedHost| ("excluded", Some(format!("{}: {}", it.host, it.reason)));
         rows.into_iter()
+            .chain(self.excluded_hosts.iter().map(excluded))
             .filter_map(|(name, value)| Some((name, value.filter(|value| !value.is_empty())?)))
             .try_for_each(|(name, value)| writeln!(f, "{name:<12} {value}"))
     }
@@ -184,6 +193,7 @@ impl History {
         Status {
             epoch: opening.view.epoch.0,
             lost_hosts: opening.missing.clone(),
+            excluded_hosts: opening.excluded.clone(),
             saved_phases: self.saved.saved_phases,
             saved_tasks: self.saved.saved_tasks,
             done_tasks: self.saved.saved_tasks,

@@ -153,6 +153,7 @@ impl<N: NodeSide> World<N> {
                 Local::LinkBroken { epoch, peer, timed_out }
             }
             ToHost::Fenced => Local::Fenced,
+            ToHost::Exclude(exclusion) => Local::Exclude(exclusion),
             ToHost::Progress { log_len, busy, .. } => {
                 self.hosts[pid].log_len = log_len;
                 Local::Busy(busy)
@@ -390,7 +391,16 @@ async fn errand(
                 }
             };
             registrar
-                .open(Opening { view, launch, missing: <_>::default(), unix_ms: 0 }, &next)
+                .open(
+                    Opening {
+                        view,
+                        launch,
+                        missing: <_>::default(),
+                        excluded: Vec::new(),
+                        unix_ms: 0,
+                    },
+                    &next,
+                )
                 .await?;
         }
     }

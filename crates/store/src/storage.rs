@@ -147,3 +147,9 @@ fn sync(file: &File) -> io::Result<()> {
 pub fn knock(dir: &Path) -> io::Result<()> {
     dir.join(format!("knock-{:x}", fastrand::u64(..))).try_exists().map(drop)
 }
+
+/// Has an NFS client check a folder with its server. If the folder has changed, the client forgets
+/// which names it took to be there, or not there.
+pub fn refresh(dir: &Path) {
+    let _ = File::open(dir);
+}

@@ -18,6 +18,7 @@ mod launchers;
 mod loading;
 mod memory;
 mod resume;
+mod saved_work;
 mod scale;
 mod schedules;
 mod sealing;

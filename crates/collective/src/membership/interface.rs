@@ -1,7 +1,7 @@
 //! What goes into the state machine, and what comes out.
 
 use super::{Message, Seat};
-use crate::view::{Epoch, Host, Node, NodeId, View};
+use crate::view::{Epoch, Exclusion, Host, Node, NodeId, View};
 
 /// Something for the caller to do.
 #[derive(Clone, Debug)]
@@ -67,6 +67,8 @@ pub enum Local<E> {
         /// Whether the link fell silent rather than closed.
         timed_out: bool,
     },
+    /// A member, which may be this host, is to be left out of the next view.
+    Exclude(Exclusion),
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// The user wants the job to save and stop.

@@ -12,7 +12,7 @@ use super::{
     outsider::Past,
     verdict::{Tally, ring},
 };
-use crate::view::{HostId, View};
+use crate::view::{Exclusion, HostId, View};
 
 /// A link that falls silent counts for more than one that closes, which may be a mere echo.
 const SILENT_STRIKES: u32 = 3;
@@ -40,6 +40,7 @@ pub(super) struct Member {
     broken_at: Option<Duration>,
     /// Remembers who, if anyone, is the member in a seat that has refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
+    excludes: Vec<Exclusion>,
     past: Past,
 }
 
@@ -70,6 +71,7 @@ impl Member {
             futile_epochs: 0,
             broken_at: None,
             occupants: BTreeMap::new(),
+            excludes: Vec::new(),
             past,
         }
     }
@@ -111,6 +113,12 @@ impl Member {
         *strikes = if timed_out { SILENT_STRIKES } else { CLOSED_STRIKES.max(*strikes) };
         if let Some(doubt) = Watched::new(site, view, index).filter(|_| timed_out) {
             self.doubted.entry(id).or_insert(doubt);
+        }
+    }
+
+    pub fn handle_exclusion(&mut self, exclusion: Exclusion) {
+        if self.excludes.iter().all(|known| known.address != exclusion.address) {
+            self.excludes.push(exclusion);
         }
     }
 
@@ -159,6 +167,7 @@ impl Member {
         let (author, now) = (Author::Member(self.index), site.now);
         let (accused, stalled) = (self.accusations(site, view), site.is_stalled());
         let has_news = !accused.is_empty()
+            || !self.excludes.is_empty()
             || stalled
             || site.settling
             || site.entry.nodes != view.hosts[self.index].nodes;
@@ -181,8 +190,9 @@ impl Member {
             roll.raise_renew();
         }
         if has_news || has_spoken {
-            let host = site.entry.clone();
-            roll.post(author, Statement { host, ready: !site.settling, stalled, accused }, now);
+            let (host, excludes) = (site.entry.clone(), self.excludes.clone());
+            let says = Statement { host, ready: !site.settling, stalled, accused, excludes };
+            roll.post(author, says, now);
         }
         roll.answer(author, now);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Seat, bits::Bits};
-use crate::view::{Epoch, Host, HostId};
+use crate::view::{Epoch, Exclusion, Host, HostId};
 
 /// From one host to another. It names its sender, so the receiver keeps no state for a link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub(super) struct Statement {
     pub stalled: bool,
     /// Members that it cannot work with, by their places in the view.
     pub accused: Vec<(usize, Charge)>,
+    /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
+    pub excludes: Vec<Exclusion>,
 }
 
 /// From the weakest evidence to the strongest.

@@ -111,7 +111,7 @@ impl Outsider {
         if let Some(view) = live_view {
             self.reach_out(site, view, beat);
         }
-        self.apply(site);
+        self.apply(site, live_view);
         if site.roll.has_able_member() {
             return (!self.halted && !std::mem::replace(&mut self.approached, true))
                 .then_some(Wish::Approach);
@@ -127,7 +127,7 @@ impl Outsider {
         }
         (may_propose && self.has_gathered(site, handicap)).then(|| {
             let hosts = site.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
-            Wish::Propose(View { epoch: view.map_or(Epoch(0), |view| view.epoch).next(), hosts })
+            Wish::Propose(View::new(view.map_or(Epoch(0), |view| view.epoch).next(), hosts))
         })
     }
 
@@ -171,16 +171,19 @@ impl Outsider {
         }
     }
 
-    fn apply(&self, site: &mut Site) {
+    fn apply(&self, site: &mut Site, view: Option<&View>) {
         let author = Author::Applicant(site.config.seat);
         if site.settling && !site.has_applied() {
             return;
         }
+        let is_excluded = view
+            .is_some_and(|view| view.excluded.iter().any(|it| it.address == site.entry.address));
         let says = Statement {
             host: site.entry.clone(),
-            ready: self.loaded && !site.settling && self.has_made_peace(site),
+            ready: self.loaded && !is_excluded && !site.settling && self.has_made_peace(site),
             stalled: site.is_stalled(),
             accused: Vec::new(),
+            excludes: Vec::new(),
         };
         if !site.roll.is_open(site.now, &site.timing) {
             site.roll.call_again(site.now);

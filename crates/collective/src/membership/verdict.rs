@@ -10,12 +10,14 @@ use super::{
     Site,
     message::{Author, Charge, Statement},
 };
-use crate::view::{Host, View};
+use crate::view::{Exclusion, Host, View};
 
 /// A member's reading of the roll.
 pub(super) struct Tally<'a> {
     site: &'a Site,
     view: &'a View,
+    /// The members that are to be excluded, by their places in the view.
+    unfit: BTreeMap<usize, &'a Exclusion>,
 }
 
 /// The two members that watch the one at `index`, and that it watches.
@@ -24,9 +26,27 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
     [next, previous].into_iter().take(size - 1)
 }
 
+/// Grants the exclusions that members have asked for, within two limits: one host always stays, and
+/// only a quarter of the roster may be out for being slow.
+fn unfit_members<'a>(site: &'a Site, view: &View) -> BTreeMap<usize, &'a Exclusion> {
+    let slow_limit = (site.config.roster.size() / 4).max(1);
+    let mut slow = view.excluded.iter().filter(|it| it.is_slow).count();
+    let mut unfit = BTreeMap::new();
+    for exclusion in site.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
+        let index = view.hosts.iter().position(|host| host.address == exclusion.address);
+        let has_room =
+            unfit.len() + 1 < view.hosts.len() && !(exclusion.is_slow && slow >= slow_limit);
+        if let Some(index) = index.filter(|index| has_room && !unfit.contains_key(index)) {
+            slow += usize::from(exclusion.is_slow);
+            unfit.insert(index, exclusion);
+        }
+    }
+    unfit
+}
+
 impl<'a> Tally<'a> {
     pub fn new(site: &'a Site, view: &'a View) -> Self {
-        Self { site, view }
+        Self { site, view, unfit: unfit_members(site, view) }
     }
 
     /// The next view, if it is time for one and the member at `me` is the one to propose it.
@@ -77,8 +97,15 @@ impl<'a> Tally<'a> {
             || *now >= roll.last.application + timing.quiet;
         (urgent || (!busy && gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
+            excluded: self.exclusions(&hosts),
             hosts: hosts.into_iter().cloned().collect(),
         })
+    }
+
+    /// The exclusions that stand in a view of these hosts.
+    fn exclusions(&self, hosts: &[&Host]) -> Vec<Exclusion> {
+        let all = self.view.excluded.iter().chain(self.unfit.values().copied());
+        all.filter(|it| hosts.iter().all(|host| host.address != it.address)).cloned().collect()
     }
 
     /// How long the roll must be quiet before going on without the absent. `None` while a
@@ -92,7 +119,7 @@ impl<'a> Tally<'a> {
         }
         let (mut wait, mut gone) = (Duration::ZERO, 0);
         for absent in (0..size).filter(|index| !here.contains(index)) {
-            if self.is_replaced(absent) {
+            if self.is_replaced(absent) || self.unfit.contains_key(&absent) {
                 gone += 1;
                 continue;
             }
@@ -140,7 +167,9 @@ impl<'a> Tally<'a> {
     }
 
     fn is_here(&self, index: usize) -> bool {
-        self.site.roll.members().contains(index) && !self.is_replaced(index)
+        self.site.roll.members().contains(index)
+            && !self.is_replaced(index)
+            && !self.unfit.contains_key(&index)
     }
 
     /// Whether another host listens at its address, which proves it dead.

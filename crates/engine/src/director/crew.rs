@@ -1,8 +1,12 @@
 //! The nodes of an epoch, as the leader shares work among them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::SocketAddr,
+    ops::Range,
+};
 
-use logstep_collective::view::{NodeId, Rank, View};
+use logstep_collective::view::{HostId, NodeId, Rank, View};
 
 use crate::{budget::Budget, files, protocol::orders::Chore};
 
@@ -16,6 +20,14 @@ pub struct Crew {
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
     slow: BTreeSet<Rank>,
+    hosts: Vec<MemberHost>,
+}
+
+/// A host of the epoch.
+pub(super) struct MemberHost {
+    pub id: HostId,
+    pub address: SocketAddr,
+    pub ranks: Range<u32>,
 }
 
 impl Crew {
@@ -31,7 +43,16 @@ impl Crew {
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: BTreeSet::new(),
+            hosts: view
+                .host_ranks()
+                .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
+                .collect(),
         }
+    }
+
+    /// In the order of their ranks.
+    pub(super) fn hosts(&self) -> &[MemberHost] {
+        &self.hosts
     }
 
     pub(super) fn nodes(&self) -> u32 {

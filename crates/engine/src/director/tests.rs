@@ -27,7 +27,7 @@ impl Bench {
     fn new(stages: u8) -> Self {
         let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
         let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
-        let crew = Crew::of(&View { epoch: Epoch(1), hosts: vec![host] });
+        let crew = Crew::of(&View::new(Epoch(1), vec![host]));
         let director = Director::new(crew, Ledger::new(shape(stages)), SAVE_EVERY);
         Self { director, now: Duration::ZERO }
     }
@@ -80,6 +80,11 @@ fn orders_a_save(orders: &Orders) -> bool {
 
 fn asking(now: u64) -> Claims {
     Claims { demand: Demand { now, ahead: 0 }, ..Claims::default() }
+}
+
+fn missing(file: &str) -> Damage {
+    let flaw = logstep_store::run::Flaw::Missing;
+    Damage { file: file.into(), folder: "runs".into(), flaw, seen_by: HostId(1) }
 }
 
 fn nothing() -> Answer {
@@ -197,7 +202,7 @@ fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
     let mut bench = Bench::new(1);
     bench.finish(0..30);
     bench.await_save();
-    bench.answer_step(Answer { damaged: vec![("spill".into(), String::new())], ..nothing() });
+    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
     assert!(matches!(bench.commit(), Some(Change::Discarded(_))));
     assert_eq!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).deal.now, (0..3).into());
     let orders = bench.answer_save("spill", 0..30);
@@ -215,7 +220,7 @@ fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
     bench.finish(0..30);
     bench.await_save();
     bench.answer_save("spill", 0..30);
-    bench.answer_step(Answer { damaged: vec![("spill".into(), String::new())], ..nothing() });
+    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
     assert!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).deal.now.is_empty());
     while bench.commit().is_some() {}
     assert_eq!(bench.claim(asking(3)).deal.now, (0..3).into());
@@ -226,7 +231,7 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     let nodes = (0..3).map(|serial| Node { serial, port: 2 }).collect();
     let address = ([127, 0, 0, 1], 1).into();
     let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
-    let crew = Crew::of(&View { epoch: Epoch(2), hosts: vec![host] });
+    let crew = Crew::of(&View::new(Epoch(2), vec![host]));
     let links = [2, 2, 9].map(|serial| {
         let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
         Chore::Link {

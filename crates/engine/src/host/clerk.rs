@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use logstep_collective::{
     membership::{Reply, Sighting},
-    view::{Epoch, HostId, View},
+    view::{Epoch, Exclusion, HostId, View},
 };
 use logstep_store::{
     log::{LogError, Protocol},
@@ -33,7 +33,7 @@ use crate::{
     protocol::{
         local::Ending,
         pulse::Pulse,
-        record::{Halt, Opening},
+        record::{ExcludedHost, Halt, Opening},
         waiting::Waiting,
     },
 };
@@ -182,7 +182,12 @@ impl Registry {
             },
         };
         let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();
-        match launch.map(|launch| Opening { view, launch, missing, unix_ms: unix_ms() }) {
+        let named = |exclusion: &Exclusion| {
+            let host = self.placement.as_ref()?.name_of(exclusion.address);
+            Some(ExcludedHost { host, reason: exclusion.reason.clone() })
+        };
+        let excluded = view.excluded.iter().filter_map(named).collect();
+        match launch.map(|launch| Opening { view, launch, missing, excluded, unix_ms: unix_ms() }) {
             Some(opening) if self.work.is_benchmark() => {
                 self.registrar.learn(Opened { opening: Arc::new(opening), position: 0 });
             }

@@ -224,6 +224,7 @@ impl EventLoop {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
                 self.tell(Local::LinkBroken { epoch, peer, timed_out });
             }
+            ToHost::Exclude(exclusion) => self.tell(Local::Exclude(exclusion)),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, busy } => {
                 self.herald.handle_progress(progress, log_len);

@@ -8,7 +8,7 @@ use std::{
 use logstep_collective::membership::Waiting;
 
 use super::{console::Console, registrar::Opened, roll_call::RollCall, unix_ms};
-use crate::protocol::{progress::Progress, pulse::Pulse, waiting};
+use crate::protocol::{progress::Progress, pulse::Pulse, record::ExcludedHost, waiting};
 
 /// A shorter wait is not worth a line.
 const NOTABLE_WAIT: Duration = Duration::from_secs(3);
@@ -53,6 +53,10 @@ impl Herald {
     pub fn lead(&mut self, before: Option<&Opened>, Opened { opening, position }: &Opened) {
         let before = before.filter(|before| before.opening.launch.id == opening.launch.id);
         self.console.say(self.roll_call.describe(before.map(AsRef::as_ref), &opening.view));
+        let is_news = |it: &&_| before.is_none_or(|before| !before.opening.excluded.contains(it));
+        for ExcludedHost { host, reason } in opening.excluded.iter().filter(is_news) {
+            self.console.warn(format!("warning: host {host} is excluded: {reason}"));
+        }
         self.next_pulse = Instant::now();
         self.pulse = Some(Pulse {
             beat: 0,

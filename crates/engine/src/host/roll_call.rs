@@ -94,7 +94,7 @@ mod tests {
             memory_bytes: 0,
             nodes: (0..8).map(|serial| Node { serial, port: 0 }).collect(),
         };
-        View { epoch: Epoch(2), hosts: (0..1000).filter(present).map(host).collect() }
+        View::new(Epoch(2), (0..1000).filter(present).map(host).collect())
     }
 
     fn describe(before: &View, after: &View) -> String {

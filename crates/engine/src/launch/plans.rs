@@ -72,7 +72,7 @@ pub fn read_basis(state: &Path, launch: u64) -> Result<Basis> {
     let path = path_of(state, launch, "basis");
     let read = || decode(&fs::read(&path)?).map(|(basis, _)| basis);
     read().with_context(|| {
-        format!("cannot read {}: restore it, or remove the state folder", path.display())
+        format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
     })
 }
 

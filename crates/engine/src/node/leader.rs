@@ -112,6 +112,9 @@ impl Leader {
         }
         director.handle_report(report, now);
         let mut orders = director.poll_orders(now);
+        for exclusion in director.poll_exclusions() {
+            self.site.tell_host(ToHost::Exclude(exclusion));
+        }
         let effect = director.poll_effect();
         if let Some(saver) = effect.as_ref().and_then(saver) {
             orders.commands.push(Command::Count(saver));

@@ -27,7 +27,7 @@ use crate::{
     protocol::{
         cuts::Cuts,
         orders::{Chore, Phase, Step},
-        report::Answer,
+        report::{Answer, Damage},
     },
 };
 
@@ -96,6 +96,7 @@ impl Steps {
                 }
                 Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty).await,
                 Step::Assemble { phase, chores } => self.assemble(phase, chores).await,
+                Step::Verify(damage) => Ok(self.verify(damage).await),
             };
             let _ = answers.send(answer.unwrap_or_else(|error| failed(&workshop.site, [error])));
             workshop.site.news.notify_one();
@@ -176,6 +177,25 @@ impl Steps {
         }
         Ok(Answer { assembled, ..failed(&self.workshop.site, errors) })
     }
+
+    async fn verify(&mut self, reported: Vec<(Rank, Damage)>) -> Answer {
+        let site = self.workshop.site.clone();
+        blocking(move || {
+            let look = |(_, damage): &(_, Damage)| {
+                let folder = run::Folder::new(&damage.folder, site.traffic.clone());
+                folder.look_for(&damage.file, damage.flaw).map(|()| damage.file.clone())
+            };
+            let (mut sound, mut errors) = (Vec::new(), Vec::new());
+            for found in parallel::map(&reported, look) {
+                match found {
+                    Ok(file) => sound.push((site.id.host, file)),
+                    Err(error) => errors.push(error.into()),
+                }
+            }
+            Answer { sound, ..failed(&site, errors) }
+        })
+        .await
+    }
 }
 
 impl Drop for Steps {
@@ -192,10 +212,12 @@ pub fn failed(site: &Site, errors: impl IntoIterator<Item = anyhow::Error>) -> A
     let mut answer = Answer::using(RangeSet::default());
     for error in errors {
         match error.downcast_ref() {
-            Some(damage @ run::Error::Damaged { path, .. }) => {
-                let file = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-                answer.damaged.push((file, damage.to_string()));
-            }
+            Some(run::Error::Damaged { path, flaw }) => answer.damaged.push(Damage {
+                file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+                folder: path.parent().unwrap_or(path).to_owned(),
+                flaw: *flaw,
+                seen_by: site.id.host,
+            }),
             _ => answer.failure = Some(site.describe(&error)),
         }
     }

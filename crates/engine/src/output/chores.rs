@@ -5,7 +5,7 @@ mod tests;
 
 use std::{fs, io::ErrorKind, ops::Range, time::SystemTime};
 
-use logstep_store::run::{Error, Extent, Folder, Reader};
+use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 
 use super::writer::ContentWriter;
 use crate::{
@@ -65,12 +65,12 @@ pub fn run(chore: Chore, folders: &Folders, staging: &Folder) -> Result<Content,
             // However new it is, it lay on storage for as long as its reducer ran.
             verify(&part, &file)?;
             if file.size()? != part.bytes() {
-                return Err(folders.out.damaged(&part.file, "its size is wrong"));
+                return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.bytes())));
             }
             let path = staging.path().join(&name);
             match fs::hard_link(folders.out.path().join(&part.file), &path) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => {
-                    Err(folders.out.damaged(&part.file, "it is missing"))
+                    Err(folders.out.damaged(&part.file, Flaw::Missing))
                 }
                 // Nobody else makes this name, so it is a repeated request that found it.
                 Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use logstep_store::{
-    run::{Error, Folder},
+    run::{Error, Flaw, Folder},
     storage::is_local,
 };
 
@@ -72,7 +72,7 @@ pub fn inspect(
     let sizes: Vec<_> = sizes.into_iter().collect();
     let look = |&(name, size): &(&str, u64)| match folder.open(name)?.size_and_date()? {
         (found, date) if found == size => Ok((name.to_owned(), date)),
-        _ => Err(folder.damaged(name, "its size is wrong")),
+        _ => Err(folder.damaged(name, Flaw::SizeIsNot(size))),
     };
 
     let mut sound: HashMap<String, SystemTime> = HashMap::new();
@@ -95,7 +95,7 @@ pub fn inspect(
         parallel::map(&unread, verify).into_iter().collect::<Result<(), _>>()?;
         sound = dates;
     }
-    unread.first().map_or(Ok(()), |content| Err(folder.damaged(&content.file, "it keeps changing")))
+    unread.first().map_or(Ok(()), |content| Err(folder.damaged(&content.file, Flaw::Changing)))
 }
 
 #[cfg(test)]

@@ -8,13 +8,14 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    thread,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_store::{
-    run::{Error, Folder},
-    storage::sync_dir,
+    run::{Error, Flaw, Folder},
+    storage::{is_local, refresh, sync_dir},
 };
 
 use super::inspection::inspect;
@@ -25,6 +26,12 @@ use crate::{
     protocol::{record::Sealed, saved::Content},
     report,
 };
+
+/// NFS clients may keep what they know of a folder for a minute.
+const CACHE_LIFE: Duration = Duration::from_secs(65);
+
+/// A disk of this machine's own has no such cache, so a moment will do there.
+const LOCAL_CACHE_LIFE: Duration = Duration::from_secs(2);
 
 /// What has become of a sealed folder.
 #[derive(Debug, PartialEq, Eq)]
@@ -54,8 +61,7 @@ pub fn publish(
             files::delete_all(&files::list(&withdrawn(sealed), |_| true));
             return Ok(Fate::Withdrawn(error.to_string()));
         }
-        if !is_in_place(sealed) {
-            check_not_removed(state, sealed)?;
+        if !is_in_place(sealed) && !await_output(state, sealed)? {
             moved.with_context(|| format!("{error}, and cannot rename {}", staging.display()))?;
             return Err(error);
         }
@@ -79,6 +85,11 @@ pub fn is_withdrawn(sealed: &Sealed) -> bool {
     exists(&withdrawn(sealed))
 }
 
+/// Whether a sealed folder is still in staging, and whether the output is there, by a fresh look.
+pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
+    (exists(staging), exists(output) || is_listed(output))
+}
+
 fn put_in_place(
     state: &Path,
     history: &History,
@@ -92,7 +103,7 @@ fn put_in_place(
     fs::read_dir(staging).with_context(unreadable)?;
     // No second name may lead to the output's bytes after their last check.
     files::delete_all(&parts);
-    report::write(state, history, sealed)?;
+    report::write(state, history, sealed);
     launch::check_output_is_free(output)?;
     let folder = Folder::new(staging, Arc::default());
     inspect(files, &folder, checked)?;
@@ -102,7 +113,7 @@ fn put_in_place(
         ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
     }
     if let Some(name) = names.into_iter().next() {
-        return Err(folder.damaged(name, "it is missing").into());
+        return Err(folder.damaged(name, Flaw::Missing).into());
     }
     fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.
@@ -116,30 +127,57 @@ fn is_in_place(sealed: &Sealed) -> bool {
     let is_there = |file: &Content| output.join(&file.file).exists();
     // The staging folder is never deleted, so that it has gone nowhere else is the proof.
     let renamed = || !exists(staging) && !is_withdrawn(sealed);
-    files.first().is_some_and(is_there) && files.last().is_some_and(is_there) && renamed()
+    exists(output)
+        && files.first().is_some_and(is_there)
+        && files.last().is_some_and(is_there)
+        && renamed()
 }
 
-/// A folder that is in neither place may have been the output, so there must not be another.
-fn check_not_removed(state: &Path, Sealed { staging, output, .. }: &Sealed) -> Result<()> {
-    if exists(staging) {
-        return Ok(());
+/// Waits for an output that has left its staging place, and that this host's cache may be hiding.
+/// Gives false if the folder is still in staging. One that is in neither place may have been the
+/// output, so there must never be another.
+fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
+    let Sealed { staging, output, .. } = sealed;
+    let patience = if is_local(parent(output)) { LOCAL_CACHE_LIFE } else { CACHE_LIFE };
+    let (began, mut has_warned) = (Instant::now(), false);
+    // A listing often gets past a cache of names. If it shows the output, that is sure to appear.
+    let is_hidden = || is_listed(output) && output.symlink_metadata().is_err();
+    while !is_in_place(sealed) {
+        if exists(staging) && is_listed(staging) {
+            return Ok(false);
+        }
+        if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {
+            launch::check_output_is_free(output)?;
+            bail!(
+                "the job in {} is finished, but this host finds neither its output {} nor {}: \
+                 check the mount. If the output has been moved or removed, another --state runs \
+                 the job again",
+                state.display(),
+                output.display(),
+                staging.display()
+            );
+        }
+        if began.elapsed() > 2 * LOCAL_CACHE_LIFE && !std::mem::replace(&mut has_warned, true) {
+            eprintln!("logstep: waiting for {} to show on this host", output.display());
+        }
+        thread::sleep(
+            (began.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(1)),
+        );
     }
-    launch::check_output_is_free(output)?;
-    bail!(
-        "the job in {} is finished, but its output {} has been removed, or {} before it: \
-         remove the state folder too, to run it again",
-        state.display(),
-        output.display(),
-        staging.display()
-    )
+    Ok(true)
 }
 
 fn withdrawn(sealed: &Sealed) -> PathBuf {
     sealed.staging.with_extension(files::WITHDRAWN)
 }
 
-/// Opening a folder, unlike a look at its name, gets past a client's cache.
+fn is_listed(path: &Path) -> bool {
+    !files::list(parent(path), |name| path.file_name().is_some_and(|own| own == name)).is_empty()
+}
+
+/// Opening a folder and its parent, unlike a look at its name, gets past an NFS client's cache.
 fn exists(folder: &Path) -> bool {
+    refresh(parent(folder));
     fs::read_dir(folder).is_ok()
 }
 

@@ -128,6 +128,7 @@ impl Branch {
                 giants: giants.clone(),
             },
             Step::Reduce { .. } => step.clone(),
+            Step::Verify(damage) => Step::Verify(self.addressed(damage)),
             Step::Assemble { phase, chores } => {
                 Step::Assemble { phase: *phase, chores: self.addressed(chores) }
             }

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use logstep_collective::view::{Epoch, NodeId};
+use logstep_collective::view::{Epoch, Exclusion, NodeId};
 use logstep_net::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,8 @@ pub enum ToHost {
         /// Whether the link fell silent, as in a cut, rather than closed, as in a crash.
         timed_out: bool,
     },
+    /// The leader has found a host unfit to go on.
+    Exclude(Exclusion),
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// Asks for help with a file that all nodes of this host write.

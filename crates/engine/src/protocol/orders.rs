@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     cuts::Cuts,
+    report::Damage,
     saved::{Content, SavedPiece},
 };
 use crate::job::Stage;
@@ -147,6 +148,8 @@ pub enum Step {
         /// The work, each with its node.
         chores: Vec<(Rank, Chore)>,
     },
+    /// Look for damage that has been reported, each with the node that is to look.
+    Verify(Vec<(Rank, Damage)>),
 }
 
 /// Some keys of a stage.

@@ -35,8 +35,19 @@ pub struct Opening {
     pub launch: Launch,
     /// The hosts that were named at the start and are not members, as a Slurm hostlist.
     pub missing: String,
+    /// The view's exclusions, with the hosts named as the user knows them.
+    pub excluded: Vec<ExcludedHost>,
     /// When it was opened, in milliseconds since 1970. For people only.
     pub unix_ms: u64,
+}
+
+/// A host that is left out because something is wrong with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcludedHost {
+    /// As in `--hosts`.
+    pub host: String,
+    /// What is wrong.
+    pub reason: String,
 }
 
 /// A job as it was planned when its command was last started.

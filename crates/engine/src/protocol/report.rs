@@ -1,11 +1,14 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::time::Duration;
+use std::{fmt, path::PathBuf, time::Duration};
 
-use logstep_collective::{router::Audit, view::Rank};
+use logstep_collective::{
+    router::Audit,
+    view::{HostId, Rank},
+};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Resolution, Sketch},
+    run::{Flaw, Resolution, Sketch},
 };
 use serde::{Deserialize, Serialize};
 
@@ -96,10 +99,31 @@ pub struct Answer {
     pub parts: Vec<SavedPart>,
     /// What they put in the output folder.
     pub assembled: Vec<Content>,
-    /// Files that they found damaged, with what is wrong. The answer is then worthless.
-    pub damaged: Vec<(String, String)>,
+    /// Files that they found damaged. The answer is then worthless.
+    pub damaged: Vec<Damage>,
+    /// Files that they were asked to verify and found sound, each with the host that did.
+    pub sound: Vec<(HostId, String)>,
     /// Why one of them could not do it.
     pub failure: Option<String>,
+}
+
+/// One host's word that a file is damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    /// The file, as records name it.
+    pub file: String,
+    /// The folder that this name is relative to.
+    pub folder: PathBuf,
+    /// What is wrong with it.
+    pub flaw: Flaw,
+    /// The host that says so.
+    pub seen_by: HostId,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is damaged: {}", self.folder.join(&self.file).display(), self.flaw)
+    }
 }
 
 impl Report {
@@ -162,6 +186,7 @@ impl Answer {
         self.parts.extend(other.parts);
         self.assembled.extend(other.assembled);
         self.damaged.extend(other.damaged);
+        self.sound.extend(other.sound);
         self.failure = self.failure.take().or(other.failure);
     }
 }

@@ -22,7 +22,7 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
         let address = (Ipv4Addr::LOCALHOST, board.port()).into();
         Host { id: *id, address, threads: 1, memory_bytes: 0, nodes: Vec::new() }
     };
-    let view = View { epoch: Epoch(1), hosts: boards.iter().map(host).collect() };
+    let view = View::new(Epoch(1), boards.iter().map(host).collect());
     let (_, views) = watch::channel(Arc::new(view));
     let patience = Duration::from_secs(60);
     let load =

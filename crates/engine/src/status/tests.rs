@@ -39,7 +39,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
         nodes: vec![Node { serial: 0, port: 0 }, Node { serial: 1, port: 0 }],
     };
     Record::Epoch(Opening {
-        view: View { epoch: Epoch(epoch), hosts: vec![host] },
+        view: View::new(Epoch(epoch), vec![host]),
         launch: Launch {
             id: 9,
             unix_ms: 0,
@@ -49,6 +49,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
             shared: Vec::new(),
         },
         missing: "h[2-3]".into(),
+        excluded: Vec::new(),
         unix_ms: 0,
     })
 }

@@ -57,7 +57,7 @@ impl Cluster {
     fn new(hosts: u64, sizes: &[usize]) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
         let bind = |me| Switchboard::bind(address, me, Secret::new([7; 32])).unwrap();
-        let views = watch::Sender::new(Arc::new(View { epoch: Epoch(0), hosts: Vec::new() }));
+        let views = watch::Sender::new(Arc::new(View::new(Epoch(0), Vec::new())));
         Self {
             originals: Originals::new(sizes),
             switchboards: (0..hosts).map(bind).collect(),
@@ -75,7 +75,7 @@ impl Cluster {
         };
         let epoch = self.views.borrow().epoch.next();
         let hosts = members.into_iter().map(host).collect();
-        self.views.send_replace(Arc::new(View { epoch, hosts }));
+        self.views.send_replace(Arc::new(View::new(epoch, hosts)));
     }
 
     fn join(&self, index: usize, storage: impl Storage) -> (Allgather, Arc<Replica>) {

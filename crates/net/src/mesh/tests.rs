@@ -15,7 +15,7 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
         });
         Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }
     });
-    let view = View { epoch: Epoch(1), hosts: hosts.collect() };
+    let view = View::new(Epoch(1), hosts.collect());
     let mesh = |(me, switchboard)| {
         let radix = radix.parse().unwrap();
         Mesh::new(switchboard, &view, Rank(me), radix, buffer_bytes, patience).unwrap()

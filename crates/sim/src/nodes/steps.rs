@@ -69,6 +69,11 @@ impl Actor<'_> {
             Step::Shuffle { cuts, bytes_per_pair, .. } => self.shuffle(cuts, bytes_per_pair),
             Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty),
             Step::Assemble { phase, chores } => self.assemble(phase, chores),
+            // Every simulated host sees the same files.
+            Step::Verify(reported) => {
+                let damaged = reported.into_iter().map(|(_, damage)| damage).collect();
+                self.answer(Ok(Answer { damaged, ..Answer::using(RangeSet::default()) }));
+            }
         }
     }
 
@@ -167,7 +172,17 @@ impl Actor<'_> {
 pub(super) fn failed(trouble: Trouble) -> Answer {
     let (answer, problem) = (Answer::using(RangeSet::default()), format!("{trouble:?}"));
     match trouble {
-        Trouble::Damaged(file) => Answer { damaged: vec![(file, problem)], ..answer },
+        Trouble::Damaged(file) => {
+            let (flaw, seen_by) =
+                (logstep_store::run::Flaw::Missing, logstep_collective::view::HostId(0));
+            let damage = logstep_engine::protocol::report::Damage {
+                file,
+                folder: "runs".into(),
+                flaw,
+                seen_by,
+            };
+            Answer { damaged: vec![damage], ..answer }
+        }
         Trouble::SyncFailed => Answer { failure: Some(problem), ..answer },
     }
 }

@@ -17,7 +17,7 @@ use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::storage::is_local;
+use crate::storage::{is_local, refresh};
 
 /// Why a run could not be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -33,16 +33,39 @@ pub enum Error {
         cause: io::Error,
     },
     /// The file is missing, or not what was written. Its content must be computed again.
-    #[error("{} is damaged: {problem}", path.display())]
+    #[error("{} is damaged: {flaw}", path.display())]
     Damaged {
         /// The file.
         path: PathBuf,
         /// What is wrong with it.
-        problem: &'static str,
+        flaw: Flaw,
     },
     /// A block in memory is not a row of records.
     #[error("a block of pairs is malformed")]
     Malformed,
+}
+
+/// What is wrong with a damaged file, in enough detail for another host to look for the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Flaw {
+    /// There is no such file.
+    #[error("it is missing")]
+    Missing,
+    /// It has fewer bytes than these.
+    #[error("it is cut short")]
+    ShorterThan(u64),
+    /// It has more or fewer bytes than these.
+    #[error("its size is wrong")]
+    SizeIsNot(u64),
+    /// These bytes are not what was written.
+    #[error("its checksum is wrong")]
+    Checksum(Extent),
+    /// Its index is what was written, and cannot be decoded.
+    #[error("its index is malformed")]
+    MalformedIndex,
+    /// It was written to each time that it was checked.
+    #[error("it keeps changing")]
+    Changing,
 }
 
 /// A folder on shared storage, with a count of the bytes that pass. Clones share the count.
@@ -163,8 +186,23 @@ impl Folder {
     }
 
     /// The error for a file that is not what was written.
-    pub fn damaged(&self, name: &str, problem: &'static str) -> Error {
-        Error::Damaged { path: self.path.join(name), problem }
+    pub fn damaged(&self, name: &str, flaw: Flaw) -> Error {
+        Error::Damaged { path: self.path.join(name), flaw }
+    }
+
+    /// Fails if this host too finds the flaw that another has reported.
+    pub fn look_for(&self, name: &str, flaw: Flaw) -> Result<(), Error> {
+        refresh(&self.path);
+        let file = self.open(name)?;
+        file.distrust_cache();
+        let is_there = match flaw {
+            Flaw::Missing => false,
+            Flaw::ShorterThan(bytes) => file.size()? < bytes,
+            Flaw::SizeIsNot(bytes) => file.size()? != bytes,
+            Flaw::Checksum(extent) => return file.read(extent).map(drop),
+            Flaw::MalformedIndex | Flaw::Changing => true,
+        };
+        if is_there { Err(self.damaged(name, flaw)) } else { Ok(()) }
     }
 
     fn failed<'a>(
@@ -177,8 +215,7 @@ impl Folder {
 
     fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
         move |cause| match cause.kind() {
-            io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
-            io::ErrorKind::UnexpectedEof => self.damaged(name, "it is cut short"),
+            io::ErrorKind::NotFound => self.damaged(name, Flaw::Missing),
             _ => self.failed("read", name)(cause),
         }
     }
@@ -277,7 +314,7 @@ impl Reader {
     pub fn read(&self, extent: Extent) -> Result<Vec<u8>, Error> {
         // A damaged length must not be believed as far as allocating it.
         if extent.bytes > 1 << 24 && extent.end() > self.size()? {
-            return Err(self.folder.damaged(&self.name, "it is cut short"));
+            return Err(self.folder.damaged(&self.name, Flaw::ShorterThan(extent.end())));
         }
         let mut bytes = vec![0; extent.bytes as usize];
         self.fill(&mut bytes, extent.offset)?;
@@ -288,7 +325,11 @@ impl Reader {
     /// Reads bytes that the caller will check.
     pub fn fill(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
-        self.file.read_exact_at(bytes, offset).map_err(self.folder.unreadable(&self.name))
+        let too_short = Flaw::ShorterThan(offset.saturating_add(bytes.len() as u64));
+        self.file.read_exact_at(bytes, offset).map_err(|cause| match cause.kind() {
+            io::ErrorKind::UnexpectedEof => self.folder.damaged(&self.name, too_short),
+            _ => self.folder.unreadable(&self.name)(cause),
+        })
     }
 
     /// Fails unless `checksum` is the extent's.
@@ -296,7 +337,7 @@ impl Reader {
         if checksum == extent.checksum {
             return Ok(());
         }
-        Err(self.folder.damaged(&self.name, "its checksum is wrong"))
+        Err(self.folder.damaged(&self.name, Flaw::Checksum(extent)))
     }
 }
 

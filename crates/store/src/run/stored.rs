@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Appender, BLOCK_BYTES, Error, Extent, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader,
+    Appender, BLOCK_BYTES, Error, Extent, Flaw, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader,
     Resolution, Sketch,
     keys::{KeyWriter, separator},
     sketch::Sampler,
@@ -71,7 +71,7 @@ impl StoredRun {
         let bytes = folder.open(&self.file)?.read(self.index)?;
         let index = postcard::from_bytes::<Index>(&bytes).ok();
         let sound = |index: &Index| index.blocks.iter().all(|b| b.bytes <= MAX_BLOCK_BYTES as u64);
-        let malformed = || folder.damaged(&self.file, "its index is malformed");
+        let malformed = || folder.damaged(&self.file, Flaw::MalformedIndex);
         index.filter(sound).map(Arc::new).ok_or_else(malformed)
     }
 }

@@ -39,8 +39,14 @@ fn refusal(changes: &[Change], inputs: &[(&str, &str, u64)]) -> Option<String> {
     plans::write(state, 7, &old, &blueprint, &[]).unwrap();
     let launch =
         Launch { id: 7, unix_ms: 0, reducer: 0, settings: vec![], tasks: 20, shared: vec![] };
-    let view = View { epoch: Epoch(1), hosts: vec![] };
-    let opening = Record::Epoch(Opening { view, launch, missing: String::new(), unix_ms: 0 });
+    let view = View::new(Epoch(1), vec![]);
+    let opening = Record::Epoch(Opening {
+        view,
+        launch,
+        missing: String::new(),
+        excluded: Vec::new(),
+        unix_ms: 0,
+    });
     let phase = |change: &Change| {
         let (usage, progress, unix_ms) = Default::default();
         Record::Phase(SavedPhase { change: change.clone(), usage, progress, unix_ms })

@@ -1,0 +1,83 @@
+//! What one host sees, or fails to write, never costs saved work or the output.
+
+use crate::harness::{Host, Job, MIB, data, machine, wait_until};
+
+const TASKS: usize = 60;
+
+/// Runs its arguments with an empty folder in the place of the checkpoints.
+const BLIND: [&str; 6] =
+    ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none out.state/runs && exec "$@""#, "sh"];
+
+/// A job with all its tasks saved, whose reducers were killed.
+fn saved_job() -> Job {
+    let job = Job::paced(&data::skewed(4 * MIB), TASKS).unbatched();
+    job.write("hold", "");
+    let host = job.start("--nodes 4 --threads 1 --save-every 100ms");
+    job.await_saved_over(TASKS - 1);
+    host.kill();
+    job.sh("rm hold");
+    job
+}
+
+#[test]
+fn a_host_that_cannot_see_the_checkpoints_is_excluded_and_none_is_discarded() {
+    if !machine::have_root() {
+        return;
+    }
+    for (count, blind) in [(3, 2), (3, 0), (2, 0), (2, 1)] {
+        let job = saved_job();
+        let (attempts, list) = (job.attempts().len(), Job::loopback_hosts(count));
+        let start = |index| {
+            let wrapper: &[&str] = if index == blind { &BLIND } else { &[] };
+            job.start_under(wrapper, &format!("{list} --host-index {index} --threads 1"))
+        };
+        let mut hosts: Vec<Host> = (0..count).map(start).collect();
+        let _blind = hosts.remove(blind);
+        job.finish(hosts);
+
+        assert_eq!(job.attempts().len(), attempts, "saved tasks ran again");
+        let excluded = &job.status()["excluded_hosts"];
+        assert_eq!(excluded.as_array().unwrap().len(), 1, "{excluded}");
+        assert!(excluded[0]["host"].as_str().unwrap().ends_with(&format!(".{}", blind + 1)));
+        assert!(excluded[0]["reason"].as_str().unwrap().contains("out.state/runs"));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_no_host_can_read_is_made_again_and_nobody_is_blamed() {
+    let job = saved_job();
+    job.sh("rm $(find out.state/runs -type f -name '*.pack' | head -n 1)");
+    job.finish(job.start_hosts(&[1, 1, 1], "--threads 1"));
+    assert_eq!(job.status()["excluded_hosts"], serde_json::json!([]));
+}
+
+#[test]
+fn an_output_that_shows_late_is_waited_for_and_no_deletion_is_advised() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start("")]);
+    job.sh("mv out hidden");
+    let exit = job.run("");
+    exit.assert_refused(&["out", "--state"]);
+    assert!(!exit.stderr.contains("remove "), "{}", exit.stderr);
+
+    let mut host = job.start("");
+    std::thread::sleep(crate::harness::ms(500));
+    assert!(!host.has_exited());
+    job.sh("mv hidden out");
+    job.finish([host]);
+}
+
+#[test]
+fn a_report_that_cannot_be_written_does_not_hold_back_the_output() {
+    let job = Job::paced(&data::skewed(MIB), 4);
+    job.allow(0);
+    let host = job.start("--nodes 2");
+    wait_until("a task runs", || !job.attempts().is_empty());
+    job.sh("mkdir out.state/report.html");
+    job.allow_all();
+    let exit = host.wait();
+    exit.assert_success();
+    job.assert_answer();
+    assert!(exit.stderr.contains("logstep: warning:") && exit.stderr.contains("report.html"));
+    assert_eq!(job.reported("total_tasks"), 4.0);
+}

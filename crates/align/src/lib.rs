@@ -3,22 +3,22 @@
 //! An index is three files with a common prefix: the packed sequence (`.l2b`), the FM-index
 //! (`.mbw`) and a table of short k-mers (`.kmers`). All three are mapped, never copied.
 
-#![allow(unsafe_code)]
-
-mod aligner;
+mod alignment;
+mod alt;
 mod genome;
-mod index;
+mod minibwa;
 
 use std::{
     fs::File,
     path::{Path, PathBuf},
 };
 
-pub use aligner::{Aligner, Alignments, Hit, InsertSize, Operation, Query};
+pub use alignment::{Alignments, Hit, InsertSize, Operation, Query};
+pub use alt::AltContigs;
 use anyhow::{Context, Result};
 pub use genome::{Contig, Genome};
-pub use index::Index;
 use memmap2::Mmap;
+pub use minibwa::{Aligner, Index};
 
 /// What follows the prefix in the names of an index's files.
 pub const SUFFIXES: [&str; 3] = [".l2b", ".mbw", ".kmers"];
@@ -30,6 +30,7 @@ pub fn with_suffix(prefix: &Path, suffix: &str) -> PathBuf {
     path.into()
 }
 
+#[allow(unsafe_code)]
 fn map(path: &Path) -> Result<Mmap> {
     let unreadable = || format!("cannot read {}", path.display());
     let file = File::open(path).with_context(unreadable)?;

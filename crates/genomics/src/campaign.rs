@@ -79,7 +79,7 @@ impl Job for Campaign {
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
-        crate::index::files(&self.reference)
+        crate::index::shared_files(&self.reference)
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {

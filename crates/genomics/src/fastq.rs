@@ -1,6 +1,7 @@
 //! Reading a lane's FASTQ files in batches, and refusing any that are not whole and in step.
 
 mod buffer;
+mod dialect;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -72,6 +73,26 @@ impl<'a> Reader<'a> {
             if !more {
                 break;
             }
+        }
+        self.check_meaning(batch)
+    }
+
+    fn check_meaning(&self, batch: &Batch) -> Result<()> {
+        // The last few reads of a long file are too few to judge by.
+        let is_remnant = |file: &File| file.records as usize > batch.len() && batch.len() < 32;
+        if self.files.iter().any(is_remnant) {
+            return Ok(());
+        }
+        for (number, file) in self.files.iter().enumerate() {
+            dialect::check(batch, number, self.files.len())
+                .with_context(|| format!("cannot use {}", file.path.display()))?;
+        }
+        if let [first, second] = &self.files[..] {
+            let (first, second) = (first.path.display(), second.path.display());
+            ensure!(
+                !dialect::mates_are_copies(batch),
+                "{first} and {second} hold the same reads, not their mates: correct the sheet"
+            );
         }
         Ok(())
     }
@@ -175,13 +196,8 @@ impl File<'_> {
 
     fn check_mates(&self, second: &Self, batch: &Batch) -> Result<()> {
         let names = [batch.name(batch.len() - 2), batch.name(batch.len() - 1)];
-        let in_step = match names {
-            // As the Sequence Read Archive numbers mates.
-            [[one @ .., b'.', b'1'], [two @ .., b'.', b'2']] if one.contains(&b'.') => one == two,
-            [one, two] => one == two,
-        };
         ensure!(
-            in_step,
+            same_template(names[0], names[1]),
             "the mates are out of step: record {} is `{}` in {}, but `{}` in {}",
             self.records,
             names[0].escape_ascii(),
@@ -203,6 +219,15 @@ impl File<'_> {
     fn malformed(&self) -> String {
         let (record, line) = (self.records + 1, self.records * 4 + 1);
         format!("{}: record {record}, at line {line}, is malformed", self.path.display())
+    }
+}
+
+/// Whether two reads, the first mate first, have the names of one pair.
+fn same_template(first: &[u8], second: &[u8]) -> bool {
+    match (first, second) {
+        // As the Sequence Read Archive numbers mates.
+        ([one @ .., b'.', b'1'], [two @ .., b'.', b'2']) if one.contains(&b'.') => one == two,
+        _ => first == second,
     }
 }
 

@@ -11,10 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use logstep_align::{Index, SUFFIXES, with_suffix};
+use logstep_align::{AltContigs, Genome, Index, SUFFIXES, with_suffix};
 use logstep_engine::job::FileStamp;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// What an index was made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +82,38 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     Ok(manifest)
 }
 
-/// The files of `reference`'s index that the nodes need.
-pub fn files(reference: &Path) -> Vec<PathBuf> {
+/// Warns of ALT contigs that `REF.fa.alt` does not list. Describes those that it does, in words
+/// that change whenever they do.
+pub fn check_alt_contigs(reference: &Path) -> Result<String> {
+    let genome = Genome::open(reference)?;
+    let alt = AltContigs::read(reference, &genome)?;
+    let overlooked: Vec<_> = alt.overlooked(&genome).collect();
+    if let Some(first) = overlooked.first() {
+        eprintln!(
+            "logstep: warning: {} has ALT contigs that {} does not list ({} in all, such as {}). \
+             Variants are missed wherever they resemble the primary assembly. Put the .alt file \
+             that comes with the reference there, or one with these contigs' names, one a line.",
+            reference.display(),
+            AltContigs::path(reference).display(),
+            overlooked.len(),
+            first.name.escape_ascii(),
+        );
+    }
+    Ok(match alt.spans() {
+        [] => "none".into(),
+        spans => {
+            format!("{} contigs ({:016x})", spans.len(), xxh3_64(&postcard::to_stdvec(spans)?))
+        }
+    })
+}
+
+/// The files that the nodes need: the index, and the list of ALT contigs if there is one.
+pub fn shared_files(reference: &Path) -> Vec<PathBuf> {
+    let alt = Some(AltContigs::path(reference)).filter(|path| path.exists());
+    files(reference).into_iter().chain(alt).collect()
+}
+
+fn files(reference: &Path) -> Vec<PathBuf> {
     SUFFIXES.iter().map(|suffix| with_suffix(reference, suffix)).collect()
 }
 

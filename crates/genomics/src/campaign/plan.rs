@@ -27,6 +27,7 @@ pub fn make(reference: &Path, sheet: &Path, caller: Caller) -> Result<Plan> {
     let genome = format!("{} bases ({})", manifest.bases, manifest.digest);
     let mut inputs =
         vec![of_all("the reference", genome), of_all("the sheet's list of samples", roster)];
+    inputs.push(of_all("the list of ALT contigs", index::check_alt_contigs(reference)?));
     if caller == Caller::Bcftools {
         inputs.push(of_all("bcftools", bcftools::version()?));
     }
@@ -41,7 +42,7 @@ pub fn make(reference: &Path, sheet: &Path, caller: Caller) -> Result<Plan> {
         groups,
         stages: 2,
         inputs,
-        shared: index::files(reference),
+        shared: index::shared_files(reference),
         layout: Layout::Joined(Campaign::VCF.into()),
         data: Tasks::encode(&sheet)?,
         ..Plan::new(tasks)

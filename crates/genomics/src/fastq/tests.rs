@@ -40,7 +40,11 @@ fn assert_refused(contents: &[&[u8]], words: &[&str]) {
 }
 
 fn records(count: usize) -> Vec<u8> {
-    let mut rng = fastrand::Rng::with_seed(1);
+    records_from_seed(count, 1)
+}
+
+fn records_from_seed(count: usize, seed: u64) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(seed);
     let record = |number| {
         let length = rng.usize(..300);
         let bases: String =
@@ -145,9 +149,48 @@ fn a_malformed_record_is_refused_with_its_line() {
 
 #[test]
 fn mates_out_of_step_or_unequal_in_number_are_refused() {
-    let (short, long) = (records(600), records(601));
+    let (short, long) = (records(600), records_from_seed(601, 2));
     assert_refused(&[&short, &long], &["file0 ends after 600 reads", "file1"]);
     assert_refused(&[&long, &short], &["file1 ends after 600 reads", "file0"]);
-    let other = String::from_utf8_lossy(&short).replace("@r300\n", "@r999\n");
+    let other = String::from_utf8_lossy(&long).replace("@r300\n", "@r999\n");
     assert_refused(&[&short, other.as_bytes()], &["out of step: record 301", "file0", "file1"]);
+}
+
+/// Records with these names, whose qualities are all `scores`.
+fn named(names: impl Iterator<Item = String>, scores: &str) -> Vec<u8> {
+    let bases = "A".repeat(scores.len());
+    names.map(|name| format!("@{name}\n{bases}\n+\n{scores}\n")).collect::<String>().into()
+}
+
+#[test]
+fn an_interleaved_file_is_refused_however_its_mates_are_named() {
+    for pattern in ["rN/M", "rN M:N:0:ACGT", "rN", "SRR7.N.M"] {
+        let name = |read: usize| {
+            let pattern = pattern.replacen('N', &(read / 2).to_string(), 1);
+            pattern.replace('M', &(read % 2 + 1).to_string())
+        };
+        for reads in [2, 2000] {
+            let text = named((0..reads).map(name), "5I");
+            assert_refused(&[&text], &["file0", "interleaved"]);
+            assert_refused(&[&text, &text], &["file0"]);
+        }
+    }
+    assert!(read(&[&named((1..999).map(|read| format!("SRR7.{read}")), "5I")]).is_ok());
+    assert!(read(&[&named((0..514).map(|_| "read".into()), "5I")]).is_ok());
+}
+
+#[test]
+fn phred_64_is_refused_wherever_it_starts_and_high_phred_33_is_not() {
+    let reads = |scores| named((0..1500).map(|read| format!("r{read}")), scores);
+    assert_refused(&[&reads("BB^hh")], &["file0", "Phred+64"]);
+    assert_refused(&[&reads("#5I"), &reads(";@h")], &["file1", "Phred+64"]);
+    assert_refused(&[&[reads("#5I"), reads("eee")].concat()], &["file0", "Phred+64"]);
+    for scores in ["FFF", "IJK", "FSS", "5]h", "~~~"] {
+        assert!(read(&[&reads(scores)]).is_ok(), "{scores}");
+    }
+}
+
+#[test]
+fn two_copies_of_one_file_are_not_mates() {
+    assert_refused(&[&records(9), &gzip(&records(9))], &["file0", "file1", "the same reads"]);
 }

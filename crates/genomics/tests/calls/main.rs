@@ -3,6 +3,7 @@
 // A test's helpers are part of the test.
 #![allow(clippy::unwrap_used)]
 
+mod alt;
 mod cohort;
 
 use std::process::Command;

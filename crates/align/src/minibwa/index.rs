@@ -5,7 +5,7 @@
 //! private structs.
 
 use std::{
-    ffi::{CString, c_char, c_int, c_void},
+    ffi::{CString, c_void},
     fs,
     os::unix::ffi::OsStrExt,
     path::Path,
@@ -16,12 +16,14 @@ use anyhow::{Context, Result, ensure};
 use memmap2::Mmap;
 use minibwa_sys as sys;
 
-use crate::{Genome, with_suffix};
+use super::ffi;
+use crate::{AltContigs, Genome, with_suffix};
 
 /// An FM-index with its genome, for any number of threads to align against.
 pub struct Index {
-    raw: RawIndex,
+    raw: ffi::Index,
     genome: Genome,
+    alt: AltContigs,
     kmers: Option<Mmap>,
 }
 
@@ -49,7 +51,7 @@ impl Index {
         let k = kmer_length(&index.genome);
         let mut table = vec![[0u64; KMER_BYTES / 8]; 1 << (2 * k)];
         // SAFETY: The table has the 4^k entries that the call fills.
-        unsafe { mb_bwt_count_kmer(index.raw.bwt, k as i32, table.as_mut_ptr().cast()) };
+        unsafe { ffi::mb_bwt_count_kmer(index.raw.bwt, k as i32, table.as_mut_ptr().cast()) };
         let bytes: Vec<u8> = table.iter().flatten().flat_map(|word| word.to_ne_bytes()).collect();
         Ok(fs::write(with_suffix(prefix, ".kmers"), bytes)?)
     }
@@ -57,6 +59,7 @@ impl Index {
     /// Maps the index at `prefix`. Its pages are touched only as reads need them.
     pub fn open(prefix: &Path) -> Result<Self> {
         let mut index = Self::attach(prefix)?;
+        index.alt = AltContigs::read(prefix, &index.genome)?;
         let path = with_suffix(prefix, ".kmers");
         let k = kmer_length(&index.genome);
         let table = index.kmers.insert(crate::map(&path)?);
@@ -76,7 +79,19 @@ impl Index {
         &self.genome
     }
 
-    pub(crate) fn as_ptr(&self) -> *const sys::mb_idx_t {
+    pub(super) fn alt(&self) -> &AltContigs {
+        &self.alt
+    }
+
+    pub(super) fn bwt(&self) -> *const ffi::Bwt {
+        self.raw.bwt
+    }
+
+    pub(super) fn sequence(&self) -> *const c_void {
+        self.raw.sequence
+    }
+
+    pub(super) fn as_ptr(&self) -> *const sys::mb_idx_t {
         ptr::from_ref(&self.raw).cast()
     }
 
@@ -85,9 +100,15 @@ impl Index {
         let (l2b, mbw) = (with_suffix(prefix, ".l2b"), with_suffix(prefix, ".mbw"));
         let (c_l2b, c_mbw) = (c_path(&l2b)?, c_path(&mbw)?);
         // SAFETY: The strings outlive the calls, which return null if they fail.
-        let (sequence, bwt) =
-            unsafe { (l2b_load_mmap(c_l2b.as_ptr(), 0), mb_bwt_load_mmap(c_mbw.as_ptr(), 0)) };
-        let index = Self { raw: RawIndex { methylated: 0, sequence, bwt }, genome, kmers: None };
+        let (sequence, bwt) = unsafe {
+            (ffi::l2b_load_mmap(c_l2b.as_ptr(), 0), ffi::mb_bwt_load_mmap(c_mbw.as_ptr(), 0))
+        };
+        let index = Self {
+            raw: ffi::Index { methylated: 0, sequence, bwt },
+            genome,
+            alt: AltContigs::default(),
+            kmers: None,
+        };
         ensure!(!sequence.is_null(), "{} is damaged", l2b.display());
         ensure!(!bwt.is_null(), "{} is missing or damaged", mbw.display());
 
@@ -106,10 +127,10 @@ impl Drop for Index {
         unsafe {
             if !self.raw.bwt.is_null() {
                 (*self.raw.bwt).kmers = ptr::null();
-                mb_bwt_destroy(self.raw.bwt);
+                ffi::mb_bwt_destroy(self.raw.bwt);
             }
             if !self.raw.sequence.is_null() {
-                l2b_destroy(self.raw.sequence);
+                ffi::l2b_destroy(self.raw.sequence);
             }
         }
     }
@@ -128,30 +149,7 @@ fn c_path(path: &Path) -> Result<CString> {
     Ok(CString::new(std::path::absolute(path)?.as_os_str().as_bytes())?)
 }
 
-/// `struct mb_idx_s` of mbpriv.h.
-#[repr(C)]
-struct RawIndex {
-    methylated: i32,
-    sequence: *mut c_void,
-    bwt: *mut RawBwt,
-}
-
-/// `mb_bwt_t` of bwt.h.
-#[repr(C)]
-struct RawBwt {
-    sizes: [u64; 8],
-    data: *const u64,
-    counts: [u32; 256],
-    kmer_length: u32,
-    kmers: *const c_void,
-    sampling: u32,
-    samples: u64,
-    suffixes: *const u64,
-    mapping: *mut c_void,
-    mapping_bytes: usize,
-}
-
-impl RawBwt {
+impl ffi::Bwt {
     /// Moves its mapping to a round address. Only there can the kernel map the huge pages that a
     /// host keeps its copy in. If that fails, it stays where it is.
     fn align(&mut self) {
@@ -179,12 +177,4 @@ impl RawBwt {
             }
         }
     }
-}
-
-unsafe extern "C" {
-    fn l2b_load_mmap(path: *const c_char, preload: c_int) -> *mut c_void;
-    fn l2b_destroy(sequence: *mut c_void);
-    fn mb_bwt_load_mmap(path: *const c_char, preload: c_int) -> *mut RawBwt;
-    fn mb_bwt_count_kmer(bwt: *const RawBwt, length: i32, table: *mut c_void);
-    fn mb_bwt_destroy(bwt: *mut RawBwt);
 }

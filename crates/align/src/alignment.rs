@@ -1,0 +1,84 @@
+//! What goes into the aligner, and what comes out.
+
+use std::{ffi::CStr, ops::Range};
+
+/// A read to align.
+#[derive(Clone, Copy, Debug)]
+pub struct Query<'a> {
+    /// Breaks ties between equally good places.
+    pub name: &'a CStr,
+    /// Its letters, in upper case.
+    pub bases: &'a [u8],
+}
+
+/// How long a library's fragments are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InsertSize {
+    /// The mean.
+    pub mean: i32,
+    /// The standard deviation, above 0.
+    pub deviation: i32,
+    /// The shortest of a proper pair.
+    pub least: i32,
+    /// The longest of a proper pair.
+    pub most: i32,
+}
+
+/// The primary alignment of each read of a batch.
+#[derive(Debug, Default)]
+pub struct Alignments {
+    /// Each hit's CIGAR is a range of `operations`.
+    hits: Vec<Option<(Hit<'static>, Range<usize>)>>,
+    operations: Vec<Operation>,
+}
+
+/// Where one read lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hit<'a> {
+    /// Its first position in the [`Genome`](crate::Genome).
+    pub start: u64,
+    /// One past its last.
+    pub end: u64,
+    /// The bases clipped from its left and right ends, as the genome runs.
+    pub clipped: [u32; 2],
+    /// Whether it is the reverse complement that matches.
+    pub reverse: bool,
+    /// Whether its mate lies where the insert size says it should.
+    pub proper: bool,
+    /// Its mapping quality, from 0 to 60.
+    pub quality: u8,
+    /// Its CIGAR, less the clips.
+    pub cigar: &'a [Operation],
+}
+
+/// One step of an alignment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Bases that face the genome's, alike or not.
+    Match(u32),
+    /// Bases that only the read has.
+    Insertion(u32),
+    /// Bases that only the genome has.
+    Deletion(u32),
+}
+
+impl Alignments {
+    /// Where read number `read` lies, if anywhere.
+    pub fn get(&self, read: usize) -> Option<Hit<'_>> {
+        let (hit, cigar) = self.hits.get(read)?.clone()?;
+        Some(Hit { cigar: &self.operations[cigar], ..hit })
+    }
+
+    /// Starts a batch of this many reads, all unmapped.
+    pub(crate) fn reset(&mut self, reads: usize) {
+        self.hits.clear();
+        self.hits.resize(reads, None);
+        self.operations.clear();
+    }
+
+    pub(crate) fn set(&mut self, read: usize, hit: Hit) {
+        let first = self.operations.len();
+        self.operations.extend_from_slice(hit.cigar);
+        self.hits[read] = Some((Hit { cigar: &[], ..hit }, first..self.operations.len()));
+    }
+}

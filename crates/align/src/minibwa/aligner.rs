@@ -1,0 +1,197 @@
+//! Aligning a batch: each read alone, then without its ALT hits, then with its mate.
+
+use std::{ffi::c_void, mem::MaybeUninit, ptr};
+
+use minibwa_sys as sys;
+
+use super::{Index, ffi, hits::Hits};
+use crate::{Alignments, InsertSize, Query};
+
+/// Aligns reads on one thread. Where a read goes does not depend on the rest of its batch.
+pub struct Aligner<'a> {
+    index: &'a Index,
+    options: sys::mb_opt_t,
+    buffers: *mut sys::mb_tbuf_t,
+}
+
+impl<'a> Aligner<'a> {
+    /// An aligner with minibwa's default settings.
+    pub fn new(index: &'a Index) -> Self {
+        let mut options = MaybeUninit::uninit();
+        // SAFETY: `mb_opt_init` sets every field.
+        let (mut options, buffers) = unsafe {
+            sys::mb_opt_init(options.as_mut_ptr());
+            (options.assume_init(), sys::mb_tbuf_init(0))
+        };
+        // We ask for the pairing ourselves.
+        options.flag &= !u64::from(sys::MB_F_PE);
+        Self { index, options, buffers }
+    }
+
+    /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
+    pub fn align(&mut self, reads: &[Query], pairs: Option<InsertSize>, out: &mut Alignments) {
+        let mut all = self.map(reads);
+        let mates = if pairs.is_some() { 2 } else { 1 };
+        for (reads, hits) in reads.chunks(mates).zip(all.chunks_mut(mates)) {
+            self.prefer_primary_assembly(reads, hits);
+            if let (Some(size), [first, second], [its, others]) = (pairs, reads, hits) {
+                self.pair([first, second], [its, others], size);
+            }
+        }
+        out.reset(reads.len());
+        let mut cigar = Vec::new();
+        for (number, (read, hits)) in reads.iter().zip(&all).enumerate() {
+            if let Some(hit) = hits.primary(read.bases.len(), self.index.genome(), &mut cigar) {
+                out.set(number, hit);
+            }
+        }
+    }
+
+    fn map(&mut self, reads: &[Query]) -> Vec<Hits> {
+        let mut names: Vec<_> = reads.iter().map(|read| read.name.as_ptr()).collect();
+        let mut bases: Vec<_> = reads.iter().map(|read| read.bases.as_ptr().cast()).collect();
+        let lengths: Vec<_> = reads.iter().map(length).collect();
+        let mut counts = vec![0; reads.len()];
+        // SAFETY: The four arrays have one entry a read, and what they point to outlives the call.
+        // It returns an array of `counts[i]` hits for each read, all for the caller to free.
+        unsafe {
+            let all = sys::mb_map_batch(
+                &self.options,
+                self.index.as_ptr(),
+                reads.len() as i32,
+                lengths.as_ptr(),
+                bases.as_mut_ptr(),
+                counts.as_mut_ptr(),
+                self.buffers,
+                names.as_mut_ptr(),
+            );
+            let hits = (0..).zip(counts).map(|(i, count)| Hits { first: *all.add(i), count });
+            let hits = hits.collect();
+            libc::free(all.cast());
+            hits
+        }
+    }
+
+    /// Drops the ALT hits of one read or pair, unless it has no others.
+    fn prefer_primary_assembly(&mut self, reads: &[Query], hits: &mut [Hits]) {
+        let (genome, alt) = (self.index.genome(), self.index.alt());
+        let is_alt = |hit: &sys::mb_hit_t| alt.contains(genome.contig(hit.tid as usize).span.start);
+        let has_alt = |hits: &Hits| hits.as_slice().iter().any(is_alt);
+        for (read, hits) in reads.iter().zip(&mut *hits).filter(|(_, hits)| has_alt(hits)) {
+            *hits = self.map_by_tiles(read);
+        }
+        if hits.iter().flat_map(Hits::as_slice).all(is_alt) {
+            return;
+        }
+        for (read, hits) in reads.iter().zip(hits).filter(|(_, hits)| has_alt(hits)) {
+            hits.retain(|hit| !is_alt(hit));
+            self.rank(read, hits);
+        }
+    }
+
+    /// Maps from short seeds at fixed steps. minibwa's own are the longest matches, so a perfect
+    /// match on an ALT contig would hide a place on the primary assembly that differs twice.
+    fn map_by_tiles(&mut self, read: &Query) -> Hits {
+        const TILE: usize = 21;
+        const STEP: usize = 4;
+        let code = |base| b"ACGT".iter().position(|letter| letter == base).unwrap_or(4) as u8;
+        let codes: Vec<u8> = read.bases.iter().map(code).collect();
+        let tiles = (0..(codes.len() + 1).saturating_sub(TILE)).step_by(STEP).map(|start| {
+            let (end, mut seed) = ((start + TILE) as u32, ffi::Interval::default());
+            // SAFETY: `codes` reaches `end`.
+            unsafe {
+                let bwt = self.index.bwt();
+                ffi::mb_bwt_smem(bwt, end, codes.as_ptr(), start as i64, TILE as i64, 1, &mut seed)
+            };
+            seed
+        });
+        let tiles: Vec<_> = tiles.filter(|seed| seed.size > 0).collect();
+
+        let (mut options, mut count) = (self.options, 0);
+        // SAFETY: The seeds are copied into the pool, where `mb_map_sai` frees them.
+        let first = unsafe {
+            ffi::mb_opt_adap(&self.options, length(read), &mut options);
+            // Keep a chain that is much weaker than the one on the ALT contig.
+            options.pri_ratio = 0.1;
+            let items = ffi::kmalloc(self.pool(), size_of_val(&tiles[..]).max(1)).cast();
+            ptr::copy_nonoverlapping(tiles.as_ptr(), items, tiles.len());
+            ffi::mb_map_sai(
+                &options,
+                self.index.as_ptr(),
+                length(read).into(),
+                read.bases.as_ptr().cast(),
+                0,
+                &mut ffi::Intervals { len: tiles.len(), capacity: tiles.len(), items },
+                &mut count,
+                self.buffers,
+                read.name.as_ptr(),
+            )
+        };
+        Hits { first, count }
+    }
+
+    /// Chooses the primary among `hits` anew, and its mapping quality.
+    fn rank(&mut self, read: &Query, hits: &mut Hits) {
+        let (o, pool, length) = (&self.options, self.pool(), length(read));
+        let (near_tie, is_short) = ((o.a + o.b).max(o.q + o.e), (length <= o.max_sr_len).into());
+        let (first, count) = (hits.first, hits.count);
+        // SAFETY: The array has `count` hits, best first, each with its alignment.
+        unsafe {
+            ffi::mb_set_parent(pool, o.mask_level, o.mask_len, count, first, near_tie, 0);
+            ffi::mb_set_sam_pri(count, first, 0);
+            ffi::mb_set_mapq(
+                pool,
+                length,
+                count,
+                first,
+                o.min_chain_score,
+                o.a,
+                is_short,
+                o.max_sr_len,
+            );
+        }
+    }
+
+    /// Prefers places where the mates face each other, and seeks each near the other.
+    fn pair(&mut self, reads: [&Query; 2], hits: [&mut Hits; 2], size: InsertSize) {
+        let (mean, deviation) = (size.mean.into(), size.deviation.into());
+        let facing =
+            ffi::PairStatistics { least: size.least, most: size.most, failed: 0, mean, deviation };
+        let other = ffi::PairStatistics { failed: 1, ..Default::default() };
+        let mut counts = hits.each_ref().map(|hits| hits.count);
+        let mut arrays = hits.each_ref().map(|hits| hits.first);
+        // SAFETY: Each array has one entry a mate, or one for each of the four orientations.
+        unsafe {
+            ffi::mb_pair(
+                self.pool(),
+                &self.options,
+                self.index.sequence(),
+                counts.as_mut_ptr(),
+                arrays.as_mut_ptr(),
+                [other, facing, other, other].as_ptr(),
+                reads.map(length).as_mut_ptr(),
+                reads.map(|read| read.bases.as_ptr().cast()).as_ptr(),
+            );
+        }
+        // The arrays may have grown and moved.
+        for (mate, hits) in hits.into_iter().enumerate() {
+            (hits.first, hits.count) = (arrays[mate], counts[mate]);
+        }
+    }
+
+    fn pool(&self) -> *mut c_void {
+        // SAFETY: The buffers live as long as `self`.
+        unsafe { ffi::mb_tbuf_km(self.buffers) }
+    }
+}
+
+impl Drop for Aligner<'_> {
+    fn drop(&mut self) {
+        // SAFETY: The buffers came from `mb_tbuf_init`, and are freed once.
+        unsafe { sys::mb_tbuf_destroy(self.buffers) }
+    }
+}
+
+fn length(read: &Query) -> i32 {
+    i32::try_from(read.bases.len()).unwrap_or(0)
+}

@@ -1,0 +1,118 @@
+//! What we use of minibwa's private headers. `minibwa-sys` is pinned to the version they match.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use minibwa_sys::{mb_hit_t, mb_idx_t, mb_opt_t, mb_tbuf_t};
+
+/// `struct mb_idx_s`.
+#[repr(C)]
+pub struct Index {
+    pub methylated: i32,
+    pub sequence: *mut c_void,
+    pub bwt: *mut Bwt,
+}
+
+/// `mb_bwt_t`.
+#[repr(C)]
+pub struct Bwt {
+    pub sizes: [u64; 8],
+    pub data: *const u64,
+    pub counts: [u32; 256],
+    pub kmer_length: u32,
+    pub kmers: *const c_void,
+    pub sampling: u32,
+    pub samples: u64,
+    pub suffixes: *const u64,
+    pub mapping: *mut c_void,
+    pub mapping_bytes: usize,
+}
+
+/// `mb_sai_t`: a seed, as a range of the suffix array.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Interval {
+    pub starts: [u64; 2],
+    pub size: u64,
+    pub span_in_read: u64,
+}
+
+/// `mb_sai_v`, whose memory is the thread's pool's.
+#[repr(C)]
+pub struct Intervals {
+    pub len: usize,
+    pub capacity: usize,
+    pub items: *mut Interval,
+}
+
+/// `mb_pestat_t`: the insert sizes of one orientation of mates.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct PairStatistics {
+    pub least: c_int,
+    pub most: c_int,
+    pub failed: c_int,
+    pub mean: f64,
+    pub deviation: f64,
+}
+
+unsafe extern "C" {
+    pub fn l2b_load_mmap(path: *const c_char, preload: c_int) -> *mut c_void;
+    pub fn l2b_destroy(sequence: *mut c_void);
+    pub fn mb_bwt_load_mmap(path: *const c_char, preload: c_int) -> *mut Bwt;
+    pub fn mb_bwt_count_kmer(bwt: *const Bwt, length: i32, table: *mut c_void);
+    pub fn mb_bwt_destroy(bwt: *mut Bwt);
+
+    pub fn mb_tbuf_km(buffers: *mut mb_tbuf_t) -> *mut c_void;
+    pub fn kmalloc(pool: *mut c_void, bytes: usize) -> *mut c_void;
+    pub fn mb_opt_adap(options: *const mb_opt_t, read_length: i32, adapted: *mut mb_opt_t);
+    pub fn mb_bwt_smem(
+        bwt: *const Bwt,
+        end: u32,
+        codes: *const u8,
+        start: i64,
+        least_length: i64,
+        least_occurrences: i64,
+        found: *mut Interval,
+    ) -> i64;
+    pub fn mb_map_sai(
+        options: *const mb_opt_t,
+        index: *const mb_idx_t,
+        length: i64,
+        bases: *const c_char,
+        methylation: c_int,
+        seeds: *mut Intervals,
+        count: *mut i32,
+        buffers: *mut mb_tbuf_t,
+        name: *const c_char,
+    ) -> *mut mb_hit_t;
+    pub fn mb_set_parent(
+        pool: *mut c_void,
+        mask_level: f32,
+        mask_length: c_int,
+        count: c_int,
+        hits: *mut mb_hit_t,
+        near_tie: c_int,
+        hard_mask: c_int,
+    );
+    pub fn mb_set_sam_pri(count: i32, hits: *mut mb_hit_t, five_prime_first: i32);
+    pub fn mb_set_mapq(
+        pool: *mut c_void,
+        length: i32,
+        count: c_int,
+        hits: *mut mb_hit_t,
+        least_chain_score: c_int,
+        match_score: c_int,
+        is_short: c_int,
+        longest_short_read: c_int,
+    );
+    pub fn mb_pair(
+        pool: *mut c_void,
+        options: *const mb_opt_t,
+        sequence: *const c_void,
+        counts: *mut i32,
+        hits: *mut *mut mb_hit_t,
+        statistics: *const PairStatistics,
+        lengths: *mut i32,
+        bases: *const *const c_char,
+    );
+}

@@ -3,16 +3,18 @@
 //! It reads with the campaign's own reader, so a file that it takes is one that `call` takes. Each
 //! lane is inflated by one thread at a time, while the others compress what that one has cut.
 
-use std::fmt;
-use std::fs;
-use std::iter;
-use std::path::{Path, PathBuf};
+use std::{
+    fmt, fs, iter,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
-use logstep_engine::job::{Context, FileStamp, Node};
-use logstep_genomics::fastq::{Batch, Read, Reader};
-use logstep_genomics::sheet::{self, Lane, Sheet};
+use logstep_api::{Context, FileStamp, NodeContext};
+use logstep_genomics::{
+    fastq::{Batch, Read, Reader},
+    sheet::{self, Lane, Sheet},
+};
 use rayon::prelude::*;
 
 use crate::chunks::{self, Chunk};
@@ -94,7 +96,7 @@ fn split_lane(
     source: &Path,
     options: &Options,
 ) -> Result<Vec<Chunk>> {
-    let cx = Context::new(Node::new([], PathBuf::new(), 1, 0));
+    let cx = Context::new(NodeContext::new([], PathBuf::new(), 1, 0));
     let reader = Reader::open(source, &lane.files, &cx)?;
     let mates = lane.files.len();
     let mut cutter = Cutter { reader, batch: Batch::default(), used: 0, mates };

@@ -27,7 +27,7 @@ mod verdict;
 use std::{collections::VecDeque, time::Duration};
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{Action, LinkEvent, Local, Reply, Sighting, Waiting};
+pub use interface::{Action, LinkEvent, Local, LogStatus, Reply, Waiting};
 pub use message::Message;
 
 use self::{
@@ -44,12 +44,12 @@ use crate::view::{Epoch, Host, View};
 /// One host's part in deciding who takes part.
 #[derive(Debug)]
 pub struct Membership<O, E> {
-    site: Site,
+    host_state: HostState,
     role: Role,
     opening: Option<O>,
     /// The epoch that had already ended when this host started. That ending is not ours.
     bygone: Option<Epoch>,
-    errands: Errands,
+    log_requests: LogRequests,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -63,7 +63,7 @@ pub struct Membership<O, E> {
 
 /// What a host knows, whether it is a member or not.
 #[derive(Debug)]
-struct Site {
+struct HostState {
     config: Config,
     timing: Timing,
     /// Time spent awake. It all but stands still while this host is paused or starved, so that
@@ -86,7 +86,7 @@ enum Role {
 
 /// What a role wants from the world after a step.
 #[derive(Debug)]
-enum Wish {
+enum Intent {
     Propose(View),
     Knock(Vec<Host>),
     Approach,
@@ -94,7 +94,7 @@ enum Wish {
 
 /// Visits to the commit log, one at a time.
 #[derive(Debug, Default)]
-struct Errands {
+struct LogRequests {
     under_way: bool,
     last_return: Duration,
     look_now: bool,
@@ -104,10 +104,10 @@ struct Errands {
 
 impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// Starts as an outsider, given a first look at the commit log.
-    pub fn new(config: Config, now: Duration, first: Sighting<O, E>) -> Self {
+    pub fn new(config: Config, now: Duration, first: LogStatus<O, E>) -> Self {
         let timing = Timing::new(&config);
         let view = first.opening.as_ref().map(AsRef::as_ref);
-        let site = Site {
+        let host_state = HostState {
             timing,
             now: Duration::ZERO,
             entry: config.host.clone(),
@@ -118,11 +118,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             config,
         };
         Self {
-            site,
-            role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.pulse)),
+            host_state,
+            role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.heartbeat)),
             bygone: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
             opening: first.opening,
-            errands: Errands::default(),
+            log_requests: LogRequests::default(),
             stopping: false,
             ended: false,
             actions: VecDeque::new(),
@@ -137,7 +137,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     pub fn handle_message(&mut self, now: Duration, message: Message<O, E>) {
         self.advance(now);
         let Message { header, body } = message;
-        let Site { config, links, timing, now, .. } = &mut self.site;
+        let HostState { config, links, timing, now, .. } = &mut self.host_state;
         if !config.is_peer(&header) {
             return;
         }
@@ -148,7 +148,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             Body::Ping => links.handle_ping(header.seat, *now + timing.suspect_after),
             Body::Opened(opening) => self.adopt(opening),
             Body::Gossip(gossip) if header.epoch == self.epoch() => {
-                self.site.roll.merge(&gossip, self.site.now);
+                self.host_state.roll.merge(&gossip, self.host_state.now);
             }
             Body::Gossip(_) => {}
             Body::Ended { epoch, ending } => self.end_epoch(epoch, ending),
@@ -161,7 +161,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     pub fn handle_link(&mut self, now: Duration, seat: Seat, event: LinkEvent) {
         self.advance(now);
         self.stirred = true;
-        self.site.links.handle_event(seat, event, self.site.now);
+        self.host_state.links.handle_event(seat, event, self.host_state.now);
     }
 
     /// News from this host's own nodes, or from its user.
@@ -171,19 +171,21 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         let view = self.opening.as_ref().map(AsRef::as_ref);
         match (local, &mut self.role) {
             (Local::Nodes { nodes, settling }, _) => {
-                self.site.entry.nodes = nodes;
-                self.site.settling = settling;
+                self.host_state.entry.nodes = nodes;
+                self.host_state.settling = settling;
             }
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
-            (Local::Busy(busy), Role::Member(member)) => member.handle_busy(busy, self.site.now),
+            (Local::Busy(busy), Role::Member(member)) => {
+                member.handle_busy(busy, self.host_state.now)
+            }
             (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
                 if let Some(view) = view.filter(|view| view.epoch == epoch) {
-                    member.handle_broken_link(&self.site, view, peer.host, timed_out);
+                    member.handle_broken_link(&self.host_state, view, peer.host, timed_out);
                 }
             }
             (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
-            (Local::Fenced, _) => self.errands.look_now = true,
-            (Local::Stop, Role::Member(_)) => self.site.roll.raise_stop(),
+            (Local::Fenced, _) => self.log_requests.look_now = true,
+            (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
             (Local::Ended(ending), Role::Member(_)) => self.end_epoch(self.epoch(), ending),
             _ => {}
         }
@@ -194,21 +196,23 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         self.advance(now);
         self.stirred = true;
         match reply {
-            Reply::Probed { answered } => self.site.probe.handle_reply(answered, self.site.now),
+            Reply::Probed { answered } => {
+                self.host_state.probe.handle_reply(answered, self.host_state.now)
+            }
             Reply::Knocked { all_gone } => {
                 if let Role::Outsider(outsider) = &mut self.role {
-                    outsider.handle_knock(all_gone, self.site.now);
+                    outsider.handle_knock(all_gone, self.host_state.now);
                 }
             }
             Reply::Refused(ending) => {
-                self.errands.under_way = false;
+                self.log_requests.under_way = false;
                 self.refuse(ending);
             }
-            Reply::Looked(sighting) => {
-                self.errands.under_way = false;
-                self.errands.last_return = self.site.now;
-                if let Some(sighting) = sighting {
-                    self.handle_sighting(sighting);
+            Reply::Looked(log_status) => {
+                self.log_requests.under_way = false;
+                self.log_requests.last_return = self.host_state.now;
+                if let Some(log_status) = log_status {
+                    self.handle_log_status(log_status);
                 }
             }
         }
@@ -224,7 +228,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         self.stirred = false;
         let beat = now >= self.next_beat;
         if beat {
-            self.next_beat = now + self.site.timing.beat;
+            self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
         self.talk();
@@ -232,11 +236,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Duration {
-        let timing = &self.site.timing;
+        let timing = &self.host_state.timing;
         let in_doubt = matches!(&self.role, Role::Member(member) if member.is_in_doubt());
         let pause = if self.stirred && !self.ended {
             timing.batch
-        } else if in_doubt || self.site.roll.is_open(self.site.now, timing) {
+        } else if in_doubt || self.host_state.roll.is_open(self.host_state.now, timing) {
             timing.idle.min(8 * timing.batch)
         } else {
             timing.idle
@@ -266,12 +270,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
 
     /// What holds this host up, for people.
     pub fn waiting_for(&self) -> Option<Waiting> {
-        if self.site.is_stalled() {
+        if self.host_state.is_stalled() {
             return Some(Waiting::Storage);
         }
         match &self.role {
-            Role::Member(_) => self.site.roll.awaited_members(self.site.now, &self.site.timing),
-            Role::Outsider(outsider) => outsider.waiting_for(&self.site),
+            Role::Member(_) => {
+                self.host_state.roll.awaited_members(self.host_state.now, &self.host_state.timing)
+            }
+            Role::Outsider(outsider) => outsider.waiting_for(&self.host_state),
         }
     }
 
@@ -280,62 +286,67 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     }
 
     fn advance(&mut self, now: Duration) {
-        self.site.now += now.saturating_sub(self.last_input).min(2 * self.site.timing.idle);
+        self.host_state.now +=
+            now.saturating_sub(self.last_input).min(2 * self.host_state.timing.idle);
         self.last_input = self.last_input.max(now);
     }
 
     fn play_role(&mut self, beat: bool) {
-        let (site, errands) = (&mut self.site, &mut self.errands);
+        let (host_state, log_requests) = (&mut self.host_state, &mut self.log_requests);
         let view = self.opening.as_ref().map(AsRef::as_ref);
-        let may_propose = !errands.under_way && site.now >= errands.no_proposal_before;
-        let (wish, look_every, probe_every) = match (&mut self.role, view) {
+        let may_propose =
+            !log_requests.under_way && host_state.now >= log_requests.no_proposal_before;
+        let (intent, look_every, probe_every) = match (&mut self.role, view) {
             (Role::Member(member), Some(view)) => {
-                if site.roll.stop() && !std::mem::replace(&mut self.stopping, true) {
+                if host_state.roll.stop() && !std::mem::replace(&mut self.stopping, true) {
                     self.actions.push_back(Action::Stop);
                 }
-                let wish = member.step(site, view, beat, may_propose);
-                (wish, member.look_every(), member.probe_every(site))
+                let intent = member.step(host_state, view, beat, may_propose);
+                (intent, member.look_every(), member.probe_every(host_state))
             }
             (Role::Outsider(outsider), view) => {
-                let wish = outsider.step(site, view, beat, may_propose);
-                (wish, Some(outsider.look_every(site)), site.timing.probe_rarely)
+                let intent = outsider.step(host_state, view, beat, may_propose);
+                (intent, Some(outsider.look_every(host_state)), host_state.timing.probe_rarely)
             }
             (Role::Member(_), None) => unreachable!("a member has a view"),
         };
-        match wish {
-            Some(Wish::Propose(view)) => {
-                errands.under_way = true;
-                errands.no_proposal_before = site.now + site.timing.quiet;
+        match intent {
+            Some(Intent::Propose(view)) => {
+                log_requests.under_way = true;
+                log_requests.no_proposal_before = host_state.now + host_state.timing.quiet;
                 self.actions.push_back(Action::Propose(view));
             }
-            Some(Wish::Knock(hosts)) => self.actions.push_back(Action::Knock(hosts)),
-            Some(Wish::Approach) => self.actions.extend(self.opening.clone().map(Action::Approach)),
+            Some(Intent::Knock(hosts)) => self.actions.push_back(Action::Knock(hosts)),
+            Some(Intent::Approach) => {
+                self.actions.extend(self.opening.clone().map(Action::Approach))
+            }
             None => {}
         }
-        let look_due = look_every.is_some_and(|period| site.now >= errands.last_return + period);
-        if !errands.under_way && (look_due || errands.look_now) {
-            (errands.under_way, errands.look_now) = (true, false);
+        let look_due =
+            look_every.is_some_and(|period| host_state.now >= log_requests.last_return + period);
+        if !log_requests.under_way && (look_due || log_requests.look_now) {
+            (log_requests.under_way, log_requests.look_now) = (true, false);
             self.actions.push_back(Action::Look);
         }
-        if site.probe.start_if_due(site.now, probe_every) {
+        if host_state.probe.start_if_due(host_state.now, probe_every) {
             self.actions.push_back(Action::Probe);
         }
     }
 
     fn talk(&mut self) {
-        let header = self.site.config.header(self.epoch());
-        let Site { links, roll, now, .. } = &mut self.site;
+        let header = self.host_state.config.header(self.epoch());
+        let HostState { links, roll, now, .. } = &mut self.host_state;
         links.maintain(*now, &mut self.actions);
         links.flush(header, self.opening.as_ref(), roll, &mut self.actions);
     }
 
-    fn handle_sighting(&mut self, Sighting { opening, ending, pulse }: Sighting<O, E>) {
+    fn handle_log_status(&mut self, LogStatus { opening, ending, heartbeat }: LogStatus<O, E>) {
         let epoch = opening.as_ref().map(|opening| opening.as_ref().epoch);
         if let Some(opening) = opening {
             self.adopt(opening);
         }
         if let Role::Outsider(outsider) = &mut self.role {
-            outsider.handle_pulse(pulse, self.site.now);
+            outsider.handle_heartbeat(heartbeat, self.host_state.now);
         }
         if let Some((epoch, ending)) = epoch.zip(ending) {
             self.end_epoch(epoch, ending);
@@ -349,36 +360,36 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         }
         // An applicant that missed an epoch may have been in it.
         let may_have_served =
-            self.is_member() || (view.epoch > self.epoch().next() && self.site.has_applied());
-        let site = &mut self.site;
+            self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
+        let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
-        let index = view.hosts.iter().position(|host| host.id == site.entry.id);
+        let index = view.hosts.iter().position(|host| host.id == host_state.entry.id);
         self.role = match (&mut self.role, before, index) {
             (Role::Member(member), Some(before), Some(index)) => {
-                Role::Member(member.carry_on(site, before, view, index))
+                Role::Member(member.carry_on(host_state, before, view, index))
             }
             (Role::Member(member), Some(before), None) => {
-                Role::Outsider(Outsider::again(member.evict(site, before), site.now))
+                Role::Outsider(Outsider::again(member.evict(host_state, before), host_state.now))
             }
             (Role::Outsider(outsider), _, Some(index)) => {
-                Role::Member(Member::new(site, view, index, outsider.take_past()))
+                Role::Member(Member::new(host_state, view, index, outsider.take_past()))
             }
             (Role::Outsider(outsider), _, None) => {
-                Role::Outsider(Outsider::again(outsider.take_past(), site.now))
+                Role::Outsider(Outsider::again(outsider.take_past(), host_state.now))
             }
             (Role::Member(_), None, _) => unreachable!("a member has a view"),
         };
-        site.roll = Roll::new(Some(view), &site.config.roster, site.now);
-        site.links.handle_new_epoch();
-        self.errands.no_proposal_before = Duration::ZERO;
+        host_state.roll = Roll::new(Some(view), &host_state.config.roster, host_state.now);
+        host_state.links.handle_new_epoch();
+        self.log_requests.no_proposal_before = Duration::ZERO;
         if index.is_some() {
             self.actions.push_back(Action::Enter(opening.clone()));
             if self.stopping {
-                site.roll.raise_stop();
+                host_state.roll.raise_stop();
             }
         } else if may_have_served {
-            site.entry.nodes.clear();
-            site.settling = true;
+            host_state.entry.nodes.clear();
+            host_state.settling = true;
             self.actions.push_back(Action::Leave);
         }
         self.opening = Some(opening);
@@ -401,15 +412,15 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             return;
         }
         self.ended = true;
-        let header: Header = self.site.config.header(self.epoch());
-        for seat in self.site.links.open() {
+        let header: Header = self.host_state.config.header(self.epoch());
+        for seat in self.host_state.links.open() {
             self.actions.push_back(Action::Send(seat, Message { header, body: farewell.clone() }));
         }
         self.actions.push_back(Action::End(ending));
     }
 }
 
-impl Site {
+impl HostState {
     fn has_applied(&self) -> bool {
         self.roll.statement(Author::Applicant(self.config.seat)).is_some()
     }

@@ -5,7 +5,7 @@
 //! for as much as that one has lately delivered, rarest chunks first. So there is no schedule for a
 //! slow host to hold up, and one that comes late needs nothing but a view.
 //!
-//! The view's first host is the *dealer*. It leases runs of chunks to itself and to its subscribers,
+//! The view's first host is the *read planner*. It leases runs of chunks to itself and to its subscribers,
 //! which read them from storage. It deals a chunk twice only if the swarm has come to rest without
 //! it.
 //!
@@ -13,8 +13,8 @@
 //! returns nothing. Times count from any fixed moment.
 
 mod chunks;
-mod dealer;
 mod pace;
+mod read_planner;
 mod reader;
 #[cfg(test)]
 mod simulation;
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::chunks::Chunk;
 use self::{
-    chunks::Holdings, dealer::Dealer, reader::Reader, subscribers::Subscribers,
+    chunks::Inventory, read_planner::ReadPlanner, reader::Reader, subscribers::Subscribers,
     suppliers::Suppliers,
 };
 use crate::view::HostId;
@@ -44,11 +44,11 @@ pub struct Swarm {
     members: Vec<HostId>,
     is_member: bool,
     patience: Duration,
-    holdings: Holdings,
+    inventory: Inventory,
     suppliers: Suppliers,
     subscribers: Subscribers,
     reader: Reader,
-    dealer: Option<Dealer>,
+    read_planner: Option<ReadPlanner>,
     actions: VecDeque<Action>,
 }
 
@@ -57,7 +57,7 @@ pub struct Swarm {
 pub enum Request {
     /// Send these chunks.
     Chunks(Vec<Chunk>),
-    /// To the dealer: this host could read so many chunks from storage.
+    /// To the read planner: this host could read so many chunks from storage.
     Lease(u32),
 }
 
@@ -66,7 +66,7 @@ pub enum Request {
 pub enum Notice {
     /// The supplier has these chunks now.
     Have(Vec<Chunk>),
-    /// From the dealer: read these chunks from storage.
+    /// From the read planner: read these chunks from storage.
     Lease(Vec<Chunk>),
 }
 
@@ -103,17 +103,18 @@ impl Swarm {
         now: Duration,
     ) -> Self {
         // Hosts are listed by seniority, so one that starts out first has had no predecessor.
-        let dealer = (members.first() == Some(&me)).then(|| Dealer::first(chunks, members.len()));
+        let read_planner =
+            (members.first() == Some(&me)).then(|| ReadPlanner::first(chunks, members.len()));
         let mut swarm = Self {
             me,
             members: Vec::new(),
             is_member: false,
             patience,
-            holdings: Holdings::new(chunks, now),
+            inventory: Inventory::new(chunks, now),
             suppliers: Suppliers::new(me, chunks, now),
             subscribers: Subscribers::default(),
             reader: Reader::default(),
-            dealer,
+            read_planner,
             actions: VecDeque::new(),
         };
         swarm.handle_view(members, now);
@@ -122,16 +123,16 @@ impl Swarm {
 
     /// Whether this host has every chunk. It goes on supplying others.
     pub fn is_complete(&self) -> bool {
-        self.holdings.is_complete()
+        self.inventory.is_complete()
     }
 
     /// A new view has these hosts.
     pub fn handle_view(&mut self, members: Vec<HostId>, now: Duration) {
         if members.first() == Some(&self.me) {
-            let successor = || Dealer::successor(self.holdings.total(), now);
-            self.dealer.get_or_insert_with(successor).handle_view(&members, now);
+            let successor = || ReadPlanner::successor(self.inventory.total(), now);
+            self.read_planner.get_or_insert_with(successor).handle_view(&members, now);
         } else {
-            self.dealer = None;
+            self.read_planner = None;
         }
         self.is_member = members.contains(&self.me);
         self.members = members;
@@ -157,7 +158,7 @@ impl Swarm {
             Notice::Have(chunks) => {
                 for chunk in chunks {
                     if self.suppliers.note(supplier, chunk) {
-                        self.holdings.hear_of(chunk, now);
+                        self.inventory.hear_of(chunk, now);
                     }
                 }
             }
@@ -172,7 +173,7 @@ impl Swarm {
     pub fn handle_request(&mut self, subscriber: HostId, request: Request, now: Duration) {
         match request {
             Request::Chunks(chunks) => {
-                for chunk in chunks.into_iter().filter(|&chunk| self.holdings.has(chunk)) {
+                for chunk in chunks.into_iter().filter(|&chunk| self.inventory.has(chunk)) {
                     self.reader.pass_on(chunk, now);
                     self.actions.push_back(Action::Send(subscriber, chunk));
                 }
@@ -201,10 +202,10 @@ impl Swarm {
     pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
         if self.actions.is_empty() {
             if !self.is_complete() {
-                self.suppliers.pull(&self.members, &self.holdings, now, &mut self.actions);
+                self.suppliers.pull(&self.members, &self.inventory, now, &mut self.actions);
                 self.lease(now);
             }
-            self.subscribers.notify(&self.holdings, now, &mut self.actions);
+            self.subscribers.notify(&self.inventory, now, &mut self.actions);
         }
         self.actions.pop_front()
     }
@@ -212,42 +213,42 @@ impl Swarm {
     /// When to poll again if nothing happens.
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
         let tick = (!self.is_complete()).then_some(now + TICK);
-        self.subscribers.next_notice(&self.holdings).into_iter().chain(tick).min()
+        self.subscribers.next_notice(&self.inventory).into_iter().chain(tick).min()
     }
 
     fn gain(&mut self, chunk: Chunk, now: Duration) {
-        if self.holdings.gain(chunk, now) && self.is_complete() {
+        if self.inventory.gain(chunk, now) && self.is_complete() {
             self.suppliers.choose(&[], &mut self.actions);
         }
     }
 
     fn read(&mut self, mut chunks: Vec<Chunk>, now: Duration) {
-        chunks.retain(|&chunk| self.holdings.lacks(chunk));
+        chunks.retain(|&chunk| self.inventory.lacks(chunk));
         if self.is_member && !chunks.is_empty() {
             self.reader.start(&chunks, now);
             self.actions.push_back(Action::Read { chunks, sequential: self.members.len() == 1 });
         }
     }
 
-    /// Asks the dealer for something to read or, as the dealer, answers.
+    /// Asks the read planner for something to read or, as the read planner, answers.
     fn lease(&mut self, now: Duration) {
         let appetite = self.reader.appetite(now, self.patience);
-        let Some(dealer) = &mut self.dealer else {
-            if let (Some(chunks), Some(&dealer)) = (appetite, self.members.first())
+        let Some(read_planner) = &mut self.read_planner else {
+            if let (Some(chunks), Some(&read_planner)) = (appetite, self.members.first())
                 && self.is_member
-                && self.suppliers.is_open(dealer)
-                && self.reader.request_from(dealer)
+                && self.suppliers.is_open(read_planner)
+                && self.reader.request_from(read_planner)
             {
-                self.actions.push_back(Action::Request(dealer, Request::Lease(chunks)));
+                self.actions.push_back(Action::Request(read_planner, Request::Lease(chunks)));
             }
             return;
         };
         let on_offer = |chunk| self.suppliers.offer(chunk);
-        dealer.recall(&self.holdings, on_offer, now, self.patience);
-        let mine = appetite.and_then(|chunks| dealer.deal(self.me, chunks, now));
+        read_planner.recall(&self.inventory, on_offer, now, self.patience);
+        let mine = appetite.and_then(|chunks| read_planner.deal(self.me, chunks, now));
         self.subscribers.grant_leases(&mut self.actions, |subscriber, chunks| {
-            let may = dealer.has_unread() && self.members.contains(&subscriber);
-            may.then(|| dealer.deal(subscriber, chunks, now)).flatten()
+            let may = read_planner.has_unread() && self.members.contains(&subscriber);
+            may.then(|| read_planner.deal(subscriber, chunks, now)).flatten()
         });
         self.read(mine.unwrap_or_default(), now);
     }

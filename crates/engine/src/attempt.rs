@@ -3,11 +3,9 @@
 use std::{thread, time::Duration};
 
 use anyhow::Result;
+use logstep_api::{Context, Job, TaskId};
 
-use crate::{
-    job::{Context, Job, TaskId},
-    panics,
-};
+use crate::panics;
 
 /// The pause before each further attempt.
 const PAUSES: [Duration; 3] =

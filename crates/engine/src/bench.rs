@@ -12,8 +12,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{FileStamp, Setting};
 use logstep_collective::view::Rank;
-use logstep_net::{BrokenLink, LinkError, Switchboard, Tree};
+use logstep_launcher::options::ClusterOptions;
+use logstep_net::{BrokenLink, Endpoint, LinkError, Tree};
+use logstep_protocol::message::{
+    local::{Ending, Loaded, ToHost, ToNode},
+    record::{EpochRecord, Halt, Launch, SharedFile},
+};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,15 +27,7 @@ pub use self::{
     allgather::allgather,
     shuffle::{Exchanges, shuffle},
 };
-use crate::{
-    ClusterOptions,
-    host::{self, Berth, Work},
-    job::{FileStamp, Setting},
-    protocol::{
-        local::{Ending, Loaded, ToHost, ToNode},
-        record::{Halt, Launch, Opening, SharedFile},
-    },
-};
+use crate::host::{self, Bootstrap, Workload};
 
 /// The name of a benchmark's shared file.
 const SHARED_NAME: &str = "file";
@@ -39,9 +37,9 @@ const ECHO_DELAY: Duration = Duration::from_secs(3);
 
 /// One node of a benchmark, once all are present.
 struct Entrant {
-    opening: Arc<Opening>,
+    opening: Arc<EpochRecord>,
     me: Rank,
-    switchboard: Switchboard,
+    endpoint: Endpoint,
     tree: Tree,
     /// Yields the host's copy of the shared file, if there is one.
     loaded: mpsc::UnboundedReceiver<Loaded>,
@@ -65,8 +63,8 @@ fn run(
     measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
 ) -> ExitCode {
     let trial = Trial::new(description, shared, options);
-    let status = host::run(trial.clone(), async |mut berth| {
-        let ending = match trial.take_part(&mut berth, measure).await {
+    let status = host::run(trial.clone(), async |mut bootstrap| {
+        let ending = match trial.take_part(&mut bootstrap, measure).await {
             Ok(None) => return,
             Ok(Some(results)) => Ending::Measured(results),
             Err(error) => {
@@ -76,7 +74,7 @@ fn run(
                 Ending::Halted(Halt::Failed(format!("{error:#}")))
             }
         };
-        let _ = berth.to_host.send(ToHost::Ended(ending));
+        let _ = bootstrap.to_host.send(ToHost::Ended(ending));
     });
     if status != ExitCode::SUCCESS {
         trial.clean_up();
@@ -101,23 +99,24 @@ impl Trial {
     /// Only the leader returns the results.
     async fn take_part(
         &self,
-        berth: &mut Berth,
+        bootstrap: &mut Bootstrap,
         measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
     ) -> Result<Option<String>> {
         let opening = loop {
-            match berth.from_host.recv().await {
+            match bootstrap.from_host.recv().await {
                 Some(ToNode::Epoch { opening, .. }) => break opening,
                 Some(ToNode::Stop) | None => bail!("the benchmark was stopped"),
                 Some(_) => {}
             }
         };
-        let me = opening.view.rank_of(berth.welcome.id).context("a node is not in the view")?;
-        let switchboard = berth.switchboard.clone();
+        let me =
+            opening.view.rank_of(bootstrap.node_config.id).context("a node is not in the view")?;
+        let endpoint = bootstrap.endpoint.clone();
         let (arrival, loaded) = mpsc::unbounded_channel();
         let measuring = async {
             let patience = self.options.suspect_after;
-            let tree = Tree::open(&switchboard, &opening.view, me, patience).await?;
-            let mut entrant = Entrant { opening, me, switchboard, tree, loaded };
+            let tree = Tree::open(&endpoint, &opening.view, me, patience).await?;
+            let mut entrant = Entrant { opening, me, endpoint, tree, loaded };
             let results = measure(&mut entrant).await?;
             // The leader's word ends every host, so all others must first be past caring.
             entrant.tree.gather::<()>().await?;
@@ -126,7 +125,7 @@ impl Trial {
         };
         let stopped = async {
             loop {
-                match berth.from_host.recv().await {
+                match bootstrap.from_host.recv().await {
                     Some(ToNode::Loaded(loaded)) => drop(arrival.send(loaded)),
                     Some(ToNode::Stop) | None => break,
                     Some(_) => {}
@@ -148,7 +147,7 @@ impl Trial {
     }
 }
 
-impl Work for Trial {
+impl Workload for Trial {
     fn options(&self) -> &ClusterOptions {
         &self.options
     }

@@ -8,37 +8,38 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_api::Stage;
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
+use logstep_launcher::{
+    hostlist,
+    options::{ClusterOptions, format_size},
+    resources::{PROGRAM_BYTES, Resources},
+};
+use logstep_protocol::{
+    budget::Budget,
+    message::{progress::Progress, record::Record},
+};
 use logstep_store::storage::sync_dir;
 
 use crate::{
-    Assignment, ClusterOptions,
-    budget::Budget,
-    files,
-    history::History,
+    JobSpec,
     host::secret,
-    job::Stage,
     launch::{self, resume},
-    launcher::{
-        hostlist,
-        resources::{PROGRAM_BYTES, Resources},
-    },
-    options::format_size,
     output,
-    protocol::{progress::Progress, record::Record},
+    state::{commit_log::CommitLog, files},
 };
 
 /// Prints the plan for the hosts of `--hosts` or of the allocation, or else for this one. The hosts
 /// need not exist: each is taken to be like this machine.
-pub fn run(assignment: &Assignment) -> Result<()> {
-    let Assignment { output, state, options, .. } = assignment;
+pub fn run(spec: &JobSpec) -> Result<()> {
+    let JobSpec { output, state, options, .. } = spec;
     if secret::find(state)?.is_none() {
         files::check_state_is_free(state)?;
     }
-    let (plan, basis, shared) = launch::plan(assignment)?;
-    let history = History::open(state, "dry-run")?;
-    let (saved, sealed) = standing(&history)?;
-    resume::check(state, &history, history.count()?, &basis)?;
+    let (plan, dependencies, shared) = launch::plan(spec)?;
+    let commit_log = CommitLog::open(state, "dry-run")?;
+    let (saved, sealed) = standing(&commit_log)?;
+    resume::check(state, &commit_log, commit_log.count()?, &dependencies)?;
     if !sealed {
         launch::check_output_is_free(output)?;
     }
@@ -54,7 +55,8 @@ pub fn run(assignment: &Assignment) -> Result<()> {
     let topology = Topology::new(&vec![nodes_a_host; hosts], &options.radix, budget.router)?;
 
     let nodes = topology.node_count() as u64;
-    let (input, groups) = (basis.input_bytes(&shared), basis.shape.groups(Stage::FIRST).len());
+    let (input, groups) =
+        (dependencies.input_bytes(&shared), dependencies.shape.groups(Stage::FIRST).len());
     let wave = nodes * budget.wave_bytes() as u64;
     let waves = input.div_ceil(wave).max(1) + u64::from(plan.stages) - 1;
     // A group that fits one wave is never written, apart from what waits too long for its turn.
@@ -87,9 +89,9 @@ pub fn run(assignment: &Assignment) -> Result<()> {
 }
 
 /// What is saved, and whether the output is sealed.
-fn standing(history: &History) -> Result<(Progress, bool)> {
+fn standing(commit_log: &CommitLog) -> Result<(Progress, bool)> {
     let (mut saved, mut sealed) = (Progress::default(), false);
-    history.replay(0..history.count()?, |record| match record {
+    commit_log.replay(0..commit_log.count()?, |record| match record {
         Record::Phase(phase) => saved = phase.progress,
         Record::Sealed(seal) => sealed = !output::is_withdrawn(&seal),
         Record::Epoch(_) | Record::Halt(_) => {}

@@ -5,22 +5,22 @@
 //! loop never touches storage, so a stalled file system cannot make it look dead.
 
 mod child;
-mod clerk;
 mod console;
+pub mod epoch_log;
 mod event_loop;
 mod files;
-mod herald;
-mod janitor;
+mod host_names;
 mod nodes;
 mod peers;
 mod pipe;
-pub mod registrar;
-mod roll_call;
-mod scribe;
+mod progress_reporter;
 pub(crate) mod secret;
 mod signals;
 mod start;
-mod vigil;
+mod storage_threads;
+mod supervisor;
+mod watchdog;
+mod write_coalescer;
 
 use std::{
     path::Path,
@@ -30,16 +30,17 @@ use std::{
 };
 
 use anyhow::Result;
-pub use child::Berth;
+pub use child::Bootstrap;
+use logstep_launcher::{self, options::ClusterOptions};
+use logstep_protocol::message::{
+    local::Ending,
+    record::{Halt, Launch, Sealed},
+};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::{
-    ClusterOptions, allocator, launcher, panics,
-    process::OrphanKiller,
-    protocol::{
-        local::Ending,
-        record::{Halt, Launch, Sealed},
-    },
+    os::{allocator, process::OrphanKiller},
+    panics,
 };
 
 /// The exit status of a job that has saved its work and stopped: `EX_TEMPFAIL`.
@@ -48,7 +49,7 @@ const STOPPED: u8 = 75;
 /// What a host needs to know of the work that its nodes do: a job, or a benchmark.
 ///
 /// The fallible methods may block.
-pub trait Work: Send + Sync + 'static {
+pub trait Workload: Send + Sync + 'static {
     /// The cluster options.
     fn options(&self) -> &ClusterOptions;
 
@@ -84,17 +85,17 @@ pub trait Work: Send + Sync + 'static {
 }
 
 /// Runs this process as a host, or as `node` if a host has started it. Prints its own errors.
-pub fn run(work: impl Work, node: impl AsyncFnOnce(Berth)) -> ExitCode {
+pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCode {
     panics::enter_engine();
     trace_if_asked();
-    let options = work.options().clone();
+    let options = workload.options().clone();
     let status = child::channel_to_host().and_then(|channel| match channel {
         Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
-        None => launcher::once_a_host(&options, || {
+        None => logstep_launcher::once_a_host(&options, || {
             allocator::tune(0);
             // Without a shell there are no commands to kill.
             let _killer = OrphanKiller::start();
-            run_to_end(start::run(Arc::new(work)))
+            run_to_end(start::run(Arc::new(workload)))
         }),
     });
     status.unwrap_or_else(|error| exit_status(failure(&error)))

@@ -12,61 +12,61 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use plans::{Basis, Blueprint};
+use logstep_api::{FileStamp, Input, Plan, Setting};
+use logstep_protocol::{
+    message::record::{Launch, Sealed, SharedFile},
+    shape::Shape,
+};
+use plans::{Dependencies, NodePlan};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::{
-    Assignment,
-    files::Folders,
-    history::History,
+    JobSpec,
     host::unix_ms,
-    job::{FileStamp, Input, Plan, Setting},
     output::{self, Fate},
-    panics,
-    protocol::record::{Launch, Sealed, SharedFile},
-    shape::Shape,
-    shared,
+    panics, shared,
+    state::{commit_log::CommitLog, files::Folders},
 };
 
 /// Plans the job, holds the plan against the saved work, and writes it down for all hosts. An error
 /// is a refusal for the user, and leaves the log as it was.
-pub fn prepare(assignment: &Assignment) -> Result<Launch> {
-    let Assignment { output, state, .. } = assignment;
+pub fn prepare(spec: &JobSpec) -> Result<Launch> {
+    let JobSpec { output, state, .. } = spec;
     let unix_ms = unix_ms();
     check_output_is_free(output)?;
-    let (plan, basis, mut shared) = plan(assignment)?;
-    let history = History::open(state, "planner")?;
-    resume::check(state, &history, history.count()?, &basis)?;
+    let (plan, dependencies, mut shared) = plan(spec)?;
+    let commit_log = CommitLog::open(state, "planner")?;
+    resume::check(state, &commit_log, commit_log.count()?, &dependencies)?;
 
     let out = out_folder(output, state)?;
     Folders::new(state, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
-    let task_bytes = basis.input_bytes(&shared) / plan.tasks.max(1);
-    let blueprint = Blueprint {
-        shape: basis.shape.clone(),
+    let task_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
+    let node_plan = NodePlan {
+        shape: dependencies.shape.clone(),
         combine: plan.combine,
         layout: plan.layout,
         task_bytes,
         out,
     };
-    shared.push(plans::write(state, id, &basis, &blueprint, &plan.data)?);
-    let (settings, reducer) = (settings(assignment), basis.reducer());
+    shared.push(plans::write(state, id, &dependencies, &node_plan, &plan.data)?);
+    let (settings, reducer) = (settings(spec), dependencies.reducer());
     Ok(Launch { id, unix_ms, settings, reducer, tasks: plan.tasks, shared })
 }
 
 /// Refuses to join a launch that was started with another command.
-pub fn check_settings(assignment: &Assignment, launch: &Launch) -> Result<()> {
-    let ours = settings(assignment);
-    resume::refuse(&assignment.state, resume::changed_settings(&launch.settings, &ours, |_| true))
+pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    let ours = settings(spec);
+    resume::refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
 }
 
 /// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
 /// too, but that ends the launch on every host, and only this host may have the wrong command.
-pub fn check_can_resume(assignment: &Assignment, launch: &Launch) -> Result<()> {
-    let ours = settings(assignment);
+pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
+    let ours = settings(spec);
     let changed = resume::changed_settings(&launch.settings, &ours, |it| !it.last_reduce_only);
-    let state = &assignment.state;
-    if changed.is_empty() || !resume::has_saved_tasks(&History::open(state, "checker")?)? {
+    let state = &spec.state;
+    if changed.is_empty() || !resume::has_saved_tasks(&CommitLog::open(state, "checker")?)? {
         return Ok(());
     }
     resume::refuse(state, changed)
@@ -74,11 +74,11 @@ pub fn check_can_resume(assignment: &Assignment, launch: &Launch) -> Result<()> 
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
 /// that has been withdrawn.
-pub fn finish(assignment: &Assignment, sealed: &Sealed) -> Result<bool> {
-    let state = &assignment.state;
-    let history = History::open(state, "finisher")?;
-    resume::check(state, &history, history.count()?, &plan(assignment)?.1)?;
-    let published = output::finish_for_leader(state, &history, sealed)? == Fate::Published;
+pub fn finish(spec: &JobSpec, sealed: &Sealed) -> Result<bool> {
+    let state = &spec.state;
+    let commit_log = CommitLog::open(state, "finisher")?;
+    resume::check(state, &commit_log, commit_log.count()?, &plan(spec)?.1)?;
+    let published = output::finish_for_leader(state, &commit_log, sealed)? == Fate::Published;
     if published {
         shared::sweep(state, &[]);
     }
@@ -117,10 +117,10 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 }
 
 /// The job's plan, with what saved work would depend on, and its shared files.
-pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFile>)> {
-    let mut plan = panics::catch("plan", || assignment.job.plan())?;
+pub(crate) fn plan(spec: &JobSpec) -> Result<(Plan, Dependencies, Vec<SharedFile>)> {
+    let mut plan = panics::catch("plan", || spec.job.plan())?;
     let mut inputs = std::mem::take(&mut plan.inputs);
-    let settings = [settings(assignment), std::mem::take(&mut plan.settings)].concat();
+    let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
         let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
@@ -130,13 +130,13 @@ pub(crate) fn plan(assignment: &Assignment) -> Result<(Plan, Basis, Vec<SharedFi
         }
         shared.push(SharedFile { name: name.to_owned(), path, stamp });
     }
-    let basis = Basis { shape: Shape::of(&plan)?, settings, inputs };
-    Ok((plan, basis, shared))
+    let dependencies = Dependencies { shape: Shape::of(&plan)?, settings, inputs };
+    Ok((plan, dependencies, shared))
 }
 
-fn settings(assignment: &Assignment) -> Vec<Setting> {
-    let output = Setting::new("--output", assignment.output.display());
-    assignment.job.settings().into_iter().chain([output]).collect()
+fn settings(spec: &JobSpec) -> Vec<Setting> {
+    let output = Setting::new("--output", spec.output.display());
+    spec.job.settings().into_iter().chain([output]).collect()
 }
 
 /// Where the output is put together: in the state folder if a rename can get it out of there, and

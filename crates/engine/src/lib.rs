@@ -2,36 +2,25 @@
 //!
 //! Implement [`Job`], and hand it to `run` with the user's cluster options.
 
-mod allocator;
-mod assignment;
 mod attempt;
 pub mod bench;
-pub mod budget;
-pub mod bundle;
-pub mod director;
 mod dry_run;
-pub mod files;
-mod history;
 pub mod host;
-pub mod job;
+mod job_spec;
 pub mod launch;
-pub mod launcher;
-pub mod ledger;
 mod node;
-pub mod options;
+pub mod os;
 mod output;
 mod panics;
 pub mod parallel;
-pub mod process;
-pub mod protocol;
 pub mod report;
 mod run;
 pub mod serial;
-pub mod shape;
 pub mod shared;
+pub mod state;
 pub mod status;
 
-pub use assignment::Assignment;
-pub use job::Job;
-pub use options::ClusterOptions;
+pub use job_spec::JobSpec;
+pub use logstep_api::{self as job, Job};
+pub use logstep_launcher::options::{self, ClusterOptions};
 pub use run::run;

@@ -3,24 +3,24 @@
 //! Its event loop only ticks and routes. All calls into the job and all calls to storage are on
 //! other threads, so a node that is busy or whose storage has stalled still answers.
 //!
-//! What it has made outlives epochs ([`mapper`], [`holdings`]). What it is doing with others does
+//! What it has made outlives epochs ([`mapper`], [`map_output`]). What it is doing with others does
 //! not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
 mod collector;
-mod feed;
-mod holdings;
 mod inbox;
 mod leader;
+mod local_runs;
+mod map_output;
 mod mapper;
 mod member;
+mod node_state;
 mod outbox;
 mod pack;
-mod parcel;
+mod pair_reader;
 mod parking;
 mod reducer;
-mod site;
+mod runtime;
 mod steps;
-mod workshop;
 
 use std::{
     future::{Future, pending},
@@ -28,15 +28,16 @@ use std::{
     sync::Arc,
 };
 
-use site::Site;
-use workshop::Workshop;
+use logstep_protocol::message::local::ToNode;
+use node_state::NodeState;
+use runtime::JobRuntime;
 
-use crate::{Assignment, host::Berth, protocol::local::ToNode};
+use crate::{JobSpec, host::Bootstrap};
 
 /// Works for its host until the host falls silent.
-pub async fn run(assignment: Assignment, berth: Berth) {
-    let Berth { welcome, switchboard, mut from_host, to_host } = berth;
-    let site = Arc::new(Site::new(assignment, &welcome, to_host));
+pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
+    let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
+    let node_state = Arc::new(NodeState::new(spec, &node_config, to_host));
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     loop {
         let message = tokio::select! {
@@ -46,17 +47,21 @@ pub async fn run(assignment: Assignment, berth: Berth) {
         };
         match message {
             Some(ToNode::Epoch { opening, position }) => {
-                switchboard.retire_before(opening.view.epoch);
+                endpoint.retire_before(opening.view.epoch);
                 epoch = Box::pin(member::take_part(
-                    site.clone(),
-                    switchboard.clone(),
+                    node_state.clone(),
+                    endpoint.clone(),
                     opening,
                     position,
                 ));
             }
-            Some(ToNode::Loaded(loaded)) => Workshop::open_in_background(site.clone(), loaded),
-            Some(ToNode::Stop) => site.request_stop(),
-            Some(ToNode::Answer { ticket, answer }) => site.favours.handle_answer(ticket, answer),
+            Some(ToNode::Loaded(loaded)) => {
+                JobRuntime::open_in_background(node_state.clone(), loaded)
+            }
+            Some(ToNode::Stop) => node_state.request_stop(),
+            Some(ToNode::Answer { request_id, answer }) => {
+                node_state.pending_writes.handle_answer(request_id, answer)
+            }
             None => return,
         }
     }

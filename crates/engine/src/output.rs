@@ -1,11 +1,11 @@
 //! From saved parts to an output folder that appears all at once.
 //!
 //! The leader makes a staging folder and divides the work ([`stage`]), the nodes fill it
-//! ([`chores`]), a record seals it, and after a last check one rename puts it in place
+//! ([`assembly`]), a record seals it, and after a last check one rename puts it in place
 //! ([`publish()`]). The record comes first so that only one staging folder at a time can become the
 //! output, and anyone may finish the job.
 
-pub mod chores;
+pub mod assembly;
 mod inspection;
 mod publish;
 pub mod writer;
@@ -14,19 +14,16 @@ use std::{fs, io::Write, time::SystemTime};
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
+use logstep_api::{Context, Job, Layout, Table, WrittenPart};
+use logstep_protocol::message::{
+    orders::AssemblyOp,
+    saved::{Content, SavedPart},
+};
 use logstep_store::run::{Appender, Folder};
 pub use publish::{Fate, finish_for_leader, is_withdrawn, locate, publish};
 use writer::ContentWriter;
 
-use crate::{
-    Job,
-    job::{Context, Layout, Table, WrittenPart},
-    panics,
-    protocol::{
-        orders::Chore,
-        saved::{Content, SavedPart},
-    },
-};
+use crate::panics;
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {
@@ -70,13 +67,13 @@ impl Staged {
     }
 }
 
-/// Lets the job finish its output, and gives the chores that remain. A joined file's header and
+/// Lets the job finish its output, and gives the operations that remain. A joined file's header and
 /// trailer go to the file that `pack` opens.
 pub fn stage(
     staging: Staging,
     parts: Vec<SavedPart>,
     pack: impl FnOnce() -> Result<Appender>,
-) -> Result<(Staged, Vec<Chore>)> {
+) -> Result<(Staged, Vec<AssemblyOp>)> {
     let Staging { job, cx, layout, folder, nodes } = staging;
     let dates = fs::create_dir(folder.path())
         .and_then(|()| Dates::before(folder.path()))
@@ -105,14 +102,14 @@ pub fn stage(
     let extra = |(name, bytes): (String, Vec<u8>)| write(&folder.write_from(name, 0)?, &bytes);
     let files: Vec<_> = finish.files.into_iter().map(extra).collect::<Result<_>>()?;
     let mut unchecked: Vec<_> = files.iter().map(|content| content.file.clone()).collect();
-    let chores = match layout {
-        Layout::Parts => chores::links(contents, dates.checked),
+    let assembly = match layout {
+        Layout::Parts => assembly::links(contents, dates.checked),
         Layout::Joined(name) => {
             unchecked.push(name.clone());
             let pack = pack()?;
             contents.insert(0, write(&pack, &header)?);
             contents.push(write(&pack, &finish.trailer)?);
-            chores::copies(name, &contents, nodes, chores::STRIPE_BYTES)
+            assembly::copies(name, &contents, nodes, assembly::STRIPE_BYTES)
         }
     };
     Ok((
@@ -124,6 +121,6 @@ pub fn stage(
             has_parts: *layout == Layout::Parts,
             unchecked,
         },
-        chores,
+        assembly,
     ))
 }

@@ -7,22 +7,19 @@ mod provenance;
 use std::{fs, io::Write, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
+use logstep_api::{Counters, Input, Setting, Table};
+use logstep_protocol::message::{
+    record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
+    saved::Change,
+    usage::Usage,
+};
 use serde::Serialize;
 
-use crate::{
-    history::History,
-    job::{Counters, Input, Setting, Table},
-    launch::plans,
-    protocol::{
-        record::{ExcludedHost, Halt, Opening, Record, SavedPhase, Sealed},
-        saved::Change,
-        usage::Usage,
-    },
-};
+use crate::{launch::plans, state::commit_log::CommitLog};
 
 /// What `report.json` holds.
 #[derive(Debug, Default, Serialize)]
-pub struct Report {
+pub struct JobReport {
     /// What the last launch took, which is the whole job unless it was resumed.
     #[serde(flatten)]
     pub last_launch: Totals,
@@ -147,9 +144,9 @@ pub enum EventKind {
 
 /// Writes the report of a sealed job into its state folder. The output does not depend on it, so
 /// whatever cannot be written gets a warning and no more.
-pub(crate) fn write(state: &Path, history: &History, sealed: &Sealed) {
+pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
     let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
-    let Ok(report) = Report::of(state, history, sealed).map_err(complain) else { return };
+    let Ok(report) = JobReport::of(state, commit_log, sealed).map_err(complain) else { return };
     let files = [
         (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report))),
         (multiqc::NAME, serde_json::to_vec_pretty(&multiqc::content(&report))),
@@ -187,18 +184,18 @@ fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 /// A report in the making.
 #[derive(Default)]
 struct Reader {
-    report: Report,
-    opening: Option<Opening>,
+    report: JobReport,
+    opening: Option<EpochRecord>,
     /// Of the latest record.
     unix_ms: u64,
     saved_tasks: u64,
     saved_before_launch: u64,
 }
 
-impl Report {
-    fn of(state: &Path, history: &History, sealed: &Sealed) -> Result<Self> {
+impl JobReport {
+    fn of(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Self> {
         let mut reader = Reader::default();
-        history.replay(0..history.count()?, |record| match record {
+        commit_log.replay(0..commit_log.count()?, |record| match record {
             Record::Epoch(opening) => reader.epoch(opening),
             Record::Phase(phase) => reader.phase(phase),
             Record::Halt(halt) => {
@@ -210,12 +207,12 @@ impl Report {
         reader.event(sealed.unix_ms, EventKind::Sealed);
 
         let Reader { mut report, opening, saved_before_launch, .. } = reader;
-        let Opening { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
+        let EpochRecord { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
         // A leader that dies takes its last few counts with it.
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
         least(&mut report.last_launch, launch.tasks.saturating_sub(saved_before_launch));
         least(&mut report.all_launches, launch.tasks);
-        let basis = plans::read_basis(state, launch.id)?;
+        let dependencies = plans::read_dependencies(state, launch.id)?;
         let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
         let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
         Ok(Self {
@@ -227,21 +224,21 @@ impl Report {
             nodes: view.node_count(),
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
-            input_bytes: basis.input_bytes(&launch.shared),
+            input_bytes: dependencies.input_bytes(&launch.shared),
             shared_bytes,
             output_bytes: sealed.files.iter().map(|file| file.bytes()).sum(),
             version: env!("CARGO_PKG_VERSION"),
             settings: launch.settings,
             tables: sealed.tables.clone(),
             warnings: sealed.warnings.clone(),
-            inputs: basis.inputs,
+            inputs: dependencies.inputs,
             ..report
         })
     }
 }
 
 impl Reader {
-    fn epoch(&mut self, opening: Opening) {
+    fn epoch(&mut self, opening: EpochRecord) {
         let before = self.opening.take().filter(|before| before.launch.id == opening.launch.id);
         if before.is_none() {
             self.report.launches += 1;
@@ -264,9 +261,9 @@ impl Reader {
         self.add_usage(&phase.usage);
         self.saved_tasks = phase.progress.saved_tasks;
         let kind = match phase.change {
-            Change::Mapped { tasks, deposit } => EventKind::Save {
+            Change::Mapped { tasks, saved_runs } => EventKind::Save {
                 tasks: tasks.len(),
-                bytes: deposit.pieces.iter().map(|p| p.run.bytes).sum(),
+                bytes: saved_runs.pieces.iter().map(|p| p.run.bytes).sum(),
             },
             Change::Discarded(files) => EventKind::Repair { files },
             Change::Reduced(wave) => {
@@ -316,7 +313,10 @@ impl Reader {
             totals.max_peers = totals.max_peers.max(usage.max_peers);
             totals.peak_node_memory_bytes =
                 totals.peak_node_memory_bytes.max(usage.peak_node_memory_bytes);
-            crate::protocol::usage::add_counters(&mut totals.counters, usage.counters.clone());
+            logstep_protocol::message::usage::add_counters(
+                &mut totals.counters,
+                usage.counters.clone(),
+            );
         }
     }
 

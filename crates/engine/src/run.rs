@@ -3,12 +3,15 @@
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
+use logstep_api::Job;
+use logstep_launcher::options::ClusterOptions;
+use logstep_protocol::message::record::{Launch, Sealed};
 
 use crate::{
-    Assignment, ClusterOptions, Job, dry_run,
-    host::{self, Work},
-    launch, node, process,
-    protocol::record::{Launch, Sealed},
+    JobSpec, dry_run,
+    host::{self, Workload},
+    launch, node,
+    os::process,
     serial,
 };
 
@@ -17,14 +20,14 @@ use crate::{
 /// The process starts its nodes by running its own command line again, so call this early, and do
 /// nothing before it that must happen only once.
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
-    let status = Assignment::new(Arc::new(job), output, options).and_then(|assignment| {
+    let status = JobSpec::new(Arc::new(job), output, options).and_then(|spec| {
         if options.dry_run {
-            return dry_run::run(&assignment).map(|()| ExitCode::SUCCESS);
+            return dry_run::run(&spec).map(|()| ExitCode::SUCCESS);
         }
         if options.serial {
-            return process::leaving_none(|| serial::run(&assignment)).map(|()| ExitCode::SUCCESS);
+            return process::leaving_none(|| serial::run(&spec)).map(|()| ExitCode::SUCCESS);
         }
-        Ok(host::run(assignment.clone(), async |berth| node::run(assignment, berth).await))
+        Ok(host::run(spec.clone(), async |bootstrap| node::run(spec, bootstrap).await))
     });
     status.unwrap_or_else(|error| {
         eprintln!("logstep: {error:#}");
@@ -32,7 +35,7 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
     })
 }
 
-impl Work for Assignment {
+impl Workload for JobSpec {
     fn options(&self) -> &ClusterOptions {
         &self.options
     }

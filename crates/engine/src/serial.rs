@@ -20,20 +20,18 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use heap::Heap;
+use logstep_api::{
+    Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId, WrittenPart,
+};
+use logstep_launcher::{options::ClusterOptions, resources::Resources};
+use logstep_protocol::shape::Shape;
 use logstep_store::storage::sync_dir;
 
-use crate::{
-    Assignment, ClusterOptions, Job, allocator, attempt,
-    job::{Context, FileStamp, Layout, Node, Pairs, Part, Plan, Stage, TaskId, WrittenPart},
-    launch,
-    launcher::resources::Resources,
-    panics, parallel, report,
-    shape::Shape,
-};
+use crate::{JobSpec, attempt, launch, os::allocator, panics, parallel, report};
 
 /// Runs a job in this process, and commits its output.
-pub fn run(assignment: &Assignment) -> Result<()> {
-    let Assignment { job, output, options, .. } = assignment;
+pub fn run(spec: &JobSpec) -> Result<()> {
+    let JobSpec { job, output, options, .. } = spec;
     launch::check_output_is_free(output)?;
     let plan = job.plan()?;
     let mut name = std::ffi::OsString::from(".");
@@ -62,7 +60,7 @@ struct Serial<'a> {
     job: &'a dyn Job,
     plan: Plan,
     shape: Shape,
-    node: Arc<Node>,
+    node: Arc<NodeContext>,
     threads: usize,
 }
 
@@ -87,7 +85,7 @@ impl<'a> Serial<'a> {
         let threads =
             options.threads.unwrap_or_else(|| Resources::of_this_machine().serial_threads()).into();
         let data = std::mem::take(&mut plan.data);
-        let node = Node::new(data, shared, threads, memory);
+        let node = NodeContext::new(data, shared, threads, memory);
         Ok(Self { job, shape: Shape::of(&plan)?, plan, node, threads })
     }
 

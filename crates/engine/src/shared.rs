@@ -19,22 +19,19 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_collective::view::{Host, HostId, View};
+use logstep_launcher::resources::MemoryLimit;
 use logstep_net::{
-    Switchboard,
+    Endpoint,
     allgather::{Allgather, Peers, Replica, Tally},
+};
+use logstep_protocol::message::{
+    local::Loaded,
+    record::{Launch, SharedFile},
 };
 use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
-use crate::{
-    files,
-    launcher::resources::MemoryLimit,
-    parallel,
-    protocol::{
-        local::Loaded,
-        record::{Launch, SharedFile},
-    },
-};
+use crate::{parallel, state::files};
 
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
 ///
@@ -54,13 +51,13 @@ impl SharedFiles {
         state: &Path,
         launch: &Launch,
         me: HostId,
-        switchboard: Switchboard,
+        endpoint: Endpoint,
         views: watch::Receiver<Arc<View>>,
         suspect_after: Duration,
     ) -> Result<Self> {
         // This host's folder for an earlier launch may be in the course of being removed.
         let dir = state.join(format!("hosts/{me}-{:016x}", launch.id));
-        let peers = Peers { switchboard, me, launch: launch.id, views, patience: suspect_after };
+        let peers = Peers { endpoint, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();
         let work = load_and_serve(launch.shared.clone(), dir.clone(), peers, report);

@@ -12,6 +12,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_protocol::message::{
+    heartbeat::Heartbeat,
+    local::Ending,
+    progress::Progress,
+    record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
+};
 use logstep_store::{
     log::{Log, Protocol},
     storage::{Folder, block_on},
@@ -19,16 +25,7 @@ use logstep_store::{
 use serde::Serialize;
 
 use self::liveness::Life;
-use crate::{
-    host::registrar::Registrar,
-    output,
-    protocol::{
-        local::Ending,
-        progress::Progress,
-        pulse::Pulse,
-        record::{ExcludedHost, Halt, Opening, Record, Sealed},
-    },
-};
+use crate::{host::epoch_log::EpochLog, output};
 
 /// Where a job stands. `logstep status --json` prints these fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -81,10 +78,10 @@ pub enum State {
 /// Reads a few records, however long the log is. It takes up to three seconds to tell a job that
 /// has just died from one that is out of this machine's reach.
 pub fn read(state: &Path) -> Result<Status> {
-    let before = History::read(state)?;
+    let before = LogTail::read(state)?;
     let life = liveness::find(state, &before);
     // Finding out takes time, in which the job may have begun or ended.
-    let history = History::read(state)?;
+    let history = LogTail::read(state)?;
     let mut status = history.saved();
     let life =
         if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
@@ -152,15 +149,15 @@ impl fmt::Display for Status {
 }
 
 /// The end of the log.
-struct History {
-    opening: Option<Opening>,
+struct LogTail {
+    opening: Option<EpochRecord>,
     ending: Option<Ending>,
     sealed: Option<Sealed>,
     saved: Progress,
-    pulse: Option<Pulse>,
+    heartbeat: Option<Heartbeat>,
 }
 
-impl History {
+impl LogTail {
     fn read(state: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read the state folder {}", state.display());
         let beside = state.components().as_path().with_added_extension("state");
@@ -171,20 +168,20 @@ impl History {
             beside.display()
         );
         fs::read_dir(state).with_context(unreadable)?;
-        let pulse = Pulse::read(state).with_context(unreadable)?;
-        let mut registrar =
-            Registrar::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
-        block_on(registrar.look(pulse.as_ref()))?;
-        if registrar.sealed().is_some_and(output::is_withdrawn) {
-            registrar.void_seal();
+        let heartbeat = Heartbeat::read(state).with_context(unreadable)?;
+        let mut epoch_log =
+            EpochLog::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
+        block_on(epoch_log.look(heartbeat.as_ref()))?;
+        if epoch_log.sealed().is_some_and(output::is_withdrawn) {
+            epoch_log.void_seal();
         }
-        let (opened, sealed) = (registrar.opened(), registrar.sealed().cloned());
+        let (opened, sealed) = (epoch_log.opened(), epoch_log.sealed().cloned());
         let saved = match &sealed {
             Some(sealed) => sealed.progress.clone(),
             None => last_saved(&Log::open(state, "status")?, opened.map_or(0, |it| it.position))?,
         };
-        let opening = opened.map(|opened| Opening::clone(&opened.opening));
-        Ok(Self { opening, ending: registrar.sighting(None).ending, sealed, saved, pulse })
+        let opening = opened.map(|opened| EpochRecord::clone(&opened.opening));
+        Ok(Self { opening, ending: epoch_log.log_status(None).ending, sealed, saved, heartbeat })
     }
 
     /// The status if nothing is running.
@@ -203,14 +200,16 @@ impl History {
     }
 
     fn describe_work(&self, status: &mut Status) {
-        let Some(Opening { view, launch, .. }) = &self.opening else { return };
+        let Some(EpochRecord { view, launch, .. }) = &self.opening else { return };
         status.state = State::Running;
         (status.live_nodes, status.live_hosts) = (view.node_count(), view.hosts.len());
-        let Some(pulse) = self.pulse.as_ref().filter(|pulse| pulse.launch == launch.id) else {
+        let Some(heartbeat) =
+            self.heartbeat.as_ref().filter(|heartbeat| heartbeat.launch == launch.id)
+        else {
             return;
         };
-        status.waiting_for = pulse.waiting_for.clone();
-        if let Some(progress) = &pulse.progress {
+        status.waiting_for = heartbeat.waiting_for.clone();
+        if let Some(progress) = &heartbeat.progress {
             status.done_tasks = status.done_tasks.max(progress.done_tasks);
             status.activity = Some(progress.activity.clone());
         }

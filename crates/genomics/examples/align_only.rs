@@ -8,7 +8,7 @@ use std::{env, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
-use logstep_engine::job::{Context, FileStamp, Node};
+use logstep_api::{Context, FileStamp, NodeContext};
 use logstep_genomics::fastq::{Batch, Reader};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -38,7 +38,7 @@ fn main() -> Result<()> {
 
 fn read_lane(mates: &[PathBuf], batches: &mut Vec<Batch>) -> Result<()> {
     let stamped = mates.iter().map(|path| Ok((path.clone(), FileStamp::of(path)?)));
-    let cx = Context::new(Node::new([], PathBuf::new(), 1, 0));
+    let cx = Context::new(NodeContext::new([], PathBuf::new(), 1, 0));
     let mut reader = Reader::open(".".as_ref(), &stamped.collect::<Result<Vec<_>>>()?, &cx)?;
     loop {
         let mut batch = Batch::default();

@@ -7,7 +7,7 @@
 use std::{path::PathBuf, time::Instant};
 
 use anyhow::{Context as _, Result};
-use logstep_engine::job::{Context, Emit, Job, Node, Pair, PairSource, Pairs, Stage, TaskId};
+use logstep_api::{Context, Emit, Job, NodeContext, Pair, PairSource, Pairs, Stage, TaskId};
 use logstep_genomics::{Caller, Campaign, Options};
 
 fn main() -> Result<()> {
@@ -16,7 +16,7 @@ fn main() -> Result<()> {
     let caller = args.next().map_or(Caller::Builtin, |_| Caller::Bcftools);
     let job = Campaign::new(reference.clone(), sheet, Options { caller, ..Options::default() });
     let plan = job.plan()?;
-    let node = Node::new(plan.data, reference.with_file_name(""), 1, 1 << 30);
+    let node = NodeContext::new(plan.data, reference.with_file_name(""), 1, 1 << 30);
     let cx = Context::new(node.clone());
 
     let (mut reads, mut evidence) = (Kept::default(), Kept::default());

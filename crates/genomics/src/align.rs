@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
-use logstep_engine::job::Context;
+use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::{crew::Crew, router::Router};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use logstep_align::Index;
-use logstep_engine::job::{
+use logstep_api::{
     Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, WrittenPart,
 };
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_engine::job::{Context, FileStamp};
+use logstep_api::{Context, FileStamp};
 
 use self::{buffer::Buffer, source::Source};
 

@@ -9,7 +9,7 @@ mod model;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use logstep_engine::job::Values;
+use logstep_api::Values;
 
 use self::candidate::Candidate;
 use crate::{

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, SUFFIXES, with_suffix};
-use logstep_engine::job::FileStamp;
+use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 

@@ -1,6 +1,6 @@
 //! What the user decides about a campaign, apart from its files.
 
-use logstep_engine::job::Setting;
+use logstep_api::Setting;
 
 use crate::Caller;
 

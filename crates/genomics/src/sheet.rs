@@ -13,7 +13,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_engine::{job::FileStamp, parallel};
+use logstep_api::FileStamp;
+use logstep_engine::parallel;
 use serde::{Deserialize, Serialize};
 
 pub use self::phenotype::Sex;

@@ -8,7 +8,7 @@ mod duplicates;
 use std::ops::Range;
 
 use anyhow::Result;
-use logstep_engine::job::Values;
+use logstep_api::Values;
 
 use self::{downsampler::Downsampler, duplicates::Duplicates};
 use crate::{

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::AddAssign};
 
 use anyhow::Result;
 use logstep_align::Genome;
-use logstep_engine::job::{Table, Values};
+use logstep_api::{Table, Values};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -28,7 +28,7 @@ pub use self::{
     reading::Storage,
     replica::{CHUNK_BYTES, Replica},
 };
-use crate::{Channel, Label, Switchboard};
+use crate::{Channel, Endpoint, Label};
 
 /// One host's part in an allgather. Its links close when it is dropped.
 pub struct Allgather {
@@ -47,7 +47,7 @@ pub struct Allgather {
 #[derive(Clone, Debug)]
 pub struct Peers {
     /// This host's own. It may belong to another runtime.
-    pub switchboard: Switchboard,
+    pub endpoint: Endpoint,
     /// This host, which need not be in any view.
     pub me: HostId,
     /// The same for all hosts that load the same files, and for no others.
@@ -76,11 +76,11 @@ impl Allgather {
     pub fn start(peers: Peers, replica: Arc<Replica>, storage: impl Storage) -> io::Result<Self> {
         // A link that is given up costs a chunk or two, so short pauses are better sat out.
         let patience = peers.patience.max(Duration::from_secs(2));
-        let Peers { switchboard, me, launch, mut views, .. } = peers;
+        let Peers { endpoint, me, launch, mut views, .. } = peers;
         let members = members(&views.borrow_and_update());
         let (sender, events) = mpsc::unbounded_channel();
         let label = Label { epoch: Epoch(0), channel: Channel::Allgather, from: launch };
-        let context = Context { switchboard, label, patience, replica, events: sender };
+        let context = Context { endpoint, label, patience, replica, events: sender };
         Ok(Self {
             swarm: Swarm::new(me, members, context.replica.chunks(), patience, Duration::ZERO),
             began: Instant::now(),
@@ -119,7 +119,7 @@ impl Allgather {
         let timeout = self.swarm.poll_timeout(self.began.elapsed()).map(|at| self.began + at);
         tokio::select! {
             Some(event) = self.events.recv() => self.handle(event)?,
-            link = self.context.switchboard.accept(self.context.label) => {
+            link = self.context.endpoint.accept(self.context.label) => {
                 let subscriber = HostId(link.peer());
                 self.supplies.insert(subscriber, Supply::start(link, self.context.clone()));
                 self.swarm.handle_subscriber(subscriber, true);
@@ -194,7 +194,7 @@ impl Allgather {
 /// What every link's task needs.
 #[derive(Clone)]
 struct Context {
-    switchboard: Switchboard,
+    endpoint: Endpoint,
     label: Label,
     patience: Duration,
     replica: Arc<Replica>,

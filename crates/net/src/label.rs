@@ -28,7 +28,7 @@ pub enum Channel {
     Shuffle,
 }
 
-/// The name by which a node's switchboard answers, so that whichever process takes over its port
+/// The name by which a node's endpoint answers, so that whichever process takes over its port
 /// is not mistaken for it.
 pub fn identity(node: NodeId) -> u64 {
     xxh3_64_with_seed(&node.serial.to_le_bytes(), node.host.0)

@@ -1,18 +1,18 @@
 //! Authenticated links, and the collectives driven over them.
 //!
-//! Each process has one [`Switchboard`], which dials and answers. A [`Link`] exists only once both
+//! Each process has one [`Endpoint`], which dials and answers. A [`Link`] exists only once both
 //! ends have proved that they know the job's [`Secret`]. Links are not encrypted.
 
 pub mod allgather;
+mod endpoint;
 pub mod frame;
 mod label;
 mod link;
 mod mesh;
-mod switchboard;
 mod tree;
 
+pub use endpoint::{Endpoint, Secret};
 pub use label::{Channel, Label, identity};
 pub use link::{BrokenLink, Link, LinkError, Receiver, Sender};
 pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, Tally};
-pub use switchboard::{Secret, Switchboard};
 pub use tree::Tree;

@@ -71,7 +71,7 @@ pub struct BrokenLink {
 }
 
 impl Link {
-    /// The identity with which the other end's switchboard was bound.
+    /// The identity with which the other end's endpoint was bound.
     pub fn peer(&self) -> u64 {
         self.peer
     }

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use self::{dialer::Dialer, sockets::Sockets};
-use crate::{BrokenLink, LinkError, Switchboard, frame::HEADER_BYTES};
+use crate::{BrokenLink, Endpoint, LinkError, frame::HEADER_BYTES};
 
 /// One node's links for the shuffles of one epoch.
 ///
@@ -37,9 +37,9 @@ pub struct Mesh {
 
 impl Mesh {
     /// Works out the routes, and opens nothing yet. Every node must give the same `view`, `radix`
-    /// and `buffer_bytes`. For `patience`, see [`Switchboard::dial`].
+    /// and `buffer_bytes`. For `patience`, see [`Endpoint::dial`].
     pub fn new(
-        switchboard: Switchboard,
+        endpoint: Endpoint,
         view: &View,
         me: Rank,
         radix: Radix,
@@ -53,7 +53,7 @@ impl Mesh {
         Ok(Self {
             checks,
             router: Router::new(Arc::clone(&topology), me),
-            dialer: Dialer::new(switchboard, view, me, &topology.neighbours(me), patience),
+            dialer: Dialer::new(endpoint, view, me, &topology.neighbours(me), patience),
             sockets: Sockets::default(),
             topology,
         })

@@ -11,7 +11,7 @@ use logstep_collective::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{BrokenLink, Channel, Label, Link, LinkError, Receiver, Sender, Switchboard, identity};
+use crate::{BrokenLink, Channel, Endpoint, Label, Link, LinkError, Receiver, Sender, identity};
 
 /// Far above the largest message, which has a few dozen bytes for each node of the job.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -33,7 +33,7 @@ impl Tree {
     /// Dials the parent, and waits for the children. A child that cannot get through says so
     /// itself, so that wait has no limit.
     pub async fn open(
-        switchboard: &Switchboard,
+        endpoint: &Endpoint,
         view: &View,
         me: Rank,
         patience: Duration,
@@ -45,12 +45,12 @@ impl Tree {
         if let Some(peer) = place.parent
             && let Some((id, address)) = view.node_at(peer)
         {
-            let link = switchboard.dial(address, Some(identity(id)), label(me), patience).await;
+            let link = endpoint.dial(address, Some(identity(id)), label(me), patience).await;
             parent = Some(Edge::new(peer, link.map_err(|error| BrokenLink { peer, error })?));
         }
         let mut children = Vec::new();
         for peer in place.children.iter().map(|stretch| Rank(stretch.start)) {
-            children.push(Edge::new(peer, switchboard.accept(label(peer)).await));
+            children.push(Edge::new(peer, endpoint.accept(label(peer)).await));
         }
         Ok(Self { parent, children, stretches: place.children })
     }

@@ -9,7 +9,7 @@ mod strays;
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use logstep_engine::protocol::{local::Ending, record::Record};
+use logstep_protocol::message::{local::Ending, record::Record};
 
 use crate::{Command, Fault, Job, Machine, Nodes, Setup, World};
 

@@ -11,12 +11,10 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_collective::view::{Epoch, HostId, NodeId};
-use logstep_engine::{
-    host::registrar::Opened,
-    protocol::{
-        local::Ending,
-        record::{Opening, Record},
-    },
+use logstep_engine::host::epoch_log::LoggedEpoch;
+use logstep_protocol::message::{
+    local::Ending,
+    record::{EpochRecord, Record},
 };
 use logstep_store::log::Protocol;
 
@@ -32,7 +30,7 @@ pub struct Witness {
     pub pids: HashMap<HostId, Pid>,
     pub(crate) latest_on: HashMap<Machine, Pid>,
     /// The epochs that hosts have entered, by position.
-    openings: BTreeMap<u64, Arc<Opening>>,
+    openings: BTreeMap<u64, Arc<EpochRecord>>,
     /// The records that leaders were told they had committed, and in which epochs.
     commits: BTreeMap<u64, (Epoch, Record)>,
     violation: Option<String>,
@@ -45,7 +43,7 @@ impl Witness {
     }
 
     /// The epochs that hosts have entered, in order.
-    pub fn openings(&self) -> impl DoubleEndedIterator<Item = &Opening> {
+    pub fn openings(&self) -> impl DoubleEndedIterator<Item = &EpochRecord> {
         self.openings.values().map(|opening| &**opening)
     }
 }
@@ -79,7 +77,7 @@ impl<N: NodeSide> World<N> {
         self.check_order(&log)
     }
 
-    pub(crate) fn see_opened(&mut self, Opened { opening, position }: &Opened) {
+    pub(crate) fn see_opened(&mut self, LoggedEpoch { opening, position }: &LoggedEpoch) {
         self.expect_durable(*position);
         let first = self.witness.openings.entry(*position).or_insert_with(|| Arc::clone(opening));
         if !Arc::ptr_eq(first, opening) && first != opening {
@@ -88,7 +86,7 @@ impl<N: NodeSide> World<N> {
     }
 
     fn check_order(&self, log: &[Record]) -> Result<()> {
-        let mut current: Option<&Opening> = None;
+        let mut current: Option<&EpochRecord> = None;
         let mut departed = HashSet::new();
         for (position, record) in log.iter().enumerate() {
             let previous = position.checked_sub(1).map(|position| &log[position]);
@@ -146,8 +144,8 @@ fn read_from(server: Server, first: u64) -> Result<Vec<Record>> {
 }
 
 fn check_succession(
-    before: Option<&Opening>,
-    Opening { view, launch, .. }: &Opening,
+    before: Option<&EpochRecord>,
+    EpochRecord { view, launch, .. }: &EpochRecord,
     is_halted: bool,
     departed: &mut HashSet<NodeId>,
 ) -> Result<()> {

@@ -11,10 +11,10 @@ use std::{
 };
 
 use logstep_collective::view::{Host, NodeId};
-use logstep_engine::protocol::{
+use logstep_protocol::message::{
     local::{Ending, ToHost, ToNode},
     progress::Progress,
-    record::{Halt, Launch, Opening, Record, SavedPhase, Sealed},
+    record::{EpochRecord, Halt, Launch, Record, SavedPhase, Sealed},
     saved::Change,
     usage::Usage,
 };
@@ -40,7 +40,7 @@ pub struct Clockwork {
 /// One host's nodes in one epoch.
 struct Shift {
     pid: Pid,
-    opening: Arc<Opening>,
+    opening: Arc<EpochRecord>,
     position: u64,
     /// Places in the view.
     peers: Vec<usize>,

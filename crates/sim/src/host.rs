@@ -1,19 +1,17 @@
-//! A simulated host: the production membership and registrar, driven as the real host drives them.
+//! A simulated host: the production membership and epoch log, driven as the real host drives them.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use logstep_collective::{
-    membership::{Action, Config, Local, Membership, Message, Reply, Roster, Seat, Sighting},
+    membership::{Action, Config, Local, LogStatus, Membership, Message, Reply, Roster, Seat},
     view::{Host, HostId, Node, View},
 };
-use logstep_engine::{
-    host::registrar::{Next, Opened, Registrar},
-    protocol::{
-        local::{Ending, ToHost, ToNode},
-        pulse::Pulse,
-        record::{Halt, Launch, Opening},
-    },
+use logstep_engine::host::epoch_log::{EpochLog, LoggedEpoch, Next};
+use logstep_protocol::message::{
+    heartbeat::Heartbeat,
+    local::{Ending, ToHost, ToNode},
+    record::{EpochRecord, Halt, Launch},
 };
 use logstep_store::{log::Protocol, storage::Storage};
 
@@ -58,16 +56,16 @@ pub struct HostProcess<N> {
     /// Its live nodes.
     pub nodes: Vec<Node>,
     /// The epoch that it is a member of, as far as it knows.
-    pub entered: Option<Opened>,
+    pub entered: Option<LoggedEpoch>,
     /// What it has sent.
     pub traffic: Traffic,
     pub(crate) life: Life<N>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) links: BTreeMap<Seat, Link>,
     /// Set once it has had its first look at storage.
-    membership: Option<Membership<Opened, Ending>>,
+    membership: Option<Membership<LoggedEpoch, Ending>>,
     /// Taken while it runs an errand.
-    registrar: Option<Registrar<Mount>>,
+    epoch_log: Option<EpochLog<Mount>>,
     timer: Option<Duration>,
     next_serial: u32,
     starting_nodes: u32,
@@ -127,7 +125,7 @@ impl<N: NodeSide> World<N> {
             roster: Arc::clone(&command.roster),
             links: BTreeMap::new(),
             membership: None,
-            registrar: None,
+            epoch_log: None,
             timer: None,
             next_serial: 0,
             starting_nodes: 0,
@@ -136,8 +134,8 @@ impl<N: NodeSide> World<N> {
         });
         self.witness.pids.insert(id, pid);
         self.witness.latest_on.insert(machine, pid);
-        let registrar = Registrar::new(Protocol::new(self.mount(pid), &id.to_string(), 0));
-        self.hosts[pid].registrar = Some(registrar);
+        let epoch_log = EpochLog::new(Protocol::new(self.mount(pid), &id.to_string(), 0));
+        self.hosts[pid].epoch_log = Some(epoch_log);
         self.first_look(pid);
     }
 
@@ -169,11 +167,11 @@ impl<N: NodeSide> World<N> {
         self.process_on(machine).filter(|&pid| self.hosts[pid].membership.is_some())
     }
 
-    pub(crate) fn receive(&mut self, pid: Pid, message: Message<Opened, Ending>) {
+    pub(crate) fn receive(&mut self, pid: Pid, message: Message<LoggedEpoch, Ending>) {
         self.drive(pid, |membership, now| membership.handle_message(now, message));
     }
 
-    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<Opened, Ending>) {
+    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<LoggedEpoch, Ending>) {
         self.drive(pid, |membership, now| membership.handle_reply(now, reply));
     }
 
@@ -214,7 +212,7 @@ impl<N: NodeSide> World<N> {
     pub(crate) fn drive(
         &mut self,
         pid: Pid,
-        input: impl FnOnce(&mut Membership<Opened, Ending>, Duration),
+        input: impl FnOnce(&mut Membership<LoggedEpoch, Ending>, Duration),
     ) {
         let now = self.now();
         let Some(membership) = &mut self.hosts[pid].membership else { return };
@@ -234,7 +232,7 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn act(&mut self, pid: Pid, action: Action<Opened, Ending>) {
+    fn act(&mut self, pid: Pid, action: Action<LoggedEpoch, Ending>) {
         let machine = self.hosts[pid].machine;
         match action {
             Action::Dial(seat) => self.dial(pid, seat),
@@ -243,7 +241,7 @@ impl<N: NodeSide> World<N> {
             Action::Knock(hosts) => self.knock(pid, &hosts),
             Action::Probe => {
                 let mount = self.mount(pid);
-                let probe = async move { mount.read_pulse().await.is_ok() };
+                let probe = async move { mount.read_heartbeat().await.is_ok() };
                 self.spawn(pid, probe, move |world, answered| {
                     world.reply(pid, Reply::Probed { answered });
                 });
@@ -279,14 +277,14 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn enter(&mut self, pid: Pid, opened: Opened) {
-        let Opened { opening, position } = opened.clone();
+    fn enter(&mut self, pid: Pid, opened: LoggedEpoch) {
+        let LoggedEpoch { opening, position } = opened.clone();
         self.see_opened(&opened);
         let host = &mut self.hosts[pid];
         (host.entered, host.log_len) = (Some(opened), position + 1);
         if opening.view.hosts[0].id == host.id {
             self.trace(format_args!("the leader enters {}", describe(&opening.view)));
-            self.write_pulses(pid, position, 0);
+            self.write_heartbeats(pid, position, 0);
         }
         N::handle(self, pid, ToNode::Epoch { opening, position });
         if self.hosts[pid].stopping {
@@ -294,13 +292,13 @@ impl<N: NodeSide> World<N> {
         }
     }
 
-    fn write_pulses(&mut self, pid: Pid, position: u64, beat: u64) {
+    fn write_heartbeats(&mut self, pid: Pid, position: u64, beat: u64) {
         let host = &self.hosts[pid];
         let Some(opened) = host.entered.as_ref().filter(|opened| opened.position == position)
         else {
             return;
         };
-        let pulse = Pulse {
+        let heartbeat = Heartbeat {
             beat,
             launch: opened.opening.launch.id,
             epoch: opened.opening.view.epoch,
@@ -312,9 +310,9 @@ impl<N: NodeSide> World<N> {
             unix_ms: 0,
         };
         let mount = self.mount(pid);
-        self.spawn(pid, async move { mount.write_pulse(pulse).await }, move |world, _| {
-            let next = move |world: &mut Self| world.write_pulses(pid, position, beat + 1);
-            world.after_on(pid, Pulse::PERIOD, next);
+        self.spawn(pid, async move { mount.write_heartbeat(heartbeat).await }, move |world, _| {
+            let next = move |world: &mut Self| world.write_heartbeats(pid, position, beat + 1);
+            world.after_on(pid, Heartbeat::PERIOD, next);
         });
     }
 
@@ -344,18 +342,18 @@ impl<N: NodeSide> World<N> {
         &mut self,
         pid: Pid,
         proposal: Option<View>,
-        then: impl FnOnce(&mut Self, Option<Sighting<Opened, Ending>>) + 'static,
+        then: impl FnOnce(&mut Self, Option<LogStatus<LoggedEpoch, Ending>>) + 'static,
     ) {
         let proposal = proposal.map(|view| (view, N::prepare(self, pid), self.up_to(PLANNING)));
         let (mount, host) = (self.mount(pid), &mut self.hosts[pid]);
-        let mut registrar = host.registrar.take().expect("errands come one at a time");
+        let mut epoch_log = host.epoch_log.take().expect("errands come one at a time");
         if let Some(opened) = host.membership.as_ref().and_then(Membership::opening) {
-            registrar.learn(opened.clone());
+            epoch_log.learn(opened.clone());
         }
         let errand =
-            async move { (errand(&mut registrar, &mount, proposal).await.ok(), registrar) };
-        self.spawn(pid, errand, move |world, (seen, registrar)| {
-            world.hosts[pid].registrar = Some(registrar);
+            async move { (errand(&mut epoch_log, &mount, proposal).await.ok(), epoch_log) };
+        self.spawn(pid, errand, move |world, (seen, epoch_log)| {
+            world.hosts[pid].epoch_log = Some(epoch_log);
             then(world, seen);
         });
     }
@@ -373,26 +371,26 @@ impl<N: NodeSide> World<N> {
 
 /// A proposal comes with the launch that it would start, and the time that planning it takes.
 async fn errand(
-    registrar: &mut Registrar<Mount>,
+    epoch_log: &mut EpochLog<Mount>,
     mount: &Mount,
     proposal: Option<(View, Launch, Duration)>,
-) -> Result<Sighting<Opened, Ending>> {
-    let pulse = mount.read_pulse().await?;
+) -> Result<LogStatus<LoggedEpoch, Ending>> {
+    let heartbeat = mount.read_heartbeat().await?;
     match proposal {
-        None => registrar.look(pulse.as_ref()).await?,
+        None => epoch_log.look(heartbeat.as_ref()).await?,
         Some((view, planned, planning)) => {
-            let next = registrar.consider(&view, pulse.as_ref()).await?;
+            let next = epoch_log.consider(&view, heartbeat.as_ref()).await?;
             let launch = match &next {
-                Next::Yield => return Ok(registrar.sighting(pulse.as_ref())),
+                Next::Yield => return Ok(epoch_log.log_status(heartbeat.as_ref())),
                 Next::Continue(launch) => launch.clone(),
                 Next::Launch => {
                     mount.pause(planning).await;
                     planned
                 }
             };
-            registrar
+            epoch_log
                 .open(
-                    Opening {
+                    EpochRecord {
                         view,
                         launch,
                         missing: <_>::default(),
@@ -404,7 +402,7 @@ async fn errand(
                 .await?;
         }
     }
-    Ok(registrar.sighting(pulse.as_ref()))
+    Ok(epoch_log.log_status(heartbeat.as_ref()))
 }
 
 fn describe(view: &View) -> String {

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use logstep_engine::{
-    job::{Plan, Stage},
-    shape::Shape,
-};
+use logstep_api::{Plan, Stage};
+use logstep_protocol::shape::Shape;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,11 +1,11 @@
 //! A seeded, deterministic simulator that runs the engine's protocols under faults.
 //!
 //! A [`World`] has machines, a network between them and one file server. Its hosts run the
-//! production membership, registrar and commit log. One thread does it all, on a simulated clock
+//! production membership, epoch log and commit log. One thread does it all, on a simulated clock
 //! and with one source of chance, so a seed replays exactly.
 //!
 //! What the hosts' nodes do is a [`NodeSide`]. [`Clockwork`] is the least that membership needs.
-//! [`Nodes`] run whole jobs, with the production director, desks, ledger, tree and routers.
+//! [`Nodes`] run whole jobs, with the production coordinator, task queues, ledger, tree and routers.
 
 pub mod campaign;
 pub mod check;

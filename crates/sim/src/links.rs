@@ -6,7 +6,8 @@ use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
     view::Host,
 };
-use logstep_engine::{host::registrar::Opened, protocol::local::Ending};
+use logstep_engine::host::epoch_log::LoggedEpoch;
+use logstep_protocol::message::local::Ending;
 
 use crate::{Machine, Network, NodeSide, Pid, World};
 
@@ -16,7 +17,7 @@ const KNOCK_LIMIT: Duration = Duration::from_secs(2);
 /// Sizing every message of every host would take most of a large run's time.
 const SIZED_HOSTS: usize = 64;
 
-type Letter = Message<Opened, Ending>;
+type Letter = Message<LoggedEpoch, Ending>;
 
 /// One host's link to one seat.
 pub(crate) struct Link {

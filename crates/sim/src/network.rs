@@ -14,9 +14,9 @@ pub struct Network {
     /// Whether a cut refuses connections, as some firewalls do, rather than ignoring them.
     pub rejects: bool,
     /// Packets from the first group to the second are lost.
-    cuts: Vec<(BTreeSet<Machine>, BTreeSet<Machine>)>,
+    splitters: Vec<(BTreeSet<Machine>, BTreeSet<Machine>)>,
     /// Between these, the hosts' ports are open and the nodes' are not.
-    node_cuts: BTreeSet<(Machine, Machine)>,
+    node_splitters: BTreeSet<(Machine, Machine)>,
     pub(crate) powered_off: BTreeSet<Machine>,
     /// The pairs that have exchanged a packet.
     pub(crate) acquainted: BTreeSet<(Machine, Machine)>,
@@ -26,7 +26,7 @@ impl Network {
     /// Whether packets get from one machine to another.
     pub fn carries(&self, from: Machine, to: Machine) -> bool {
         let blocks = |(a, b): &(BTreeSet<_>, BTreeSet<_>)| a.contains(&from) && b.contains(&to);
-        !self.powered_off.contains(&to) && (from == to || !self.cuts.iter().any(blocks))
+        !self.powered_off.contains(&to) && (from == to || !self.splitters.iter().any(blocks))
     }
 
     /// Whether packets get both ways, as TCP needs.
@@ -36,20 +36,20 @@ impl Network {
 
     /// Whether the nodes of two machines can talk.
     pub fn connects_nodes(&self, a: Machine, b: Machine) -> bool {
-        self.connects(a, b) && !self.node_cuts.contains(&(a, b))
+        self.connects(a, b) && !self.node_splitters.contains(&(a, b))
     }
 
     pub(crate) fn cut_nodes(&mut self, a: Machine, b: Machine) {
-        self.node_cuts.extend([(a, b), (b, a)]);
+        self.node_splitters.extend([(a, b), (b, a)]);
     }
 
     pub(crate) fn cut(&mut self, from: &[Machine], to: &[Machine]) {
-        self.cuts.push((from.iter().copied().collect(), to.iter().copied().collect()));
+        self.splitters.push((from.iter().copied().collect(), to.iter().copied().collect()));
     }
 
     pub(crate) fn heal(&mut self) {
-        self.cuts.clear();
-        self.node_cuts.clear();
+        self.splitters.clear();
+        self.node_splitters.clear();
     }
 
     /// Where a machine's host listens.

@@ -1,13 +1,13 @@
 //! Nodes that run a whole [`Job`].
 //!
-//! Whatever decides anything is the production code: the director, the desks and the ledger, the
+//! Whatever decides anything is the production code: the coordinator, the task queues and the ledger, the
 //! adding of reports and splitting of orders, the tree, the routers, and the rule for sweeping.
 //! The modules here stand in for the threads, sockets and files around it, and are named as the
 //! engine's own are.
 
 mod audit;
-mod holdings;
 mod leader;
+mod map_output;
 mod mapper;
 mod member;
 mod shuffle;
@@ -22,20 +22,20 @@ use std::{
 };
 
 use audit::Auditor;
-use holdings::Holdings;
 pub use leader::Tick;
 use logstep_collective::{
     topology::Radix,
     view::{Epoch, NodeId},
 };
-use logstep_engine::{
-    director::desk::Desk,
-    files::{self, Own},
-    protocol::{
+use logstep_protocol::{
+    coordinator::task_queue::TaskQueue,
+    file_names::Own,
+    message::{
         local::ToNode,
         record::{Launch, Record},
     },
 };
+use map_output::MapOutputStore;
 use member::Member;
 pub use traffic::Traffic;
 pub(crate) use traffic::size;
@@ -86,8 +86,8 @@ pub enum Plant {
 struct Node {
     id: NodeId,
     pid: Pid,
-    desk: Desk,
-    holdings: Holdings,
+    task_queue: TaskQueue,
+    map_output: MapOutputStore,
     /// The running batches, each with its attempt.
     batches: Vec<u64>,
     files_made: u64,
@@ -174,8 +174,8 @@ impl World<Nodes> {
             None => all.push(Node {
                 id,
                 pid,
-                desk: Desk::new(self.setup.threads.into()),
-                holdings: Holdings::default(),
+                task_queue: TaskQueue::new(self.setup.threads.into()),
+                map_output: MapOutputStore::default(),
                 batches: Vec::new(),
                 files_made: 0,
                 stop: false,
@@ -219,7 +219,7 @@ impl Actor<'_> {
     fn file_name(&mut self, kind: Own) -> String {
         let (epoch, node) = (self.epoch(), self.node());
         node.files_made += 1;
-        files::own_name(epoch, node.id, node.files_made, kind)
+        logstep_protocol::file_names::own_name(epoch, node.id, node.files_made, kind)
     }
 
     /// Whether a planted bug strikes now.

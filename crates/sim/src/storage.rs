@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_engine::protocol::pulse::Pulse;
+use logstep_protocol::message::heartbeat::Heartbeat;
 use logstep_store::storage::Storage;
 
 use crate::{Machine, shelf::Shelf};
@@ -33,7 +33,7 @@ pub struct Server {
     pub requests: u64,
     pub(crate) now: Duration,
     pub(crate) shelf: Shelf,
-    pulse: Option<Pulse>,
+    heartbeat: Option<Heartbeat>,
     files: BTreeMap<String, File>,
     not_found_until: BTreeMap<(Machine, String), Duration>,
     sleep: Option<Duration>,
@@ -73,7 +73,7 @@ impl Server {
             requests: 0,
             now: Duration::ZERO,
             shelf: Shelf::default(),
-            pulse: None,
+            heartbeat: None,
             files: BTreeMap::new(),
             not_found_until: BTreeMap::new(),
             sleep: None,
@@ -81,10 +81,10 @@ impl Server {
         }
     }
 
-    /// Loses any of the names that were not synced, and perhaps the pulse.
+    /// Loses any of the names that were not synced, and perhaps the heartbeat.
     pub fn crash(&mut self) {
         self.files.retain(|_, file| file.name_is_durable || self.rng.bool());
-        self.pulse.take_if(|_| self.rng.bool());
+        self.heartbeat.take_if(|_| self.rng.bool());
         self.shelf.lose_unsynced_bytes();
     }
 
@@ -134,12 +134,12 @@ impl Mount {
         Self { server, machine }
     }
 
-    pub(crate) async fn read_pulse(&self) -> io::Result<Option<Pulse>> {
-        self.call(|server| Ok(server.pulse.clone())).await
+    pub(crate) async fn read_heartbeat(&self) -> io::Result<Option<Heartbeat>> {
+        self.call(|server| Ok(server.heartbeat.clone())).await
     }
 
-    pub(crate) async fn write_pulse(&self, pulse: Pulse) -> io::Result<()> {
-        self.call(|server| Ok(server.pulse.replace(pulse))).await.map(drop)
+    pub(crate) async fn write_heartbeat(&self, heartbeat: Heartbeat) -> io::Result<()> {
+        self.call(|server| Ok(server.heartbeat.replace(heartbeat))).await.map(drop)
     }
 
     /// A call on the job's own files. It may stall, but fails only as the shelf says.

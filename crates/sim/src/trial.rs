@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use logstep_engine::protocol::local::Ending;
+use logstep_protocol::message::local::Ending;
 
 use crate::{Clockwork, Command, Fault, Machine, Network, Setup, World, storage::Sabotage};
 

@@ -104,7 +104,7 @@ fn eight_times_the_nodes_need_at_most_three_times_the_peers_and_messages() {
 
 /// The top of the tree does not, and nor do the cuts of a stage without groups.
 #[test]
-fn the_median_nodes_task_sets_and_grouped_cuts_grow_no_faster_than_log_n() {
+fn the_median_nodes_task_sets_and_grouped_splitters_grow_no_faster_than_log_n() {
     let options = Options { group_tasks: NonZeroU64::new(32), ..Options::default() };
     let [small, large] = [16, 128].map(|hosts| scale::run(hosts, options.clone()).unwrap());
     for what in ["Control memory without cuts, median", "Cuts of the first stage, median"] {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logstep_engine::protocol::{local::Ending, record::Halt};
+use logstep_protocol::message::{local::Ending, record::Halt};
 use logstep_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(10);

@@ -31,7 +31,7 @@ pub use folder::{
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
 pub use merge::{Encoded, Merge, MergeLimits};
-pub use pool::{Lease, Pool};
+pub use pool::{Pool, Reservation};
 pub use record::Record;
 pub use sketch::{Resolution, Sketch};
 pub use slab::Slab;
@@ -70,13 +70,13 @@ pub struct MemoryRun {
     blocks: Vec<Bytes>,
     bytes: u64,
     sketch: Sketch,
-    _lease: Option<Lease>,
+    _lease: Option<Reservation>,
 }
 
 impl MemoryRun {
-    fn of(blocks: Vec<Bytes>, sketch: Sketch, lease: Option<Lease>) -> Run {
+    fn of(blocks: Vec<Bytes>, sketch: Sketch, reservation: Option<Reservation>) -> Run {
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
-        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _lease: lease }))
+        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _lease: reservation }))
     }
 }
 

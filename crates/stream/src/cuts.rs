@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_engine::job::{FileStamp, Input, Plan, TaskId};
+use logstep_api::{FileStamp, Input, Plan, TaskId};
 
 /// How much input a task takes. The count starts anew in each file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -19,7 +19,7 @@ use std::{
     path::{self, PathBuf},
 };
 
-use logstep_engine::job::{Context, Emit, Job, Pairs, Part, Plan, Result, Setting, TaskId};
+use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Result, Setting, TaskId};
 
 pub use crate::cuts::TaskSize;
 use crate::{cuts::Cuts, lines::Splitter, shell::Shell};

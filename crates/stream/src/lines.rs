@@ -4,7 +4,7 @@
 //! `k` stays apart from `k<TAB>`.
 
 use anyhow::{Result, bail};
-use logstep_engine::job::{Context, Emit, LargePair, Pairs};
+use logstep_api::{Context, Emit, LargePair, Pairs};
 use memchr::{memchr, memchr_iter};
 
 use crate::{Sink, buffer_bytes};

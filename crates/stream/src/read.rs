@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_engine::job::{Context, TaskId};
+use logstep_api::{Context, TaskId};
 use memchr::memchr;
 
 use crate::{

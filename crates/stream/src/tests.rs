@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use logstep_engine::job::Node;
+use logstep_api::NodeContext;
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -41,7 +41,8 @@ impl Fixture {
         let map = map.map(|script| format!("cd {}; {script}", dir.path().display()));
         let job = Stream { inputs, task_size, map, ..Stream::default() };
         let plan = job.plan().unwrap();
-        let cx = Context::new(Node::new(plan.data.clone(), dir.path().into(), 1, MEMORY_BYTES));
+        let cx =
+            Context::new(NodeContext::new(plan.data.clone(), dir.path().into(), 1, MEMORY_BYTES));
         Self { job, plan, cx, dir }
     }
 

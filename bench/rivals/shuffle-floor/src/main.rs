@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use logstep_engine::{launcher::hostlist, options::parse_size};
+use logstep_launcher::{hostlist, options::parse_size};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 

@@ -57,7 +57,7 @@ pub(super) struct Timing {
     pub inquiry: Duration,
     /// Once a call has brought no news for this long, even a minority has had its turn.
     pub stale: Duration,
-    /// How long the pulse must stand still before outsiders take over. It outlasts the
+    /// How long the heartbeat must stand still before outsiders take over. It outlasts the
     /// replacement of a silent leader.
     pub takeover: Duration,
     /// A stay or an epoch shorter than this suggests a fault that has not gone away.

@@ -14,7 +14,7 @@ pub enum Action<O, E> {
     Send(Seat, Message<O, E>),
     /// Make the cheapest request that reaches the file server. Answer with [`Reply::Probed`].
     Probe,
-    /// Read the pulse and the end of the log. Answer with [`Reply::Looked`].
+    /// Read the heartbeat and the end of the log. Answer with [`Reply::Looked`].
     Look,
     /// Append the record that opens this view, unless the log has moved on to that epoch or has
     /// ended. Answer with [`Reply::Looked`], whoever won, or with [`Reply::Refused`].
@@ -86,7 +86,7 @@ pub enum Reply<O, E> {
         answered: bool,
     },
     /// What the log holds, or `None` if storage failed.
-    Looked(Option<Sighting<O, E>>),
+    Looked(Option<LogStatus<O, E>>),
     /// The proposed view would start a launch, and the job refuses to be launched.
     Refused(E),
     /// Answers [`Action::Knock`].
@@ -98,13 +98,13 @@ pub enum Reply<O, E> {
 
 /// One look at shared storage. It may be stale.
 #[derive(Clone, Debug)]
-pub struct Sighting<O, E> {
+pub struct LogStatus<O, E> {
     /// The record of the latest epoch.
     pub opening: Option<O>,
     /// How that epoch ended, if it has.
     pub ending: Option<E>,
     /// A number that keeps changing while the epoch's leader lives.
-    pub pulse: u64,
+    pub heartbeat: u64,
 }
 
 /// What holds a host up.

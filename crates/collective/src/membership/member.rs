@@ -7,8 +7,8 @@ use std::{
 };
 
 use super::{
-    Seat, Site, Wish,
-    message::{Author, Charge, Statement},
+    HostState, Intent, Seat,
+    message::{Author, Statement, Suspicion},
     outsider::Past,
     verdict::{Tally, ring},
 };
@@ -53,17 +53,18 @@ struct Watched {
 }
 
 impl Member {
-    pub fn new(site: &mut Site, view: &View, index: usize, past: Past) -> Self {
+    pub fn new(host_state: &mut HostState, view: &View, index: usize, past: Past) -> Self {
         let neighbours = ring(index, view.hosts.len());
-        let neighbours: Vec<_> = neighbours.filter_map(|at| Watched::new(site, view, at)).collect();
+        let neighbours: Vec<_> =
+            neighbours.filter_map(|at| Watched::new(host_state, view, at)).collect();
         for neighbour in &neighbours {
-            site.links.beat(neighbour.seat, site.now + site.timing.suspect_after);
+            host_state.links.beat(neighbour.seat, host_state.now + host_state.timing.suspect_after);
         }
         Self {
             busy_since: None,
             index,
-            joined: site.now,
-            epoch_start: site.now,
+            joined: host_state.now,
+            epoch_start: host_state.now,
             neighbours,
             doubted: BTreeMap::new(),
             strikes: BTreeMap::new(),
@@ -77,14 +78,20 @@ impl Member {
     }
 
     /// The same member in the next epoch.
-    pub fn carry_on(&mut self, site: &mut Site, before: &View, view: &View, index: usize) -> Self {
-        let mut next = Self::new(site, view, index, take(&mut self.past));
+    pub fn carry_on(
+        &mut self,
+        host_state: &mut HostState,
+        before: &View,
+        view: &View,
+        index: usize,
+    ) -> Self {
+        let mut next = Self::new(host_state, view, index, take(&mut self.past));
         next.joined = self.joined;
         for (id, doubt) in take(&mut self.doubted) {
             next.doubted.extend(place(view, id).map(|index| (id, Watched { index, ..doubt })));
         }
         let futile = self.broken_at.is_some() && view.hosts == before.hosts;
-        if futile && site.now < self.epoch_start + site.timing.brief {
+        if futile && host_state.now < self.epoch_start + host_state.timing.brief {
             next.futile_epochs = self.futile_epochs + 1;
             next.old_strikes = self.strikes.keys().map(|&id| (id, self.strikes_of(id))).collect();
         }
@@ -92,9 +99,9 @@ impl Member {
     }
 
     /// What to remember after being left out of the view that follows this one.
-    pub fn evict(&mut self, site: &Site, view: &View) -> Past {
+    pub fn evict(&mut self, host_state: &HostState, view: &View) -> Past {
         let mut rivals = BTreeSet::new();
-        for (by, says) in site.roll.member_statements() {
+        for (by, says) in host_state.roll.member_statements() {
             for &(accused, _) in &says.accused {
                 if by == self.index || accused == self.index {
                     rivals.insert(if by == self.index { accused } else { by });
@@ -103,15 +110,21 @@ impl Member {
         }
         rivals.extend(self.doubted.values().map(|doubt| doubt.index));
         let rivals = rivals.into_iter().map(|index| view.hosts[index].id);
-        take(&mut self.past).after_eviction(site, self.joined, rivals)
+        take(&mut self.past).after_eviction(host_state, self.joined, rivals)
     }
 
-    pub fn handle_broken_link(&mut self, site: &Site, view: &View, id: HostId, timed_out: bool) {
-        self.broken_at.get_or_insert(site.now);
+    pub fn handle_broken_link(
+        &mut self,
+        host_state: &HostState,
+        view: &View,
+        id: HostId,
+        timed_out: bool,
+    ) {
+        self.broken_at.get_or_insert(host_state.now);
         let Some(index) = place(view, id).filter(|&index| index != self.index) else { return };
         let strikes = self.strikes.entry(id).or_default();
         *strikes = if timed_out { SILENT_STRIKES } else { CLOSED_STRIKES.max(*strikes) };
-        if let Some(doubt) = Watched::new(site, view, index).filter(|_| timed_out) {
+        if let Some(doubt) = Watched::new(host_state, view, index).filter(|_| timed_out) {
             self.doubted.entry(id).or_insert(doubt);
         }
     }
@@ -124,24 +137,26 @@ impl Member {
 
     pub fn step(
         &mut self,
-        site: &mut Site,
+        host_state: &mut HostState,
         view: &View,
         beat: bool,
         may_propose: bool,
-    ) -> Option<Wish> {
-        let keep_until = site.now + site.timing.suspect_after;
+    ) -> Option<Intent> {
+        let keep_until = host_state.now + host_state.timing.suspect_after;
         for neighbour in self.neighbours.iter().filter(|_| beat) {
-            site.links.beat(neighbour.seat, keep_until);
+            host_state.links.beat(neighbour.seat, keep_until);
         }
-        self.doubted.retain(|_, doubt| doubt.last_heard(site) == doubt.since);
+        self.doubted.retain(|_, doubt| doubt.last_heard(host_state) == doubt.since);
         for doubt in self.doubted.values() {
-            site.links.ping(doubt.seat, keep_until);
+            host_state.links.ping(doubt.seat, keep_until);
         }
-        self.speak(site, view);
+        self.speak(host_state, view);
         // One wave may follow another at once, so the start of each has to do for a gap.
-        let busy = self.busy_since.is_some_and(|since| site.now > since + 3 * site.timing.idle);
-        let verdict = || Tally::new(site, view).verdict(self.index, busy);
-        may_propose.then(verdict).flatten().map(Wish::Propose)
+        let busy = self
+            .busy_since
+            .is_some_and(|since| host_state.now > since + 3 * host_state.timing.idle);
+        let verdict = || Tally::new(host_state, view).verdict(self.index, busy);
+        may_propose.then(verdict).flatten().map(Intent::Propose)
     }
 
     pub fn handle_busy(&mut self, busy: bool, now: Duration) {
@@ -158,24 +173,25 @@ impl Member {
         (self.index == 0).then_some(Duration::from_secs(3))
     }
 
-    pub fn probe_every(&self, site: &Site) -> Duration {
-        if self.index < 3 { site.timing.probe_often } else { site.timing.probe_rarely }
+    pub fn probe_every(&self, host_state: &HostState) -> Duration {
+        if self.index < 3 { host_state.timing.probe_often } else { host_state.timing.probe_rarely }
     }
 
     /// Brings this member's notice up to date, and calls or answers the roll.
-    fn speak(&mut self, site: &mut Site, view: &View) {
-        let (author, now) = (Author::Member(self.index), site.now);
-        let (accused, stalled) = (self.accusations(site, view), site.is_stalled());
+    fn speak(&mut self, host_state: &mut HostState, view: &View) {
+        let (author, now) = (Author::Member(self.index), host_state.now);
+        let (accused, stalled) = (self.accusations(host_state, view), host_state.is_stalled());
         let has_news = !accused.is_empty()
             || !self.excludes.is_empty()
             || stalled
-            || site.settling
-            || site.entry.nodes != view.hosts[self.index].nodes;
+            || host_state.settling
+            || host_state.entry.nodes != view.hosts[self.index].nodes;
         let delay = FIRST_RENEWAL_DELAY * (1 << self.futile_epochs.min(7));
-        let in_doubt = self.doubted.values().any(|doubt| now <= doubt.since + site.timing.quiet);
+        let in_doubt =
+            self.doubted.values().any(|doubt| now <= doubt.since + host_state.timing.quiet);
         let renew = !in_doubt && self.broken_at.is_some_and(|at| now >= at + delay);
 
-        let roll = &mut site.roll;
+        let roll = &mut host_state.roll;
         let standing = roll.statement(author);
         // The accused may have answered this call just before it died.
         let outdates_call = accused.iter().any(|accusation| {
@@ -183,47 +199,47 @@ impl Member {
                 && standing.is_none_or(|says| !says.accused.contains(accusation))
         });
         let has_spoken = standing.is_some();
-        if outdates_call || ((has_news || renew) && !roll.is_open(now, &site.timing)) {
+        if outdates_call || ((has_news || renew) && !roll.is_open(now, &host_state.timing)) {
             roll.call_again(now);
         }
         if renew {
             roll.raise_renew();
         }
         if has_news || has_spoken {
-            let (host, excludes) = (site.entry.clone(), self.excludes.clone());
-            let says = Statement { host, ready: !site.settling, stalled, accused, excludes };
+            let (host, excludes) = (host_state.entry.clone(), self.excludes.clone());
+            let says = Statement { host, ready: !host_state.settling, stalled, accused, excludes };
             roll.post(author, says, now);
         }
         roll.answer(author, now);
     }
 
-    fn accusations(&mut self, site: &Site, view: &View) -> Vec<(usize, Charge)> {
-        // Stronger charges come later, and replace weaker ones.
-        let mut charges = BTreeMap::new();
+    fn accusations(&mut self, host_state: &HostState, view: &View) -> Vec<(usize, Suspicion)> {
+        // Stronger suspicions come later, and replace weaker ones.
+        let mut suspicions = BTreeMap::new();
         for &id in self.strikes.keys().filter(|&&id| self.strikes_of(id) >= FLAKY_STRIKES) {
-            charges.extend(place(view, id).map(|index| (index, Charge::Flaky)));
+            suspicions.extend(place(view, id).map(|index| (index, Suspicion::Flaky)));
         }
         for doubt in self.doubted.values() {
-            if site.now > doubt.since + site.timing.quiet {
-                charges.insert(doubt.index, Charge::Unreachable);
+            if host_state.now > doubt.since + host_state.timing.quiet {
+                suspicions.insert(doubt.index, Suspicion::Unreachable);
             }
         }
         for neighbour in &self.neighbours {
-            if site.now > neighbour.last_heard(site) + site.timing.suspect_after {
-                charges.insert(neighbour.index, Charge::Silent);
+            if host_state.now > neighbour.last_heard(host_state) + host_state.timing.suspect_after {
+                suspicions.insert(neighbour.index, Suspicion::Silent);
             }
-            let speaker = site.links.heard(neighbour.seat);
+            let speaker = host_state.links.heard(neighbour.seat);
             if speaker.is_some_and(|(id, at)| id != neighbour.id && at > neighbour.since) {
-                charges.insert(neighbour.index, Charge::Gone);
+                suspicions.insert(neighbour.index, Suspicion::Gone);
             }
         }
-        for seat in site.links.refused() {
-            let address = site.config.roster.address(seat);
+        for seat in host_state.links.refused() {
+            let address = host_state.config.roster.address(seat);
             let find = || view.hosts.iter().position(|host| host.address == address);
             let occupant = self.occupants.entry(seat).or_insert_with(find);
-            charges.extend(occupant.map(|index| (index, Charge::Gone)));
+            suspicions.extend(occupant.map(|index| (index, Suspicion::Gone)));
         }
-        charges.into_iter().collect()
+        suspicions.into_iter().collect()
     }
 
     fn strikes_of(&self, id: HostId) -> u32 {
@@ -232,13 +248,18 @@ impl Member {
 }
 
 impl Watched {
-    fn new(site: &Site, view: &View, index: usize) -> Option<Self> {
+    fn new(host_state: &HostState, view: &View, index: usize) -> Option<Self> {
         let host = &view.hosts[index];
-        Some(Self { index, seat: site.config.roster.seat_of(host)?, id: host.id, since: site.now })
+        Some(Self {
+            index,
+            seat: host_state.config.roster.seat_of(host)?,
+            id: host.id,
+            since: host_state.now,
+        })
     }
 
-    fn last_heard(&self, site: &Site) -> Duration {
-        let heard = site.links.heard(self.seat).filter(|&(id, _)| id == self.id);
+    fn last_heard(&self, host_state: &HostState) -> Duration {
+        let heard = host_state.links.heard(self.seat).filter(|&(id, _)| id == self.id);
         heard.map_or(self.since, |(_, at)| at.max(self.since))
     }
 }

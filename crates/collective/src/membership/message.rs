@@ -76,14 +76,14 @@ pub(super) struct Statement {
     /// Whether storage has stopped answering it.
     pub stalled: bool,
     /// Members that it cannot work with, by their places in the view.
-    pub accused: Vec<(usize, Charge)>,
+    pub accused: Vec<(usize, Suspicion)>,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
 }
 
 /// From the weakest evidence to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Charge {
+pub(super) enum Suspicion {
     /// Links between our nodes break epoch after epoch, though no node is lost.
     Flaky,
     /// A link between our nodes timed out, and then it did not answer a ping.

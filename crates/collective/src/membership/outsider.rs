@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
 use super::{
-    Seat, Site, Waiting, Wish,
+    HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
 use crate::view::{Epoch, Host, HostId, View};
 
-/// How often the host that would take over reads the pulse.
+/// How often the host that would take over reads the heartbeat.
 const LOOK_OFTEN: Duration = Duration::from_millis(500);
-/// A pulse that stands still for this long has missed a few beats.
+/// A heartbeat that stands still for this long has missed a few beats.
 const FALTERING: Duration = Duration::from_secs(3);
 /// How many members are asked before all are taken for dead. A wrong guess costs unsaved work.
 const KNOCKS: usize = 16;
@@ -21,7 +21,7 @@ pub(super) struct Outsider {
     past: Past,
     /// Whether the latest epoch is known to have ended.
     halted: bool,
-    vigil: Vigil,
+    heartbeat_watch: HeartbeatWatch,
     knock: Knock,
     approached: bool,
     loaded: bool,
@@ -42,10 +42,10 @@ pub(super) struct Past {
     brief_stays: u32,
 }
 
-/// Watches the pulse.
+/// Watches the heartbeat.
 #[derive(Debug, Default)]
-struct Vigil {
-    pulse: Option<u64>,
+struct HeartbeatWatch {
+    heartbeat: Option<u64>,
     last_look: Duration,
     has_moved: bool,
     /// For how long it was seen to stand still. Time in which storage did not answer is left out.
@@ -64,14 +64,22 @@ enum Knock {
 }
 
 impl Outsider {
-    pub fn newcomer(halted: bool, pulse: u64) -> Self {
-        Self { halted, vigil: Vigil { pulse: Some(pulse), ..Vigil::default() }, ..Self::default() }
+    pub fn newcomer(halted: bool, heartbeat: u64) -> Self {
+        Self {
+            halted,
+            heartbeat_watch: HeartbeatWatch {
+                heartbeat: Some(heartbeat),
+                ..HeartbeatWatch::default()
+            },
+            ..Self::default()
+        }
     }
 
     /// Outside an epoch that has only just opened.
     pub fn again(past: Past, now: Duration) -> Self {
-        let vigil = Vigil { last_look: now, has_moved: true, ..Vigil::default() };
-        Self { past, vigil, ..Self::default() }
+        let heartbeat_watch =
+            HeartbeatWatch { last_look: now, has_moved: true, ..HeartbeatWatch::default() };
+        Self { past, heartbeat_watch, ..Self::default() }
     }
 
     pub fn take_past(&mut self) -> Past {
@@ -88,71 +96,75 @@ impl Outsider {
         }
     }
 
-    pub fn handle_pulse(&mut self, pulse: u64, now: Duration) {
-        let vigil = &mut self.vigil;
-        match vigil.pulse.replace(pulse) {
-            Some(before) if before == pulse => {
-                vigil.still_for += (now - vigil.last_look).min(2 * LOOK_OFTEN);
+    pub fn handle_heartbeat(&mut self, heartbeat: u64, now: Duration) {
+        let heartbeat_watch = &mut self.heartbeat_watch;
+        match heartbeat_watch.heartbeat.replace(heartbeat) {
+            Some(before) if before == heartbeat => {
+                heartbeat_watch.still_for += (now - heartbeat_watch.last_look).min(2 * LOOK_OFTEN);
             }
-            Some(_) => (vigil.still_for, vigil.has_moved) = (Duration::ZERO, true),
+            Some(_) => {
+                (heartbeat_watch.still_for, heartbeat_watch.has_moved) = (Duration::ZERO, true)
+            }
             None => {}
         }
-        vigil.last_look = now;
+        heartbeat_watch.last_look = now;
     }
 
     pub fn step(
         &mut self,
-        site: &mut Site,
+        host_state: &mut HostState,
         view: Option<&View>,
         beat: bool,
         may_propose: bool,
-    ) -> Option<Wish> {
+    ) -> Option<Intent> {
         let live_view = view.filter(|_| !self.halted);
         if let Some(view) = live_view {
-            self.reach_out(site, view, beat);
+            self.reach_out(host_state, view, beat);
         }
-        self.apply(site, live_view);
-        if site.roll.has_able_member() {
+        self.apply(host_state, live_view);
+        if host_state.roll.has_able_member() {
             return (!self.halted && !std::mem::replace(&mut self.approached, true))
-                .then_some(Wish::Approach);
+                .then_some(Intent::Approach);
         }
-        if !self.is_first_applicant(site) {
+        if !self.is_first_applicant(host_state) {
             return None;
         }
-        let (side, whole) = (site.roll.applicants().count(), site.config.roster.size());
+        let (side, whole) = (host_state.roll.applicants().count(), host_state.config.roster.size());
         let handicap =
-            if 2 * side > whole { Duration::ZERO } else { site.timing.handicap(side, whole) };
-        if let Some(view) = live_view.filter(|_| !self.members_are_gone(site, handicap)) {
-            return self.knock(site, view);
+            if 2 * side > whole { Duration::ZERO } else { host_state.timing.handicap(side, whole) };
+        if let Some(view) = live_view.filter(|_| !self.members_are_gone(host_state, handicap)) {
+            return self.knock(host_state, view);
         }
-        (may_propose && self.has_gathered(site, handicap)).then(|| {
-            let hosts = site.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
-            Wish::Propose(View::new(view.map_or(Epoch(0), |view| view.epoch).next(), hosts))
+        (may_propose && self.has_gathered(host_state, handicap)).then(|| {
+            let hosts =
+                host_state.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
+            Intent::Propose(View::new(view.map_or(Epoch(0), |view| view.epoch).next(), hosts))
         })
     }
 
     /// One host of a side keeps a close watch, and the rest hear from it.
-    pub fn look_every(&self, site: &Site) -> Duration {
-        let alone = !site.roll.has_able_member();
-        if alone && self.is_first_applicant(site) {
+    pub fn look_every(&self, host_state: &HostState) -> Duration {
+        let alone = !host_state.roll.has_able_member();
+        if alone && self.is_first_applicant(host_state) {
             LOOK_OFTEN
         } else {
-            4 * site.timing.probe_rarely
+            4 * host_state.timing.probe_rarely
         }
     }
 
-    pub fn waiting_for(&self, site: &Site) -> Option<Waiting> {
-        let missing = site.config.roster.size().saturating_sub(site.roll.applicants().count());
+    pub fn waiting_for(&self, host_state: &HostState) -> Option<Waiting> {
+        let missing =
+            host_state.config.roster.size().saturating_sub(host_state.roll.applicants().count());
         match self.knock {
             _ if self.approached => Some(Waiting::Admission),
             Knock::Unproven { .. } => Some(Waiting::OtherSide),
-            _ if self.vigil.has_moved => Some(Waiting::OtherSide),
-            _ => (missing > 0 && !site.settling).then_some(Waiting::Arrivals(missing)),
+            _ if self.heartbeat_watch.has_moved => Some(Waiting::OtherSide),
+            _ => (missing > 0 && !host_state.settling).then_some(Waiting::Arrivals(missing)),
         }
     }
 
-    fn reach_out(&mut self, site: &mut Site, view: &View, beat: bool) {
-        let Site { config, roll, links, timing, now, .. } = site;
+    fn reach_out(&mut self, host_state: &mut HostState, view: &View, beat: bool) {
+        let HostState { config, roll, links, timing, now, .. } = host_state;
         let seat_of = |host: &Host| config.roster.seat_of(host).filter(|&seat| seat != config.seat);
         let lonely = roll.members().first().is_none() && *now > roll.last.of_members + timing.quiet;
         if lonely && self.sponsors.0 != roll.call() && !view.hosts.is_empty() {
@@ -171,68 +183,76 @@ impl Outsider {
         }
     }
 
-    fn apply(&self, site: &mut Site, view: Option<&View>) {
-        let author = Author::Applicant(site.config.seat);
-        if site.settling && !site.has_applied() {
+    fn apply(&self, host_state: &mut HostState, view: Option<&View>) {
+        let author = Author::Applicant(host_state.config.seat);
+        if host_state.settling && !host_state.has_applied() {
             return;
         }
-        let is_excluded = view
-            .is_some_and(|view| view.excluded.iter().any(|it| it.address == site.entry.address));
+        let is_excluded = view.is_some_and(|view| {
+            view.excluded.iter().any(|it| it.address == host_state.entry.address)
+        });
         let says = Statement {
-            host: site.entry.clone(),
-            ready: self.loaded && !is_excluded && !site.settling && self.has_made_peace(site),
-            stalled: site.is_stalled(),
+            host: host_state.entry.clone(),
+            ready: self.loaded
+                && !is_excluded
+                && !host_state.settling
+                && self.has_made_peace(host_state),
+            stalled: host_state.is_stalled(),
             accused: Vec::new(),
             excludes: Vec::new(),
         };
-        if !site.roll.is_open(site.now, &site.timing) {
-            site.roll.call_again(site.now);
+        if !host_state.roll.is_open(host_state.now, &host_state.timing) {
+            host_state.roll.call_again(host_state.now);
         }
-        site.roll.post(author, says, site.now);
-        site.roll.answer(author, site.now);
+        host_state.roll.post(author, says, host_state.now);
+        host_state.roll.answer(author, host_state.now);
     }
 
     /// A failed return stalls the whole job, so each one doubles the wait before the next.
-    fn has_made_peace(&self, site: &Site) -> bool {
+    fn has_made_peace(&self, host_state: &HostState) -> bool {
         let Past { evicted_at, brief_stays, .. } = self.past;
-        let back_off = site.timing.suspect_after * ((1 << brief_stays.min(7)) / 4);
+        let back_off = host_state.timing.suspect_after * ((1 << brief_stays.min(7)) / 4);
         let answers = |&(seat, rival): &(Seat, HostId)| {
-            site.links.heard(seat).is_some_and(|(id, at)| {
+            host_state.links.heard(seat).is_some_and(|(id, at)| {
                 id == rival
-                    && at > evicted_at + site.timing.beat
-                    && site.now < at + site.timing.stale
+                    && at > evicted_at + host_state.timing.beat
+                    && host_state.now < at + host_state.timing.stale
             })
         };
-        site.now >= evicted_at + back_off && self.rivals.iter().flatten().all(answers)
+        host_state.now >= evicted_at + back_off && self.rivals.iter().flatten().all(answers)
     }
 
-    fn is_first_applicant(&self, site: &Site) -> bool {
-        site.roll.able_applicants().next().is_some_and(|(seat, _)| seat == site.config.seat)
+    fn is_first_applicant(&self, host_state: &HostState) -> bool {
+        host_state
+            .roll
+            .able_applicants()
+            .next()
+            .is_some_and(|(seat, _)| seat == host_state.config.seat)
     }
 
     /// Refused connections can deceive: a firewall may reject, and a loopback address may be that
-    /// of another machine. So they never count against a beating pulse, and sides cannot take turns.
-    fn members_are_gone(&self, site: &Site, handicap: Duration) -> bool {
-        let Vigil { has_moved, still_for, .. } = self.vigil;
+    /// of another machine. So they never count against a beating heartbeat, and sides cannot take turns.
+    fn members_are_gone(&self, host_state: &HostState, handicap: Duration) -> bool {
+        let HeartbeatWatch { has_moved, still_for, .. } = self.heartbeat_watch;
         let proven = matches!(self.knock, Knock::AllGone) && (!has_moved || still_for >= FALTERING);
-        proven || still_for >= site.timing.takeover + handicap
+        proven || still_for >= host_state.timing.takeover + handicap
     }
 
-    fn knock(&mut self, site: &Site, view: &View) -> Option<Wish> {
+    fn knock(&mut self, host_state: &HostState, view: &View) -> Option<Intent> {
         match self.knock {
             Knock::Due => {}
-            Knock::Unproven { at } if self.vigil.still_for >= FALTERING / 2 => {
-                (site.now >= at + LOOK_OFTEN).then_some(())?;
+            Knock::Unproven { at } if self.heartbeat_watch.still_for >= FALTERING / 2 => {
+                (host_state.now >= at + LOOK_OFTEN).then_some(())?;
             }
             _ => return None,
         }
         self.knock = Knock::UnderWay;
         let stride = view.hosts.len().div_ceil(KNOCKS).max(1);
-        Some(Wish::Knock(view.hosts.iter().step_by(stride).cloned().collect()))
+        Some(Intent::Knock(view.hosts.iter().step_by(stride).cloned().collect()))
     }
 
-    fn has_gathered(&self, site: &Site, handicap: Duration) -> bool {
-        let Site { config, roll, timing, now, .. } = site;
+    fn has_gathered(&self, host_state: &HostState, handicap: Duration) -> bool {
+        let HostState { config, roll, timing, now, .. } = host_state;
         let everyone = config.roster.size();
         if roll.applicants().count() == everyone && roll.able_applicants().count() == everyone {
             return true;
@@ -246,14 +266,19 @@ impl Outsider {
 impl Past {
     pub fn after_eviction(
         mut self,
-        site: &Site,
+        host_state: &HostState,
         joined: Duration,
         rivals: impl Iterator<Item = HostId>,
     ) -> Self {
-        if site.now >= joined + site.timing.brief {
+        if host_state.now >= joined + host_state.timing.brief {
             self = Self::default();
         }
         self.rivals.extend(rivals);
-        Self { was_member: true, evicted_at: site.now, brief_stays: self.brief_stays + 1, ..self }
+        Self {
+            was_member: true,
+            evicted_at: host_state.now,
+            brief_stays: self.brief_stays + 1,
+            ..self
+        }
     }
 }

@@ -6,7 +6,7 @@ use super::{
     Roster, Seat, Waiting,
     bits::Bits,
     config::Timing,
-    message::{Author, Charge, Gossip, Notice, Statement},
+    message::{Author, Gossip, Notice, Statement, Suspicion},
 };
 use crate::view::View;
 
@@ -223,7 +223,7 @@ impl Roll {
         match notice.author {
             Author::Member(index) if index < self.view_size => {
                 let is_early =
-                    |says: &Statement| says.accused.iter().any(|a| a.1 >= Charge::Silent);
+                    |says: &Statement| says.accused.iter().any(|a| a.1 >= Suspicion::Silent);
                 if is_early(&notice.says) && !self.member_statements().any(|(_, s)| is_early(s)) {
                     self.last.first_sign = now;
                 }

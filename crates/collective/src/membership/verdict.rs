@@ -7,14 +7,14 @@ use std::{
 };
 
 use super::{
-    Site,
-    message::{Author, Charge, Statement},
+    HostState,
+    message::{Author, Statement, Suspicion},
 };
 use crate::view::{Exclusion, Host, View};
 
 /// A member's reading of the roll.
 pub(super) struct Tally<'a> {
-    site: &'a Site,
+    host_state: &'a HostState,
     view: &'a View,
     /// The members that are to be excluded, by their places in the view.
     unfit: BTreeMap<usize, &'a Exclusion>,
@@ -28,11 +28,11 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
 
 /// Grants the exclusions that members have asked for, within two limits: one host always stays, and
 /// only a quarter of the roster may be out for being slow.
-fn unfit_members<'a>(site: &'a Site, view: &View) -> BTreeMap<usize, &'a Exclusion> {
-    let slow_limit = (site.config.roster.size() / 4).max(1);
+fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
+    let slow_limit = (host_state.config.roster.size() / 4).max(1);
     let mut slow = view.excluded.iter().filter(|it| it.is_slow).count();
     let mut unfit = BTreeMap::new();
-    for exclusion in site.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
+    for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
         let index = view.hosts.iter().position(|host| host.address == exclusion.address);
         let has_room =
             unfit.len() + 1 < view.hosts.len() && !(exclusion.is_slow && slow >= slow_limit);
@@ -45,13 +45,13 @@ fn unfit_members<'a>(site: &'a Site, view: &View) -> BTreeMap<usize, &'a Exclusi
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(site: &'a Site, view: &'a View) -> Self {
-        Self { site, view, unfit: unfit_members(site, view) }
+    pub fn new(host_state: &'a HostState, view: &'a View) -> Self {
+        Self { host_state, view, unfit: unfit_members(host_state, view) }
     }
 
     /// The next view, if it is time for one and the member at `me` is the one to propose it.
     pub fn verdict(&self, me: usize, busy: bool) -> Option<View> {
-        let Site { roll, timing, now, probe, .. } = self.site;
+        let HostState { roll, timing, now, probe, .. } = self.host_state;
         if !roll.is_open(*now, timing) || (0..me).any(|senior| self.is_sure_to_stay(senior)) {
             return None;
         }
@@ -70,10 +70,10 @@ impl<'a> Tally<'a> {
         }
         let lost_nodes = stay.iter().any(|&index| self.has_lost_nodes(index));
         let before = stay.len();
-        while self.evict_worst(&mut stay, |charge| charge != Charge::Flaky) {}
+        while self.evict_worst(&mut stay, |suspicion| suspicion != Suspicion::Flaky) {}
         // One broken link breaks others, so this evidence is used last, and sparingly.
         if stay.len() == size && !lost_nodes {
-            self.evict_worst(&mut stay, |charge| charge == Charge::Flaky);
+            self.evict_worst(&mut stay, |suspicion| suspicion == Suspicion::Flaky);
         }
         if stay.len() < before {
             // A host that has just woken is accused until its neighbours hear from it. And the
@@ -93,7 +93,7 @@ impl<'a> Tally<'a> {
         let urgent = stay.len() < size || lost_nodes || roll.renew();
         let grows = || !hosts.iter().copied().eq(&self.view.hosts);
         // Hosts tend to come back together, and one epoch can take them all.
-        let gathered = hosts.len() == self.site.config.roster.size()
+        let gathered = hosts.len() == self.host_state.config.roster.size()
             || *now >= roll.last.application + timing.quiet;
         (urgent || (!busy && gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
@@ -111,11 +111,11 @@ impl<'a> Tally<'a> {
     /// How long the roll must be quiet before going on without the absent. `None` while a
     /// neighbour vouches for one of them: a host that is merely busy has its whole time to answer.
     fn wait_for_absent(&self, here: &BTreeSet<usize>) -> Option<Duration> {
-        let (size, timing) = (self.view.hosts.len(), &self.site.timing);
-        let mut charges = BTreeMap::new();
-        for (_, accused, charge) in self.accusations().filter(|(by, ..)| here.contains(by)) {
-            let strongest = charges.entry(accused).or_insert(charge);
-            *strongest = charge.max(*strongest);
+        let (size, timing) = (self.view.hosts.len(), &self.host_state.timing);
+        let mut suspicions = BTreeMap::new();
+        for (_, accused, suspicion) in self.accusations().filter(|(by, ..)| here.contains(by)) {
+            let strongest = suspicions.entry(accused).or_insert(suspicion);
+            *strongest = suspicion.max(*strongest);
         }
         let (mut wait, mut gone) = (Duration::ZERO, 0);
         for absent in (0..size).filter(|index| !here.contains(index)) {
@@ -127,10 +127,10 @@ impl<'a> Tally<'a> {
             if ring(absent, size).any(|by| here.contains(&by) && vouches(by)) {
                 return None;
             }
-            match charges.get(&absent) {
-                Some(Charge::Gone) => gone += 1,
-                Some(Charge::Silent | Charge::Unreachable) => {}
-                Some(Charge::Flaky) | None => wait = timing.quiet,
+            match suspicions.get(&absent) {
+                Some(Suspicion::Gone) => gone += 1,
+                Some(Suspicion::Silent | Suspicion::Unreachable) => {}
+                Some(Suspicion::Flaky) | None => wait = timing.quiet,
             }
         }
         let outnumbers = |whole| 2 * here.len() + usize::from(here.contains(&0)) > whole;
@@ -145,10 +145,10 @@ impl<'a> Tally<'a> {
     }
 
     /// Evicts the member that is in the most conflicts, and the junior among equals.
-    fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Charge) -> bool) -> bool {
+    fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Suspicion) -> bool) -> bool {
         let conflicts: BTreeSet<_> = self
             .accusations()
-            .filter(|(a, b, charge)| counts(*charge) && stay.contains(a) && stay.contains(b))
+            .filter(|(a, b, suspicion)| counts(*suspicion) && stay.contains(a) && stay.contains(b))
             .map(|(a, b, _)| (a.min(b), a.max(b)))
             .collect();
         let mut degrees = BTreeMap::<usize, usize>::new();
@@ -167,15 +167,15 @@ impl<'a> Tally<'a> {
     }
 
     fn is_here(&self, index: usize) -> bool {
-        self.site.roll.members().contains(index)
+        self.host_state.roll.members().contains(index)
             && !self.is_replaced(index)
             && !self.unfit.contains_key(&index)
     }
 
     /// Whether another host listens at its address, which proves it dead.
     fn is_replaced(&self, index: usize) -> bool {
-        let seat = self.site.config.roster.seat_of(&self.view.hosts[index]);
-        seat.is_some_and(|seat| self.site.roll.statement(Author::Applicant(seat)).is_some())
+        let seat = self.host_state.config.roster.seat_of(&self.view.hosts[index]);
+        seat.is_some_and(|seat| self.host_state.roll.statement(Author::Applicant(seat)).is_some())
     }
 
     fn has_lost_nodes(&self, index: usize) -> bool {
@@ -184,15 +184,16 @@ impl<'a> Tally<'a> {
     }
 
     fn accuses(&self, by: usize, whom: usize) -> bool {
-        let names =
-            |&(accused, charge): &(usize, Charge)| accused == whom && charge != Charge::Flaky;
+        let names = |&(accused, suspicion): &(usize, Suspicion)| {
+            accused == whom && suspicion != Suspicion::Flaky
+        };
         self.statement(by).is_some_and(|says| says.accused.iter().any(names))
     }
 
     /// Who accuses whom of what.
-    fn accusations(&self) -> impl Iterator<Item = (usize, usize, Charge)> {
-        self.site.roll.member_statements().flat_map(|(by, says)| {
-            says.accused.iter().map(move |&(accused, charge)| (by, accused, charge))
+    fn accusations(&self) -> impl Iterator<Item = (usize, usize, Suspicion)> {
+        self.host_state.roll.member_statements().flat_map(|(by, says)| {
+            says.accused.iter().map(move |&(accused, suspicion)| (by, accused, suspicion))
         })
     }
 
@@ -201,6 +202,6 @@ impl<'a> Tally<'a> {
     }
 
     fn statement(&self, index: usize) -> Option<&'a Statement> {
-        self.site.roll.statement(Author::Member(index))
+        self.host_state.roll.statement(Author::Member(index))
     }
 }

@@ -10,7 +10,7 @@ pub struct Chunk(pub u32);
 
 /// What one host has.
 #[derive(Debug)]
-pub(super) struct Holdings {
+pub(super) struct Inventory {
     held: ChunkSet,
     /// In order of arrival, so that what a subscriber has been told is one number.
     arrivals: Vec<Chunk>,
@@ -32,7 +32,7 @@ impl Chunk {
     }
 }
 
-impl Holdings {
+impl Inventory {
     pub fn new(total: u32, now: Duration) -> Self {
         let none = ChunkSet::new(total);
         Self { held: none.clone(), arrivals: Vec::new(), heard_of: none, last_news: now }

@@ -19,12 +19,12 @@ pub(super) struct Reader {
     unread: usize,
     /// Chunks that have been read, and when, but that nobody has asked for.
     fresh: Vec<(Chunk, Duration)>,
-    /// By a clock that stands while there is nothing to do, so that a slow dealer does not make the
+    /// By a clock that stands while there is nothing to do, so that a slow read planner does not make the
     /// reader look slow.
     passed_on: Pace<MOST_LEASE>,
     busy: Duration,
     last_look: Duration,
-    /// The dealer that has yet to answer.
+    /// The read planner that has yet to answer.
     asked: Option<HostId>,
 }
 
@@ -38,13 +38,13 @@ impl Reader {
         (self.backlog() <= pace).then_some(pace.max(LEAST_LEASE) as u32)
     }
 
-    /// Returns whether this dealer has not been asked already.
-    pub fn request_from(&mut self, dealer: HostId) -> bool {
-        self.asked.replace(dealer) != Some(dealer)
+    /// Returns whether this read planner has not been asked already.
+    pub fn request_from(&mut self, read_planner: HostId) -> bool {
+        self.asked.replace(read_planner) != Some(read_planner)
     }
 
-    pub fn forget_request(&mut self, dealer: HostId) {
-        self.asked.take_if(|asked| *asked == dealer);
+    pub fn forget_request(&mut self, read_planner: HostId) {
+        self.asked.take_if(|asked| *asked == read_planner);
     }
 
     pub fn start(&mut self, chunks: &[Chunk], now: Duration) {

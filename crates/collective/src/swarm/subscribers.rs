@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Action, Chunk, Notice, chunks::Holdings};
+use super::{Action, Chunk, Notice, chunks::Inventory};
 use crate::view::HostId;
 
 /// The least time between two notices on a link. A notice for each chunk would make most packets
@@ -23,7 +23,7 @@ struct Subscriber {
     /// How many of our arrivals it knows of.
     told: usize,
     next_notice: Duration,
-    /// Kept by any host, since a subscriber may know before we do that we are the dealer.
+    /// Kept by any host, since a subscriber may know before we do that we are the read planner.
     wanted_lease: Option<u32>,
 }
 
@@ -54,10 +54,10 @@ impl Subscribers {
         }
     }
 
-    pub fn notify(&mut self, holdings: &Holdings, now: Duration, actions: &mut VecDeque<Action>) {
+    pub fn notify(&mut self, inventory: &Inventory, now: Duration, actions: &mut VecDeque<Action>) {
         for (&host, subscriber) in &mut self.0 {
-            let news = &holdings.arrivals()[subscriber.told..];
-            if !news.is_empty() && (now >= subscriber.next_notice || holdings.is_complete()) {
+            let news = &inventory.arrivals()[subscriber.told..];
+            if !news.is_empty() && (now >= subscriber.next_notice || inventory.is_complete()) {
                 let notices = news.chunks(MOST_IN_A_NOTICE).map(|news| Notice::Have(news.to_vec()));
                 actions.extend(notices.map(|notice| Action::Notify(host, notice)));
                 subscriber.told += news.len();
@@ -66,9 +66,9 @@ impl Subscribers {
         }
     }
 
-    pub fn next_notice(&self, holdings: &Holdings) -> Option<Duration> {
+    pub fn next_notice(&self, inventory: &Inventory) -> Option<Duration> {
         let behind =
-            self.0.values().filter(|subscriber| subscriber.told < holdings.arrivals().len());
+            self.0.values().filter(|subscriber| subscriber.told < inventory.arrivals().len());
         behind.map(|subscriber| subscriber.next_notice).min()
     }
 }

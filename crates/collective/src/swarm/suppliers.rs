@@ -8,7 +8,7 @@ use std::{
 
 use super::{
     Action, Chunk, Request,
-    chunks::{ChunkSet, Holdings},
+    chunks::{ChunkSet, Inventory},
     pace::Pace,
 };
 use crate::view::HostId;
@@ -134,7 +134,7 @@ impl Suppliers {
     pub fn pull(
         &mut self,
         members: &[HostId],
-        holdings: &Holdings,
+        inventory: &Inventory,
         now: Duration,
         actions: &mut VecDeque<Action>,
     ) {
@@ -149,7 +149,7 @@ impl Suppliers {
             let mut chunks = Vec::new();
             while supplier.asked.len() < window {
                 let rarest = (supplier.has)
-                    .without(&[holdings.held(), &self.expected], self.random.usize(..))
+                    .without(&[inventory.held(), &self.expected], self.random.usize(..))
                     .filter(|&chunk| supplier.asked.iter().all(|asked| asked.chunk != chunk))
                     .take(SAMPLE)
                     .min_by_key(|chunk| (self.copies[chunk.index()], self.random.u16(..)));

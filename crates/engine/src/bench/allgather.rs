@@ -10,12 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_launcher::options::ClusterOptions;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::{Entrant, SHARED_NAME};
-use crate::ClusterOptions;
 
 /// Runs the benchmark as a host or as one of its nodes. Host 0 prints the results.
 ///

@@ -10,14 +10,15 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::Rank;
+use logstep_launcher::options::ClusterOptions;
 use logstep_net::{Audit, Mesh, Tree};
+use logstep_protocol::budget::Budget;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::mpsc;
 
 use self::traffic::{Noise, Traffic};
 use super::Entrant;
-use crate::{ClusterOptions, budget::Budget};
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -49,7 +50,7 @@ struct Outcome {
 }
 
 async fn measure(
-    Entrant { opening, me, switchboard, tree, .. }: &mut Entrant,
+    Entrant { opening, me, endpoint, tree, .. }: &mut Entrant,
     exchanges: &Exchanges,
     options: &ClusterOptions,
 ) -> Result<String> {
@@ -57,7 +58,7 @@ async fn measure(
     let budgets = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
     let buffer_bytes = budgets.map(|budget| budget.router).min().unwrap_or(0);
     let (radix, patience) = (options.radix.clone(), options.suspect_after);
-    let mut mesh = Mesh::new(switchboard.clone(), view, *me, radix, buffer_bytes, patience)?;
+    let mut mesh = Mesh::new(endpoint.clone(), view, *me, radix, buffer_bytes, patience)?;
     let noise = &Noise::new(opening.launch.id);
 
     tree.all_reduce((), |(), ()| ()).await?;

@@ -17,7 +17,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_net::{Switchboard, identity};
+use logstep_launcher::options::ClusterOptions;
+use logstep_net::{Endpoint, identity};
+use logstep_protocol::message::local::{Ending, NodeConfig, ToHost, ToNode};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     net::{UnixStream, unix::OwnedWriteHalf},
@@ -25,22 +27,19 @@ use tokio::{
     time::{MissedTickBehavior, interval},
 };
 
-use super::{failure, pipe, signals::StopSignals, start::listen, vigil::alive_period};
-use crate::{
-    ClusterOptions, allocator, process,
-    protocol::local::{Ending, ToHost, ToNode, Welcome},
-};
+use super::{failure, pipe, signals::StopSignals, start::listen, watchdog::alive_period};
+use crate::os::{allocator, process};
 
 /// Holds the channel's inode number, so a `logstep` that a user's command runs is not deceived.
 pub(super) const NODE_VARIABLE: &str = "LOGSTEP_NODE";
 
 /// What a node starts with.
 #[derive(Debug)]
-pub struct Berth {
+pub struct Bootstrap {
     /// Who it is.
-    pub welcome: Welcome,
+    pub node_config: NodeConfig,
     /// Its port, already open.
-    pub switchboard: Switchboard,
+    pub endpoint: Endpoint,
     /// Its host's messages. The process ends before this would close.
     pub from_host: UnboundedReceiver<ToNode>,
     /// Messages for its host.
@@ -65,13 +64,15 @@ pub(super) fn channel_to_host() -> Result<Option<net::UnixStream>> {
 pub(super) async fn run(
     channel: net::UnixStream,
     options: &ClusterOptions,
-    node: impl AsyncFnOnce(Berth),
+    node: impl AsyncFnOnce(Bootstrap),
 ) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
     let (reader, writer) = UnixStream::from_std(channel)?.into_split();
     let mut reader = BufReader::new(reader);
-    let Ok(welcome) = pipe::read::<Welcome>(&mut reader).await else { process::die_with_family() };
-    allocator::tune(welcome.memory_bytes);
+    let Ok(node_config) = pipe::read::<NodeConfig>(&mut reader).await else {
+        process::die_with_family()
+    };
+    allocator::tune(node_config.memory_bytes);
 
     let (to_host, outbox) = unbounded_channel();
     let (inbox, from_host) = unbounded_channel();
@@ -91,11 +92,11 @@ pub(super) async fn run(
         process::die_with_family()
     });
 
-    let listening = listen(welcome.address, identity(welcome.id), welcome.secret).await;
-    match listening.with_context(|| format!("a node on {} cannot start", welcome.host_name)) {
-        Ok(switchboard) => {
-            let _ = to_host.send(ToHost::Listening(switchboard.port()));
-            node(Berth { welcome, switchboard, from_host, to_host: to_host.clone() }).await;
+    let listening = listen(node_config.address, identity(node_config.id), node_config.secret).await;
+    match listening.with_context(|| format!("a node on {} cannot start", node_config.host_name)) {
+        Ok(endpoint) => {
+            let _ = to_host.send(ToHost::Listening(endpoint.port()));
+            node(Bootstrap { node_config, endpoint, from_host, to_host: to_host.clone() }).await;
         }
         Err(error) => drop(to_host.send(ToHost::Ended(failure(&error)))),
     }

@@ -10,10 +10,11 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
+use logstep_protocol::message::progress::Progress;
 use tokio::sync::oneshot;
 
-use super::clerk::LAST_WAIT;
-use crate::{panics, protocol::progress::Progress};
+use super::storage_threads::LAST_WAIT;
+use crate::panics;
 
 /// A log gets its first line of progress soon, and then fewer and fewer.
 const FIRST_GAP: Duration = Duration::from_secs(2);

@@ -4,10 +4,14 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, LinkEvent, Local, Membership, Message, Reply, Seat, Sighting},
+    membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Message, Reply, Seat},
     view::{Epoch, HostId},
 };
-use logstep_net::Switchboard;
+use logstep_net::Endpoint;
+use logstep_protocol::message::{
+    local::{Ending, NodeConfig, ToHost, ToNode},
+    record::Halt,
+};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::{
@@ -18,31 +22,27 @@ use tokio::{
 };
 
 use super::{
-    Work,
-    clerk::{Clerk, Errand, LAST_WAIT, Registry, Sign},
+    Workload,
     console::Console,
+    epoch_log::LoggedEpoch,
     failure,
     files::Files,
-    herald::Herald,
-    janitor::{Chore, Janitor, Truce},
+    host_names::HostNames,
     nodes::{NodeEvent, Nodes},
     peers::{LinkId, Peers},
-    registrar::Opened,
-    roll_call::RollCall,
+    progress_reporter::ProgressReporter,
     signals::{Stop, StopSignals},
-    vigil::alive_period,
-};
-use crate::protocol::{
-    local::{Ending, ToHost, ToNode, Welcome},
-    record::Halt,
+    storage_threads::{LAST_WAIT, LogClient, LogRequest, Sign, StorageThreads},
+    supervisor::{ProcessCommand, ReapLock, Supervisor},
+    watchdog::alive_period,
 };
 
 pub(super) type Events = UnboundedSender<Event>;
 
 pub(super) enum Event {
-    Peer(Message<Opened, Ending>),
+    Peer(Message<LoggedEpoch, Ending>),
     Link(LinkId, LinkEvent),
-    Reply(Reply<Opened, Ending>),
+    Reply(Reply<LoggedEpoch, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
     /// This host cannot go on. The others may.
@@ -51,34 +51,34 @@ pub(super) enum Event {
 
 /// What start-up hands over.
 pub(super) struct Parts {
-    pub work: Arc<dyn Work>,
+    pub workload: Arc<dyn Workload>,
     pub config: Config,
-    pub sighting: Sighting<Opened, Ending>,
-    pub registry: Registry,
-    pub truce: Truce,
-    pub switchboard: Switchboard,
-    pub welcome: Welcome,
+    pub log_status: LogStatus<LoggedEpoch, Ending>,
+    pub log_client: LogClient,
+    pub reap_lock: ReapLock,
+    pub endpoint: Endpoint,
+    pub node_config: NodeConfig,
     pub nodes: u32,
-    pub roll_call: RollCall,
+    pub host_names: HostNames,
 }
 
 pub(super) struct EventLoop {
-    work: Arc<dyn Work>,
+    workload: Arc<dyn Workload>,
     id: HostId,
     seat: Seat,
     started: Instant,
     events: UnboundedReceiver<Event>,
-    membership: Membership<Opened, Ending>,
+    membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
-    entered: Option<Opened>,
+    entered: Option<LoggedEpoch>,
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
     peers: Peers,
     files: Files,
-    clerk: Clerk,
-    janitor: Janitor,
-    herald: Herald,
+    storage_threads: StorageThreads,
+    supervisor: Supervisor,
+    progress_reporter: ProgressReporter,
     console: Console,
 }
 
@@ -88,20 +88,20 @@ type Flow = ControlFlow<Ending>;
 impl EventLoop {
     pub fn new(parts: Parts) -> Result<Self> {
         let Parts {
-            work,
+            workload,
             config,
-            sighting,
-            registry,
-            truce,
-            switchboard,
-            welcome,
+            log_status,
+            log_client,
+            reap_lock,
+            endpoint,
+            node_config,
             nodes,
-            roll_call,
+            host_names,
         } = parts;
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
-        let console = Console::start(work.options().quiet)?;
-        let janitor = Janitor::start(sender.clone(), truce)?;
+        let console = Console::start(workload.options().quiet)?;
+        let supervisor = Supervisor::start(sender.clone(), reap_lock)?;
         let roster = Arc::clone(&config.roster);
         let started = Instant::now();
         Ok(Self {
@@ -109,18 +109,25 @@ impl EventLoop {
             seat,
             started,
             events,
-            membership: Membership::new(config, started.elapsed(), sighting),
+            membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
             stopping: false,
             interrupted: false,
-            clerk: Clerk::start(registry, sender.clone(), console.clone())?,
-            peers: Peers::start(switchboard.clone(), id, roster, patience, sender.clone()),
-            nodes: Nodes::start(nodes, welcome, patience, janitor.clone(), sender, console.clone()),
-            files: Files::new(Arc::clone(&work), id, switchboard),
-            herald: Herald::new(console.clone(), roll_call, patience),
-            janitor,
+            storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
+            peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
+            nodes: Nodes::start(
+                nodes,
+                node_config,
+                patience,
+                supervisor.clone(),
+                sender,
+                console.clone(),
+            ),
+            files: Files::new(Arc::clone(&workload), id, endpoint),
+            progress_reporter: ProgressReporter::new(console.clone(), host_names, patience),
+            supervisor,
             console,
-            work,
+            workload,
         })
     }
 
@@ -128,18 +135,18 @@ impl EventLoop {
     pub async fn run(mut self, signals: StopSignals) -> Result<Ending> {
         let ending = self.turn(signals).await;
         self.peers.close().await;
-        self.janitor.kill_all().await;
+        self.supervisor.kill_all().await;
         if let Err(error) = &ending {
             self.record_if_last(Halt::Failed(format!("{error:#}"))).await;
         }
         self.files.close().await;
         match &ending {
-            Ok(Ending::Complete) if self.herald.is_leading() => {
+            Ok(Ending::Complete) if self.progress_reporter.is_leading() => {
                 let seconds = self.started.elapsed().as_secs_f64();
                 self.console.say(format!("complete after {seconds:.1} s"));
             }
             Ok(Ending::Halted(Halt::Stopped))
-                if self.herald.is_leading() || !self.membership.is_member() =>
+                if self.progress_reporter.is_leading() || !self.membership.is_member() =>
             {
                 self.console.say("stopped; run the same command to go on".into());
             }
@@ -154,15 +161,15 @@ impl EventLoop {
 
     async fn turn(&mut self, mut signals: StopSignals) -> Result<Ending> {
         let mut child_exits = signal(SignalKind::child())?;
-        self.janitor.ask(Chore::Reap);
-        let mut rounds = interval(alive_period(self.work.options().suspect_after));
+        self.supervisor.ask(ProcessCommand::Reap);
+        let mut rounds = interval(alive_period(self.workload.options().suspect_after));
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(event) = self.events.recv() => self.handle(event)?,
                 () = sleep_until(self.started + self.membership.poll_timeout()) => self.step(),
                 _ = rounds.tick() => self.nodes.watch(),
-                _ = child_exits.recv() => self.janitor.ask(Chore::Reap),
+                _ = child_exits.recv() => self.supervisor.ask(ProcessCommand::Reap),
                 loaded = self.files.arrival() => self.handle_files(loaded)?,
                 stop = signals.next() => if let Flow::Break(ending) = self.handle_signal(stop) {
                     return Ok(ending);
@@ -181,17 +188,19 @@ impl EventLoop {
             self.tell(Local::Nodes { nodes, settling });
         }
         self.membership.handle_timeout(self.started.elapsed());
-        let speaks = self.herald.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
-        self.herald.handle_waiting(self.membership.waiting_for(), speaks);
-        if let Some(pulse) = self.herald.poll_pulse() {
-            self.clerk.show(Sign::Pulse(pulse));
+        let speaks =
+            self.progress_reporter.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
+        self.progress_reporter.handle_waiting(self.membership.waiting_for(), speaks);
+        if let Some(heartbeat) = self.progress_reporter.poll_heartbeat() {
+            self.storage_threads.show(Sign::Heartbeat(heartbeat));
         }
         // A few hosts, since the first may be the very one that is awaited.
         if self.entered.is_none()
             && self.seat < Seat(4)
-            && let Some(waiting) = self.herald.poll_waiting(self.membership.waiting_for())
+            && let Some(waiting) =
+                self.progress_reporter.poll_waiting(self.membership.waiting_for())
         {
-            self.clerk.show(Sign::Waiting(waiting));
+            self.storage_threads.show(Sign::Waiting(waiting));
         }
     }
 
@@ -227,7 +236,7 @@ impl EventLoop {
             ToHost::Exclude(exclusion) => self.tell(Local::Exclude(exclusion)),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, busy } => {
-                self.herald.handle_progress(progress, log_len);
+                self.progress_reporter.handle_progress(progress, log_len);
                 self.tell(Local::Busy(busy));
             }
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
@@ -261,27 +270,27 @@ impl EventLoop {
         Flow::Continue(())
     }
 
-    fn act(&mut self, action: Action<Opened, Ending>) -> Result<Flow> {
+    fn act(&mut self, action: Action<LoggedEpoch, Ending>) -> Result<Flow> {
         match action {
             Action::Dial(seat) => self.peers.dial(seat),
             Action::HangUp(seat) => self.peers.hang_up(seat),
             Action::Send(seat, message) => self.peers.send(seat, &message),
             Action::Knock(hosts) => self.peers.knock(hosts),
-            Action::Probe => self.clerk.probe(),
-            Action::Look => self.visit_log(Errand::Look),
-            Action::Propose(view) if self.work.is_benchmark() && view.epoch > Epoch(1) => {
+            Action::Probe => self.storage_threads.probe(),
+            Action::Look => self.visit_log(LogRequest::Look),
+            Action::Propose(view) if self.workload.is_benchmark() && view.epoch > Epoch(1) => {
                 self.tell(Local::Ended(failure(&anyhow!("the benchmark lost a node or a link"))));
             }
             Action::Propose(view) => {
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
-                self.visit_log(Errand::Propose(view));
+                self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,
             Action::Leave if self.stopping => {
                 return Ok(Flow::Break(Ending::Halted(Halt::Stopped)));
             }
             Action::Leave => {
-                self.herald.step_down();
+                self.progress_reporter.step_down();
                 self.console
                     .say("the job went on without this host, which will try to rejoin".into());
                 self.nodes.retire();
@@ -296,16 +305,16 @@ impl EventLoop {
         Ok(Flow::Continue(()))
     }
 
-    fn enter(&mut self, opened: Opened) -> Result<()> {
-        let Opened { opening, position } = opened.clone();
+    fn enter(&mut self, opened: LoggedEpoch) -> Result<()> {
+        let LoggedEpoch { opening, position } = opened.clone();
         tracing::debug!(epoch = %opening.view.epoch, position, "entering");
-        self.work.check_settings(&opening.launch)?;
+        self.workload.check_settings(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
             let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
             if index == 0 {
-                self.herald.lead(self.entered.as_ref(), &opened);
+                self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
         }
         self.follow(&opened)?;
@@ -316,8 +325,8 @@ impl EventLoop {
         Ok(())
     }
 
-    fn follow(&mut self, opened: &Opened) -> Result<()> {
-        self.work.check_settings(&opened.opening.launch)?;
+    fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
+        self.workload.check_settings(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();
         Ok(())
@@ -330,19 +339,19 @@ impl EventLoop {
         }
     }
 
-    fn visit_log(&self, errand: Errand) {
+    fn visit_log(&self, request: LogRequest) {
         if let Some(opened) = self.membership.opening() {
-            self.clerk.ask(Errand::Learn(opened.clone()));
+            self.storage_threads.ask(LogRequest::Learn(opened.clone()));
         }
-        self.clerk.ask(errand);
+        self.storage_threads.ask(request);
     }
 
     /// So that `logstep status` can tell why a job is not running.
     async fn record_if_last(&self, halt: Halt) {
         let Some(view) = self.entered.as_ref().map(AsRef::as_ref) else { return };
-        if view.hosts.len() == 1 && !self.work.is_benchmark() {
+        if view.hosts.len() == 1 && !self.workload.is_benchmark() {
             let (done, written) = oneshot::channel();
-            self.visit_log(Errand::Halt { epoch: view.epoch, halt, done });
+            self.visit_log(LogRequest::Halt { epoch: view.epoch, halt, done });
             let _ = timeout(LAST_WAIT, written).await;
         }
     }

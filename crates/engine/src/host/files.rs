@@ -4,22 +4,20 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_collective::view::{HostId, View};
-use logstep_net::Switchboard;
+use logstep_net::Endpoint;
+use logstep_protocol::message::{local::Loaded, record::EpochRecord};
 use tokio::sync::watch;
 
 use super::{
-    Work,
-    clerk::{LAST_WAIT, detached},
+    Workload,
+    storage_threads::{LAST_WAIT, detached},
 };
-use crate::{
-    protocol::{local::Loaded, record::Opening},
-    shared::SharedFiles,
-};
+use crate::shared::SharedFiles;
 
 pub(super) struct Files {
-    work: Arc<dyn Work>,
+    workload: Arc<dyn Workload>,
     me: HostId,
-    switchboard: Switchboard,
+    endpoint: Endpoint,
     copy: Option<Copy>,
 }
 
@@ -31,13 +29,13 @@ struct Copy {
 }
 
 impl Files {
-    pub fn new(work: Arc<dyn Work>, me: HostId, switchboard: Switchboard) -> Self {
-        Self { work, me, switchboard, copy: None }
+    pub fn new(workload: Arc<dyn Workload>, me: HostId, endpoint: Endpoint) -> Self {
+        Self { workload, me, endpoint, copy: None }
     }
 
     /// Loads an epoch's files, unless those of its launch are here or on their way.
-    pub fn follow(&mut self, opening: &Opening) -> Result<()> {
-        let Opening { view, launch, .. } = opening;
+    pub fn follow(&mut self, opening: &EpochRecord) -> Result<()> {
+        let EpochRecord { view, launch, .. } = opening;
         let view = Arc::new(view.clone());
         if let Some(copy) = self.copy.as_ref().filter(|copy| copy.launch == launch.id) {
             copy.views.send_replace(view);
@@ -47,9 +45,9 @@ impl Files {
                 detached(|| drop(old));
             }
             let (views, updates) = watch::channel(view);
-            let patience = self.work.options().suspect_after;
-            let (state, switchboard) = (self.work.state(), self.switchboard.clone());
-            let files = SharedFiles::load(state, launch, self.me, switchboard, updates, patience)?;
+            let patience = self.workload.options().suspect_after;
+            let (state, endpoint) = (self.workload.state(), self.endpoint.clone());
+            let files = SharedFiles::load(state, launch, self.me, endpoint, updates, patience)?;
             self.copy = Some(Copy { launch: launch.id, files, views, loaded: None });
         }
         Ok(())

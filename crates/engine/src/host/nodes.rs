@@ -4,6 +4,10 @@ use std::{collections::BTreeMap, net::SocketAddr, os::unix::net, time::Duration}
 
 use anyhow::{Result, bail};
 use logstep_collective::view::{Node, NodeId};
+use logstep_protocol::message::{
+    local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
+    record::Halt,
+};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     net::UnixStream,
@@ -13,18 +17,12 @@ use tokio::{
 use super::{
     console::Console,
     event_loop::{Event, Events},
-    janitor::{Chore, Janitor},
     pipe::{self, Frame},
-    scribe::{Asker, Scribe},
-    vigil::{Vigil, alive_period},
+    supervisor::{ProcessCommand, Supervisor},
+    watchdog::{Watchdog, alive_period},
+    write_coalescer::{Requester, WriteCoalescer},
 };
-use crate::{
-    process,
-    protocol::{
-        local::{Ending, Loaded, ToHost, ToNode, Welcome},
-        record::Halt,
-    },
-};
+use crate::os::process;
 
 /// How often a node that keeps crashing is started again.
 const MAX_RESTARTS: u32 = 8;
@@ -42,7 +40,7 @@ pub(super) enum NodeEvent {
 
 pub(super) struct Nodes {
     /// What every node is told, but for its name and port.
-    welcome: Welcome,
+    node_config: NodeConfig,
     suspect_after: Duration,
     /// By serial.
     processes: BTreeMap<u32, Process>,
@@ -51,8 +49,8 @@ pub(super) struct Nodes {
     now: Duration,
     last_loss: Duration,
     changed: bool,
-    scribe: Scribe,
-    janitor: Janitor,
+    write_coalescer: WriteCoalescer,
+    supervisor: Supervisor,
     events: Events,
     console: Console,
 }
@@ -61,15 +59,15 @@ struct Process {
     slot: u32,
     crashes: u32,
     born: Duration,
-    vigil: Vigil,
+    watchdog: Watchdog,
     pid: Option<u32>,
     outbox: Option<UnboundedSender<Frame>>,
-    stage: Stage,
+    lifecycle: Lifecycle,
     has_files: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
+enum Lifecycle {
     Starting,
     Listening {
         port: u16,
@@ -85,25 +83,25 @@ enum Stage {
 }
 
 impl Nodes {
-    /// `welcome` has the host's address. Unless its port is 0, the nodes take the ports after it.
+    /// `node_config` has the host's address. Unless its port is 0, the nodes take the ports after it.
     pub fn start(
         count: u32,
-        welcome: Welcome,
+        node_config: NodeConfig,
         suspect_after: Duration,
-        janitor: Janitor,
+        supervisor: Supervisor,
         events: Events,
         console: Console,
     ) -> Self {
         let mut nodes = Self {
-            welcome,
+            node_config,
             suspect_after,
             processes: BTreeMap::new(),
             next_serial: 0,
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
             changed: false,
-            scribe: Scribe::start(),
-            janitor,
+            write_coalescer: WriteCoalescer::start(),
+            supervisor,
             events,
             console,
         };
@@ -114,33 +112,40 @@ impl Nodes {
     /// Returns what concerns the rest of the host. An error ends this host.
     pub fn handle(&mut self, serial: u32, event: NodeEvent) -> Result<Option<ToHost>> {
         let Some(process) = self.processes.get_mut(&serial) else { return Ok(None) };
-        process.vigil.handle_word(self.now);
-        match (event, process.stage) {
+        process.watchdog.handle_word(self.now);
+        match (event, process.lifecycle) {
             (NodeEvent::Started { pid, channel }, _) => {
                 let (outbox, frames) = unbounded_channel();
-                let _ = outbox.send(pipe::encode(&welcome(&self.welcome, serial, process.slot)));
+                let _ = outbox.send(pipe::encode(&node_config(
+                    &self.node_config,
+                    serial,
+                    process.slot,
+                )));
                 (process.pid, process.outbox) = (Some(pid), Some(outbox));
                 let channel = UnixStream::from_std(channel)?;
                 tokio::spawn(converse(serial, channel, frames, self.events.clone()));
             }
-            (NodeEvent::Said(ToHost::Listening(port)), Stage::Starting) => {
-                process.stage = Stage::Listening { port };
+            (NodeEvent::Said(ToHost::Listening(port)), Lifecycle::Starting) => {
+                process.lifecycle = Lifecycle::Listening { port };
                 self.changed = true;
             }
             (
                 NodeEvent::Said(ToHost::Ended(Ending::Halted(Halt::Failed(cause)))),
-                Stage::Starting,
+                Lifecycle::Starting,
             ) => {
                 bail!(cause)
             }
-            (NodeEvent::Said(ToHost::Ask { ticket, path, favour }), Stage::Working { .. }) => {
+            (
+                NodeEvent::Said(ToHost::Ask { request_id, path, request }),
+                Lifecycle::Working { .. },
+            ) => {
                 if let Some(outbox) = process.outbox.clone() {
-                    self.scribe.handle(path, favour, Asker { ticket, outbox });
+                    self.write_coalescer.handle(path, request, Requester { request_id, outbox });
                 }
             }
-            (NodeEvent::Said(message), Stage::Working { .. }) => return Ok(Some(message)),
+            (NodeEvent::Said(message), Lifecycle::Working { .. }) => return Ok(Some(message)),
             (NodeEvent::Said(_), _) => {}
-            (NodeEvent::Closed, _) => self.kill(serial, Stage::Crashed),
+            (NodeEvent::Closed, _) => self.kill(serial, Lifecycle::Crashed),
             (NodeEvent::Exited(how), _) => self.replace(serial, &how)?,
         }
         Ok(None)
@@ -154,13 +159,13 @@ impl Nodes {
         let mut hung = Vec::new();
         for (&serial, process) in &mut self.processes {
             if let Some(pid) = process.pid.filter(|_| process.is_alive())
-                && process.vigil.has_hung(self.now, || process::vitals(pid))
+                && process.watchdog.has_hung(self.now, || process::vitals(pid))
             {
                 hung.push(serial);
             }
         }
         for serial in hung {
-            self.kill(serial, Stage::Silent);
+            self.kill(serial, Lifecycle::Silent);
         }
     }
 
@@ -181,12 +186,12 @@ impl Nodes {
 
     /// Tells those of `members` that are still alive of their new epoch.
     pub fn enter(&mut self, members: &[Node], hosts: usize, epoch: &ToNode) {
-        self.scribe.enter(hosts, members.len());
+        self.write_coalescer.enter(hosts, members.len());
         let frame = pipe::encode(epoch);
         for member in members {
             let process = self.processes.get_mut(&member.serial);
             if let Some(process) = process.filter(|process| process.is_alive()) {
-                process.stage = Stage::Working { port: member.port };
+                process.lifecycle = Lifecycle::Working { port: member.port };
                 process.send(&frame);
             }
         }
@@ -197,7 +202,7 @@ impl Nodes {
     pub fn retire(&mut self) {
         self.changed = true;
         for serial in self.serials(|process| process.port().is_some()) {
-            self.kill(serial, Stage::Retired);
+            self.kill(serial, Lifecycle::Retired);
         }
     }
 
@@ -224,36 +229,36 @@ impl Nodes {
             slot,
             crashes,
             born: self.now,
-            vigil: Vigil::new(self.now, self.suspect_after),
+            watchdog: Watchdog::new(self.now, self.suspect_after),
             pid: None,
             outbox: None,
-            stage: Stage::Starting,
+            lifecycle: Lifecycle::Starting,
             has_files: false,
         };
         self.processes.insert(serial, process);
-        self.janitor.ask(Chore::Start { serial });
+        self.supervisor.ask(ProcessCommand::Start { serial });
     }
 
     /// Its replacement starts once it has exited, and so has let go of its port and memory.
-    fn kill(&mut self, serial: u32, why: Stage) {
+    fn kill(&mut self, serial: u32, why: Lifecycle) {
         if let Some(process) = self.processes.get_mut(&serial).filter(|process| process.is_alive())
         {
-            process.stage = why;
+            process.lifecycle = why;
             (self.last_loss, self.changed) = (self.now, true);
-            self.janitor.ask(Chore::Kill { serial });
+            self.supervisor.ask(ProcessCommand::Kill { serial });
         }
     }
 
     fn replace(&mut self, serial: u32, how: &str) -> Result<()> {
-        self.kill(serial, Stage::Crashed);
+        self.kill(serial, Lifecycle::Crashed);
         self.changed = true;
         let Some(dead) = self.processes.remove(&serial) else { return Ok(()) };
-        if dead.stage == Stage::Retired {
+        if dead.lifecycle == Lifecycle::Retired {
             self.fill(dead.slot, dead.crashes);
             return Ok(());
         }
-        let how = if dead.stage == Stage::Silent { "fell silent" } else { how };
-        let what = format!("node {} on {} {how}", dead.slot, self.welcome.host_name);
+        let how = if dead.lifecycle == Lifecycle::Silent { "fell silent" } else { how };
+        let what = format!("node {} on {} {how}", dead.slot, self.node_config.host_name);
         let crashes = if self.now >= dead.born + LONG_LIFE { 1 } else { dead.crashes + 1 };
         if crashes <= MAX_RESTARTS {
             self.console.say(format!("{what}; starting it again"));
@@ -277,18 +282,18 @@ impl Nodes {
 
 impl Process {
     fn port(&self) -> Option<u16> {
-        match self.stage {
-            Stage::Listening { port } | Stage::Working { port } => Some(port),
+        match self.lifecycle {
+            Lifecycle::Listening { port } | Lifecycle::Working { port } => Some(port),
             _ => None,
         }
     }
 
     fn is_alive(&self) -> bool {
-        self.stage == Stage::Starting || self.port().is_some()
+        self.lifecycle == Lifecycle::Starting || self.port().is_some()
     }
 
     fn is_working(&self) -> bool {
-        matches!(self.stage, Stage::Working { .. })
+        matches!(self.lifecycle, Lifecycle::Working { .. })
     }
 
     fn send(&self, frame: &Frame) {
@@ -298,12 +303,12 @@ impl Process {
     }
 }
 
-fn welcome(common: &Welcome, serial: u32, slot: u32) -> Welcome {
+fn node_config(common: &NodeConfig, serial: u32, slot: u32) -> NodeConfig {
     let port = match common.address.port() {
         0 => 0,
         host_port => host_port + 1 + slot as u16,
     };
-    Welcome {
+    NodeConfig {
         id: NodeId { host: common.id.host, serial },
         address: SocketAddr::new(common.address.ip(), port),
         ..common.clone()

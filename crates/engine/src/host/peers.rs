@@ -6,7 +6,8 @@ use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Roster, Seat},
     view::{Epoch, Host, HostId},
 };
-use logstep_net::{Channel, Label, Link, LinkError, Switchboard};
+use logstep_net::{Channel, Endpoint, Label, Link, LinkError};
+use logstep_protocol::message::local::Ending;
 use tokio::{
     sync::mpsc,
     task::{AbortHandle, JoinSet},
@@ -14,10 +15,9 @@ use tokio::{
 };
 
 use super::{
+    epoch_log::LoggedEpoch,
     event_loop::{Event, Events},
-    registrar::Opened,
 };
-use crate::protocol::local::Ending;
 
 /// Room for the view of a million nodes.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -29,7 +29,7 @@ const KNOCK_LIMIT: Duration = Duration::from_secs(2);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Peers {
-    dialler: Dialler,
+    dialer: Dialer,
     roster: Arc<Roster>,
     links: HashMap<Seat, Outgoing>,
     dials: u64,
@@ -49,23 +49,23 @@ struct Outgoing {
 }
 
 #[derive(Clone)]
-struct Dialler {
-    switchboard: Switchboard,
+struct Dialer {
+    endpoint: Endpoint,
     me: HostId,
     patience: Duration,
 }
 
 impl Peers {
     pub fn start(
-        switchboard: Switchboard,
+        endpoint: Endpoint,
         me: HostId,
         roster: Arc<Roster>,
         suspect_after: Duration,
         events: Events,
     ) -> Self {
-        tokio::spawn(answer(switchboard.clone(), events.clone()));
-        let dialler = Dialler { switchboard, me, patience: suspect_after.max(KNOCK_LIMIT) };
-        Self { dialler, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
+        tokio::spawn(answer(endpoint.clone(), events.clone()));
+        let dialer = Dialer { endpoint, me, patience: suspect_after.max(KNOCK_LIMIT) };
+        Self { dialer, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
     }
 
     pub fn dial(&mut self, seat: Seat) {
@@ -73,9 +73,9 @@ impl Peers {
         self.dials += 1;
         let (id, address) = (LinkId(seat, self.dials), self.roster.address(seat));
         let (queue, messages) = mpsc::channel(MAX_QUEUED);
-        let (dialler, events) = (self.dialler.clone(), self.events.clone());
+        let (dialer, events) = (self.dialer.clone(), self.events.clone());
         let task = self.tasks.spawn(async move {
-            let end = match dialler.dial(address, None).await {
+            let end = match dialer.dial(address, None).await {
                 Ok(link) => {
                     let _ = events.send(Event::Link(id, LinkEvent::Up));
                     carry(link, messages).await;
@@ -95,7 +95,7 @@ impl Peers {
         }
     }
 
-    pub fn send(&mut self, seat: Seat, message: &Message<Opened, Ending>) {
+    pub fn send(&mut self, seat: Seat, message: &Message<LoggedEpoch, Ending>) {
         let Some(link) = self.links.get(&seat) else { return };
         let bytes = postcard::to_stdvec(message).expect("it was a record, or has no paths");
         if let Err(mpsc::error::TrySendError::Full(_)) = link.queue.try_send(bytes) {
@@ -112,9 +112,9 @@ impl Peers {
 
     pub fn knock(&self, hosts: Vec<Host>) {
         let knock = |host: Host| {
-            let dialler = self.dialler.clone();
+            let dialer = self.dialer.clone();
             async move {
-                let answer = timeout(KNOCK_LIMIT, dialler.dial(host.address, Some(host.id))).await;
+                let answer = timeout(KNOCK_LIMIT, dialer.dial(host.address, Some(host.id))).await;
                 matches!(answer, Ok(Err(error)) if is_refusal(&error) || matches!(error, LinkError::Replaced))
             }
         };
@@ -134,10 +134,10 @@ impl Peers {
     }
 }
 
-impl Dialler {
+impl Dialer {
     async fn dial(&self, address: SocketAddr, host: Option<HostId>) -> Result<Link, LinkError> {
         let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: self.me.0 };
-        let dial = self.switchboard.dial(address, host.map(|id| id.0), label, self.patience);
+        let dial = self.endpoint.dial(address, host.map(|id| id.0), label, self.patience);
         // A cut in mid-handshake may leave neither end with bytes in flight to time out.
         timeout(2 * self.patience, dial).await.map_err(std::io::Error::from)?
     }
@@ -166,11 +166,11 @@ async fn carry(link: Link, mut messages: mpsc::Receiver<Vec<u8>>) {
     }
 }
 
-async fn answer(switchboard: Switchboard, events: Events) {
+async fn answer(endpoint: Endpoint, events: Events) {
     // A link whose caller was cut off would otherwise stay open for ever.
     let mut listeners = HashMap::<u64, AbortHandle>::new();
     loop {
-        let (label, link) = switchboard.accept_any(Channel::Membership).await;
+        let (label, link) = endpoint.accept_any(Channel::Membership).await;
         listeners.retain(|_, listener| !listener.is_finished());
         let listener = tokio::spawn(listen(link, events.clone())).abort_handle();
         if let Some(superseded) = listeners.insert(label.from, listener) {

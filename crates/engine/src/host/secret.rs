@@ -13,7 +13,7 @@ use logstep_net::Secret;
 use logstep_store::storage::create_dir_durably;
 use rustix::rand::{GetRandomFlags, getrandom};
 
-use crate::files;
+use crate::state::files;
 
 /// Reads the secret of a state folder. Of the hosts that find none, one creates it.
 pub(crate) fn obtain(state: &Path) -> Result<Secret> {

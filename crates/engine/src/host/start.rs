@@ -12,33 +12,30 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::{
-    membership::{Config, Roster, Seat, Sighting},
+    membership::{Config, LogStatus, Roster, Seat},
     view::{Host, HostId, NodeId},
 };
-use logstep_net::{Secret, Switchboard};
+use logstep_launcher::Placement;
+use logstep_net::{Endpoint, Secret};
+use logstep_protocol::message::{
+    local::{Ending, NodeConfig},
+    record::Halt,
+};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Work,
-    clerk::{LAST_WAIT, Registry, detached, may_pass},
+    Workload,
+    epoch_log::LoggedEpoch,
     event_loop::{EventLoop, Parts},
-    janitor::Truce,
-    registrar::Opened,
-    roll_call::RollCall,
+    host_names::HostNames,
     secret,
     signals::StopSignals,
+    storage_threads::{LAST_WAIT, LogClient, detached, may_pass},
+    supervisor::ReapLock,
 };
-use crate::{
-    files,
-    launcher::{self, Placement},
-    panics, process,
-    protocol::{
-        local::{Ending, Welcome},
-        record::Halt,
-    },
-};
+use crate::{os::process, panics, state::files};
 
 /// The processes of a run that was just killed take a moment to let go of their ports. One that is
 /// in a call to stalled storage takes as long as the stall, and is waited for.
@@ -52,21 +49,21 @@ const SPARE_DESCRIPTORS: u64 = 256;
 
 /// What storage has to say before a host can start.
 struct Findings {
-    registry: Registry,
-    sighting: Sighting<Opened, Ending>,
+    log_client: LogClient,
+    log_status: LogStatus<LoggedEpoch, Ending>,
     placement: Placement,
     secret: Secret,
     state_is_new: bool,
 }
 
-pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
+pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
     let id = HostId(u64::from_le_bytes(secret::random()?));
-    let truce = Truce::default();
-    let registry = Registry::new(Arc::clone(&work), id, Arc::clone(&truce));
+    let reap_lock = ReapLock::default();
+    let log_client = LogClient::new(Arc::clone(&workload), id, Arc::clone(&reap_lock));
     let consulting = detached({
-        let work = Arc::clone(&work);
-        move || consult_storage(&*work, registry)
+        let workload = Arc::clone(&workload);
+        move || consult_storage(&*workload, log_client)
     });
     let findings = tokio::select! {
         findings = consulting => findings??,
@@ -74,36 +71,36 @@ pub(super) async fn run(work: Arc<dyn Work>) -> Result<Ending> {
     };
     let Some(findings) = findings else {
         // Not in a log, where every host of a large job would say so.
-        if io::stderr().is_terminal() && !work.options().quiet {
+        if io::stderr().is_terminal() && !workload.options().quiet {
             eprintln!("logstep: this job is complete already");
         }
         return Ok(Ending::Complete);
     };
 
     let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
-    let ending = take_part(Arc::clone(&work), id, findings, truce, signals).await;
+    let ending = take_part(Arc::clone(&workload), id, findings, reap_lock, signals).await;
     // Other hosts need the secret, unless the launch has failed for all.
     let has_failed =
         ending.as_ref().map_or(is_alone, |it| matches!(it, Ending::Halted(Halt::Failed(_))));
     if state_is_new && has_failed {
-        let _ =
-            timeout(LAST_WAIT, detached(move || files::remove_unused_state(work.state()))).await;
+        let _ = timeout(LAST_WAIT, detached(move || files::remove_unused_state(workload.state())))
+            .await;
     }
     ending
 }
 
 async fn take_part(
-    work: Arc<dyn Work>,
+    workload: Arc<dyn Workload>,
     id: HostId,
     findings: Findings,
-    truce: Truce,
+    reap_lock: ReapLock,
     signals: StopSignals,
 ) -> Result<Ending> {
-    let Findings { registry, sighting, placement, secret, .. } = findings;
+    let Findings { log_client, log_status, placement, secret, .. } = findings;
     check_room(&placement)?;
-    let switchboard = listen(placement.address(), id.0, secret).await?;
-    let config = configure(&*work, &placement, id, switchboard.port());
-    let welcome = Welcome {
+    let endpoint = listen(placement.address(), id.0, secret).await?;
+    let config = configure(&*workload, &placement, id, endpoint.port());
+    let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
         host_name: placement.host_name().to_owned(),
@@ -112,14 +109,23 @@ async fn take_part(
         memory_bytes: placement.memory_bytes,
     };
     let nodes = placement.nodes;
-    let roll_call = RollCall::new(placement.roster.into_iter().zip(placement.names));
-    let parts =
-        Parts { work, config, sighting, registry, truce, switchboard, welcome, nodes, roll_call };
+    let host_names = HostNames::new(placement.roster.into_iter().zip(placement.names));
+    let parts = Parts {
+        workload,
+        config,
+        log_status,
+        log_client,
+        reap_lock,
+        endpoint,
+        node_config,
+        nodes,
+        host_names,
+    };
     EventLoop::new(parts)?.run(signals).await
 }
 
 /// Opens the port of a host or a node.
-pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Switchboard> {
+pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Endpoint> {
     let mut next_look = Instant::now() + PORT_WAIT;
     loop {
         // Looked at before the attempt, since the holder may let go at any moment.
@@ -128,7 +134,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
             is_last_attempt = !process::has_dying_namesake();
             next_look = Instant::now() + PORT_WAIT;
         }
-        match Switchboard::bind(address, me, secret) {
+        match Endpoint::bind(address, me, secret) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => ensure!(
                 !is_last_attempt,
                 "port {} is in use on {}: choose another --port, with a free one after it for \
@@ -146,20 +152,22 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 }
 
 /// `None` if the job is finished already.
-fn consult_storage(work: &dyn Work, mut registry: Registry) -> Result<Option<Findings>> {
-    let sighting = explaining_delay(work.options().quiet, || first_look(&mut registry))?;
-    if sighting.ending == Some(Ending::Complete) {
+fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result<Option<Findings>> {
+    let log_status = explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
+    if log_status.ending == Some(Ending::Complete) {
         return Ok(None);
     }
-    let state_is_new = !work.is_benchmark() && matches!(work.state().try_exists(), Ok(false));
-    let placement = launcher::place(work.options(), work.state(), work.shared_bytes())?;
-    registry.learn_names(&placement);
-    let secret = if work.is_benchmark() && placement.roster.len() == 1 {
+    let state_is_new =
+        !workload.is_benchmark() && matches!(workload.state().try_exists(), Ok(false));
+    let placement =
+        logstep_launcher::place(workload.options(), workload.state(), workload.shared_bytes())?;
+    log_client.learn_names(&placement);
+    let secret = if workload.is_benchmark() && placement.roster.len() == 1 {
         Secret::new(secret::random()?)
     } else {
-        secret::obtain(work.state())?
+        secret::obtain(workload.state())?
     };
-    Ok(Some(Findings { registry, sighting, placement, secret, state_is_new }))
+    Ok(Some(Findings { log_client, log_status, placement, secret, state_is_new }))
 }
 
 /// Says what a slow call to storage waits for, since there is no console yet.
@@ -174,10 +182,10 @@ fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
 }
 
 /// A host may be started while its file server is coming back.
-fn first_look(registry: &mut Registry) -> Result<Sighting<Opened, Ending>> {
+fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>> {
     let deadline = Instant::now() + STORAGE_WAIT;
     loop {
-        match registry.look() {
+        match log_client.look() {
             Err(error) if may_pass(&error) && Instant::now() < deadline => {}
             result => return result,
         }
@@ -204,8 +212,8 @@ fn check_room(placement: &Placement) -> Result<()> {
     Ok(())
 }
 
-fn configure(work: &dyn Work, placement: &Placement, id: HostId, port: u16) -> Config {
-    let options = work.options();
+fn configure(workload: &dyn Workload, placement: &Placement, id: HostId, port: u16) -> Config {
+    let options = workload.options();
     let mut addresses = placement.roster.clone();
     addresses[placement.index].set_port(port);
     let host = Host {
@@ -222,6 +230,6 @@ fn configure(work: &dyn Work, placement: &Placement, id: HostId, port: u16) -> C
         seat: Seat(placement.index as u32),
         host,
         suspect_after: options.suspect_after,
-        start_wait: (!work.is_benchmark()).then_some(options.start_wait),
+        start_wait: (!workload.is_benchmark()).then_some(options.start_wait),
     }
 }

@@ -8,35 +8,31 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_api::{FileStamp, Input, Layout, Setting};
+use logstep_protocol::{message::record::SharedFile, shape::Shape};
 use logstep_store::storage::sync_dir;
 use memmap2::Mmap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{
-    job::{FileStamp, Input, Layout, Setting},
-    protocol::record::SharedFile,
-    shape::Shape,
-};
-
-/// The blueprint's name among the shared files.
+/// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
 
 /// What every node needs of the plan. It travels as a shared file, followed by the job's own data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Blueprint {
+pub struct NodePlan {
     pub shape: Shape,
     pub combine: bool,
     pub layout: Layout,
     /// What a task reads, on average.
     pub task_bytes: u64,
-    /// See [`Folders::out`](crate::files::Folders::out).
+    /// See [`Folders::out`](crate::state::files::Folders::out).
     pub out: PathBuf,
 }
 
 /// What the saved work of a launch depends on. Only a later launch reads it.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Basis {
+pub struct Dependencies {
     pub shape: Shape,
     pub settings: Vec<Setting>,
     pub inputs: Vec<Input>,
@@ -52,15 +48,15 @@ pub struct PlanData {
 pub fn write(
     state: &Path,
     launch: u64,
-    basis: &Basis,
-    blueprint: &Blueprint,
+    dependencies: &Dependencies,
+    node_plan: &NodePlan,
     data: &[u8],
 ) -> Result<SharedFile> {
     let (folder, path) = (state.join("plans"), path_of(state, launch, "blueprint"));
     let write_both = || {
         fs::create_dir_all(&folder)?;
-        write_checked(&path_of(state, launch, "basis"), basis, &[])?;
-        write_checked(&path, blueprint, data)?;
+        write_checked(&path_of(state, launch, "basis"), dependencies, &[])?;
+        write_checked(&path, node_plan, data)?;
         sync_dir(&folder)?;
         anyhow::Ok(sync_dir(state)?)
     };
@@ -68,30 +64,30 @@ pub fn write(
     Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp: FileStamp::of(&path)?, path })
 }
 
-pub fn read_basis(state: &Path, launch: u64) -> Result<Basis> {
+pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
     let path = path_of(state, launch, "basis");
-    let read = || decode(&fs::read(&path)?).map(|(basis, _)| basis);
+    let read = || decode(&fs::read(&path)?).map(|(dependencies, _)| dependencies);
     read().with_context(|| {
         format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
     })
 }
 
-/// Opens the blueprint in a host's folder of shared files.
-pub fn open_blueprint(shared_dir: &Path) -> Result<(Blueprint, PlanData)> {
+/// Opens the node plan in a host's folder of shared files.
+pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, PlanData)> {
     let path = shared_dir.join(SHARED_NAME);
     let open = || {
         #[expect(unsafe_code)]
         // SAFETY: the name leads to a sealed memfd, which can neither change nor shrink.
         let file = unsafe { Mmap::map(&File::open(&path)?) }?;
-        let (blueprint, data) = decode(&file)?;
+        let (node_plan, data) = decode(&file)?;
         let start = file.len() - data.len();
-        anyhow::Ok((blueprint, PlanData { file, start }))
+        anyhow::Ok((node_plan, PlanData { file, start }))
     };
     open().with_context(|| format!("cannot read the plan {}", path.display()))
 }
 
-impl Basis {
-    /// See [`Launch::reducer`](crate::protocol::record::Launch::reducer).
+impl Dependencies {
+    /// See [`Launch::reducer`](logstep_protocol::message::record::Launch::reducer).
     pub fn reducer(&self) -> u64 {
         let settings = self.settings.iter().filter(|setting| setting.last_reduce_only);
         let fields = settings.flat_map(|setting| [&setting.name, &setting.value]);

@@ -9,34 +9,34 @@ use std::{
 };
 
 use anyhow::{Result, bail};
+use logstep_api::{Input, Setting, Stage};
+use logstep_protocol::{
+    ledger::Ledger,
+    message::{record::Record, saved::Change},
+};
 use logstep_store::ranges::RangeSet;
 
-use super::plans::{self, Basis};
-use crate::{
-    history::History,
-    job::{Input, Setting, Stage},
-    ledger::Ledger,
-    output,
-    protocol::{record::Record, saved::Change},
-};
+use super::plans::{self, Dependencies};
+use crate::{output, state::commit_log::CommitLog};
 
 /// Differences that a refusal spells out.
 const SHOWN: usize = 5;
 
 /// Refuses a plan under which anything saved in the log's first `records` would have come out
 /// differently. Inputs that no saved task has read may change, which is how a bad file is mended.
-pub fn check(state: &Path, history: &History, records: u64, new: &Basis) -> Result<()> {
-    let Some(launch) = last_launch_to_save(history, records)? else { return Ok(()) };
-    compare(state, history, records, &plans::read_basis(state, launch)?, new)
+pub fn check(state: &Path, commit_log: &CommitLog, records: u64, new: &Dependencies) -> Result<()> {
+    let Some(launch) = last_launch_to_save(commit_log, records)? else { return Ok(()) };
+    compare(state, commit_log, records, &plans::read_dependencies(state, launch)?, new)
 }
 
 /// The same for a launch that has been planned. Its plan, which names every input, is read only
 /// until it has saved something of its own, and only if there is earlier work.
-pub fn check_launch(state: &Path, history: &History, records: u64, launch: u64) -> Result<()> {
-    let earlier = last_launch_to_save(history, records)?.filter(|&last| last != launch);
+pub fn check_launch(state: &Path, commit_log: &CommitLog, records: u64, launch: u64) -> Result<()> {
+    let earlier = last_launch_to_save(commit_log, records)?.filter(|&last| last != launch);
     let Some(earlier) = earlier else { return Ok(()) };
-    let (old, new) = (plans::read_basis(state, earlier)?, plans::read_basis(state, launch)?);
-    compare(state, history, records, &old, &new)
+    let (old, new) =
+        (plans::read_dependencies(state, earlier)?, plans::read_dependencies(state, launch)?);
+    compare(state, commit_log, records, &old, &new)
 }
 
 /// Describes each difference between two lists of settings, among those that are `relevant`.
@@ -67,9 +67,9 @@ pub fn changed_settings(
 }
 
 /// Whether the log's last phase left any task saved.
-pub fn has_saved_tasks(history: &History) -> Result<bool> {
-    for position in (0..history.count()?).rev() {
-        if let Record::Phase(phase) = history.read(position)? {
+pub fn has_saved_tasks(commit_log: &CommitLog) -> Result<bool> {
+    for position in (0..commit_log.count()?).rev() {
+        if let Record::Phase(phase) = commit_log.read(position)? {
             return Ok(phase.progress.saved_tasks > 0);
         }
     }
@@ -93,7 +93,13 @@ pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
     )
 }
 
-fn compare(state: &Path, history: &History, records: u64, old: &Basis, new: &Basis) -> Result<()> {
+fn compare(
+    state: &Path,
+    commit_log: &CommitLog,
+    records: u64,
+    old: &Dependencies,
+    new: &Dependencies,
+) -> Result<()> {
     if old == new {
         return Ok(());
     }
@@ -101,7 +107,7 @@ fn compare(state: &Path, history: &History, records: u64, old: &Basis, new: &Bas
     // Every record will be read under the new numbering, even those that damage has undone.
     let mut ever_saved = ledger.clone();
     let mut seal = None;
-    history.replay(0..records, |record| match record {
+    commit_log.replay(0..records, |record| match record {
         Record::Epoch(opening) => {
             seal = None;
             ledger.set_reducer(opening.launch.reducer);
@@ -133,10 +139,10 @@ fn compare(state: &Path, history: &History, records: u64, old: &Basis, new: &Bas
 }
 
 /// Each launch was checked against the one before, so the last that saved anything speaks for all.
-fn last_launch_to_save(history: &History, records: u64) -> Result<Option<u64>> {
+fn last_launch_to_save(commit_log: &CommitLog, records: u64) -> Result<Option<u64>> {
     let mut saved = false;
     for position in (0..records).rev() {
-        match history.read(position)? {
+        match commit_log.read(position)? {
             Record::Phase(_) | Record::Sealed(_) => saved = true,
             Record::Epoch(opening) if saved => return Ok(Some(opening.launch.id)),
             Record::Epoch(_) | Record::Halt(_) => {}
@@ -190,7 +196,7 @@ fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> 
 }
 
 /// Whether saved tasks are in the same groups, and groups that have been reduced have no others.
-fn is_numbered_alike(ledger: &Ledger, new: &Basis) -> bool {
+fn is_numbered_alike(ledger: &Ledger, new: &Dependencies) -> bool {
     let (old, new, first) = (ledger.shape(), &new.shape, Stage::FIRST);
     let started = |stage| ledger.open(stage).is_some() || !ledger.reduced(stage).is_empty();
     if old.stages().any(|stage| started(stage) && !old.has_prefix(stage)) {

@@ -3,28 +3,25 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use logstep_api::{Context, Emit, chained_sequence};
+use logstep_launcher::options::format_size;
+use logstep_protocol::{file_names::Own, shape::GroupPrefix};
 use logstep_store::{
     ranges::RangeSet,
     run::{Error, KeyRange, LargeWriter, OwnedFile, Piece, Record, Sorter},
 };
 
 use super::{
-    parcel::Parcel,
-    workshop::{Durability, Workshop},
-};
-use crate::{
-    files::Own,
-    job::{Context, Emit, chained_sequence},
-    options::format_size,
-    shape::GroupPrefix,
+    local_runs::LocalRuns,
+    runtime::{Durability, JobRuntime},
 };
 
-/// Turns the pairs of some units into a parcel.
+/// Turns the pairs of some units into a run set.
 pub struct Collector<'a> {
-    workshop: &'a Workshop,
+    runtime: &'a JobRuntime,
     cx: &'a Context,
     sorter: &'a mut Sorter,
-    parcel: Parcel,
+    local_runs: LocalRuns,
     large: Option<(LargeWriter, Arc<OwnedFile>)>,
     unit: u64,
     /// The next pair's place in its task. Chained pairs have none.
@@ -38,14 +35,14 @@ pub struct Collector<'a> {
 
 impl<'a> Collector<'a> {
     /// Borrows a thread's sorter, whose memory serves again and again.
-    pub fn new(workshop: &'a Workshop, cx: &'a Context, sorter: &'a mut Sorter) -> Self {
+    pub fn new(runtime: &'a JobRuntime, cx: &'a Context, sorter: &'a mut Sorter) -> Self {
         sorter.clear();
-        let (parcel, key) = Default::default();
+        let (local_runs, key) = Default::default();
         Self {
-            workshop,
+            runtime,
             cx,
             sorter,
-            parcel,
+            local_runs,
             large: None,
             unit: 0,
             sequence: None,
@@ -75,35 +72,35 @@ impl<'a> Collector<'a> {
     }
 
     /// Gives the pairs of the units that were completed. Any other's are skipped by every reader.
-    pub fn finish(mut self, units: &RangeSet) -> Result<Parcel, Error> {
+    pub fn finish(mut self, units: &RangeSet) -> Result<LocalRuns, Error> {
         if units.is_empty() {
-            return Ok(Parcel::default());
+            return Ok(LocalRuns::default());
         }
         self.drain()?;
         if let Some((writer, file)) = self.large {
             writer.finish()?;
-            self.parcel.large.push((file, units.clone()));
+            self.local_runs.large.push((file, units.clone()));
         }
-        self.parcel.keep(units);
-        Ok(self.parcel)
+        self.local_runs.keep(units);
+        Ok(self.local_runs)
     }
 
     fn drain(&mut self) -> Result<(), Error> {
         if self.sorter.is_empty() {
             return Ok(());
         }
-        let (holdings, bytes) = (&self.workshop.site.holdings, self.sorter.run_bytes());
-        let lease = holdings.make_room(bytes, self.workshop)?;
-        let no_room = lease.is_none();
-        let run = self.sorter.drain(lease.unwrap_or_else(|| holdings.overdraw(bytes)));
-        self.parcel.pieces.push(Piece::whole(run));
+        let (map_output, bytes) = (&self.runtime.node_state.map_output, self.sorter.run_bytes());
+        let reservation = map_output.make_room(bytes, self.runtime)?;
+        let no_room = reservation.is_none();
+        let run = self.sorter.drain(reservation.unwrap_or_else(|| map_output.overdraw(bytes)));
+        self.local_runs.pieces.push(Piece::whole(run));
         if no_room {
-            let own = self.parcel.take_memory();
-            match self.workshop.spill(&own, &KeyRange::ALL, Durability::Synced) {
-                Ok(spill) => self.parcel.pieces.push(spill),
+            let own = self.local_runs.take_memory();
+            match self.runtime.spill(&own, &KeyRange::ALL, Durability::Synced) {
+                Ok(spill) => self.local_runs.pieces.push(spill),
                 Err(error) => {
                     // They may hold earlier tasks of the batch.
-                    self.parcel.pieces.extend(own);
+                    self.local_runs.pieces.extend(own);
                     return Err(error);
                 }
             }
@@ -123,8 +120,11 @@ impl<'a> Collector<'a> {
         let (writer, _) = match &mut self.large {
             Some(large) => large,
             none => {
-                let (file, owner) =
-                    self.workshop.folders.runs.create(self.workshop.site.file_name(Own::Large))?;
+                let (file, owner) = self
+                    .runtime
+                    .folders
+                    .runs
+                    .create(self.runtime.node_state.file_name(Own::Large))?;
                 none.insert((LargeWriter::new(file), owner))
             }
         };

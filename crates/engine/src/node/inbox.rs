@@ -9,7 +9,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::{
     parking,
-    workshop::{Durability, Workshop},
+    runtime::{Durability, JobRuntime},
 };
 
 /// What a block costs beyond its bytes: its handle, and its share of a cursor in each merge.
@@ -18,8 +18,11 @@ const BLOCK_OVERHEAD: usize = 384;
 /// Takes blocks until the shuffle ends, and gives them as sorted pieces.
 ///
 /// If it fails it drops the channel, and the router goes on without it, so that nobody stalls.
-pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<Vec<Piece>, Error> {
-    let limit = workshop.site.budget.inbox;
+pub fn receive(
+    mut router: Receiver<Vec<Block>>,
+    runtime: &JobRuntime,
+) -> Result<Vec<Piece>, Error> {
+    let limit = runtime.node_state.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
     for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
         match parking::redeem(&block.bytes) {
@@ -27,12 +30,12 @@ pub fn receive(mut router: Receiver<Vec<Block>>, workshop: &Workshop) -> Result<
             None => arrivals.push(&block),
         }
         if arrivals.bytes >= limit {
-            workshop.site.measure_memory();
+            runtime.node_state.measure_memory();
             let full = mem::replace(&mut arrivals, Arrivals::new(limit)).into_pieces();
-            pieces.push(workshop.spill(&full, &KeyRange::ALL, Durability::Passing)?);
+            pieces.push(runtime.spill(&full, &KeyRange::ALL, Durability::Passing)?);
         }
     }
-    workshop.site.measure_memory();
+    runtime.node_state.measure_memory();
     pieces.extend(arrivals.into_pieces());
     Ok(pieces)
 }

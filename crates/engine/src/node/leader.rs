@@ -1,7 +1,7 @@
-//! The lowest rank's extra duty: running the [`Director`], and doing on storage what it asks.
+//! The lowest rank's extra duty: running the [`Coordinator`], and doing on storage what it asks.
 
-mod clerk;
-mod gauge;
+mod committer;
+mod latency_probe;
 
 use std::{
     future::pending,
@@ -10,37 +10,37 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use clerk::Books;
-use clerk::Clerk;
-use gauge::Gauge;
-
-use super::site::{Site, blocking};
-use crate::{
-    director::{Crew, Director, Effect, Outcome},
-    job::Stage,
-    protocol::{
+use committer::Committer;
+pub use committer::LedgerCache;
+use latency_probe::LatencyProbe;
+use logstep_api::Stage;
+use logstep_protocol::{
+    coordinator::{Coordinator, Effect, Members, Outcome},
+    message::{
         local::ToHost,
         orders::{Command, Orders, Saver},
-        record::{Halt, Opening},
+        record::{EpochRecord, Halt},
         report::Report,
         saved::Change,
         usage::Usage,
     },
 };
 
+use super::node_state::{NodeState, blocking};
+
 /// How often the host hears of progress, apart from commits.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 /// Leads one epoch.
 pub struct Leader {
-    site: Arc<Site>,
+    node_state: Arc<NodeState>,
     /// Away while it works.
-    clerk: Option<Clerk>,
-    back: Option<mpsc::Receiver<(Clerk, Outcome)>>,
+    committer: Option<Committer>,
+    back: Option<mpsc::Receiver<(Committer, Outcome)>>,
     /// Missing until the log has been read.
-    director: Option<Director>,
+    coordinator: Option<Coordinator>,
     /// Only where tasks read from storage.
-    gauge: Option<Gauge>,
+    latency_probe: Option<LatencyProbe>,
     /// A commit that waits one tick, for the counters of its tasks.
     counting: Option<Effect>,
     log_len: u64,
@@ -52,13 +52,13 @@ pub struct Leader {
 
 impl Leader {
     /// For the epoch whose record is at `position`.
-    pub fn new(site: Arc<Site>, opening: Arc<Opening>, position: u64) -> Self {
+    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, position: u64) -> Self {
         Self {
-            clerk: Some(Clerk::new(site.clone(), opening, position + 1)),
-            site,
+            committer: Some(Committer::new(node_state.clone(), opening, position + 1)),
+            node_state,
             back: None,
-            director: None,
-            gauge: None,
+            coordinator: None,
+            latency_probe: None,
             counting: None,
             log_len: position + 1,
             usage: Usage::default(),
@@ -69,67 +69,73 @@ impl Leader {
 
     /// Waits for the plan and reads the log, if it has not yet. Should that fail, the launch ends.
     pub async fn get_ready(&mut self) {
-        let Some(mut clerk) = self.clerk.take_if(|_| self.director.is_none()) else { return };
-        let site = self.site.clone();
-        while !site.workshop.initialized() {
-            let halt =
-                site.failure().map(Halt::Failed).or(site.is_stopping().then_some(Halt::Stopped));
+        let Some(mut committer) = self.committer.take_if(|_| self.coordinator.is_none()) else {
+            return;
+        };
+        let node_state = self.node_state.clone();
+        while !node_state.runtime.initialized() {
+            let halt = node_state
+                .failure()
+                .map(Halt::Failed)
+                .or(node_state.is_stopping().then_some(Halt::Stopped));
             if let Some(halt) = halt {
-                blocking(move || clerk.halt(halt)).await;
+                blocking(move || committer.halt(halt)).await;
                 return pending().await;
             }
-            site.news.notified().await;
+            node_state.news.notified().await;
         }
-        let task_bytes = site.workshop.get().map_or(0, |workshop| workshop.plan.task_bytes);
-        self.gauge = (task_bytes > 0).then(|| Gauge::start(site.assignment.state.join("log")));
-        let crew = Crew::of(clerk.view());
-        let (clerk, Some(ledger)) = blocking(move || clerk.catch_up()).await else {
+        let task_bytes = node_state.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
+        self.latency_probe =
+            (task_bytes > 0).then(|| LatencyProbe::start(node_state.spec.state.join("log")));
+        let members = Members::of(committer.view());
+        let (committer, Some(ledger)) = blocking(move || committer.catch_up()).await else {
             return pending().await;
         };
-        self.director = Some(
-            Director::new(crew, ledger, site.assignment.options.save_every).reading(task_bytes),
+        self.coordinator = Some(
+            Coordinator::new(members, ledger, node_state.spec.options.save_every)
+                .reading(task_bytes),
         );
-        (self.clerk, self.started) = (Some(clerk), Instant::now());
+        (self.committer, self.started) = (Some(committer), Instant::now());
     }
 
-    /// Whether storage is at work on something that the director needs.
+    /// Whether storage is at work on something that the coordinator needs.
     pub fn is_waiting(&mut self) -> bool {
         self.take_outcome();
-        self.clerk.is_none()
+        self.committer.is_none()
     }
 
     /// Answers the sum of all reports.
     pub fn decide(&mut self, mut report: Report) -> Orders {
         self.take_outcome();
-        let Some(director) = &mut self.director else { return Orders::default() };
+        let Some(coordinator) = &mut self.coordinator else { return Orders::default() };
         let now = self.started.elapsed();
         if self.told_host.is_none() {
             tracing::info!("every node has reported, and work goes on");
         }
         self.usage.add(mem::take(&mut report.usage));
-        if let Some(delay) = self.gauge.as_ref().and_then(Gauge::read) {
-            director.handle_storage_delay(delay, now);
+        if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
+            coordinator.handle_storage_delay(delay, now);
         }
-        director.handle_report(report, now);
-        let mut orders = director.poll_orders(now);
-        for exclusion in director.poll_exclusions() {
-            self.site.tell_host(ToHost::Exclude(exclusion));
+        coordinator.handle_report(report, now);
+        let mut orders = coordinator.poll_orders(now);
+        for exclusion in coordinator.poll_exclusions() {
+            self.node_state.tell_host(ToHost::Exclude(exclusion));
         }
-        let effect = director.poll_effect();
+        let effect = coordinator.poll_effect();
         if let Some(saver) = effect.as_ref().and_then(saver) {
             orders.commands.push(Command::Count(saver));
             self.counting = effect;
         } else if let Some(effect) = effect.or(self.counting.take())
-            && let Some(mut clerk) = self.clerk.take()
+            && let Some(mut committer) = self.committer.take()
         {
-            let (site, usage, (done, back)) =
-                (self.site.clone(), mem::take(&mut self.usage), mpsc::channel());
+            let (node_state, usage, (done, back)) =
+                (self.node_state.clone(), mem::take(&mut self.usage), mpsc::channel());
             self.back = Some(back);
             drop(blocking(move || {
-                // Without an outcome the epoch is over, and the clerk has told the host why.
-                if let Some(outcome) = clerk.carry_out(effect, usage) {
-                    let _ = done.send((clerk, outcome));
-                    site.news.notify_one();
+                // Without an outcome the epoch is over, and the committer has told the host why.
+                if let Some(outcome) = committer.carry_out(effect, usage) {
+                    let _ = done.send((committer, outcome));
+                    node_state.news.notify_one();
                 }
             }));
         }
@@ -138,26 +144,26 @@ impl Leader {
     }
 
     fn take_outcome(&mut self) {
-        if let Some((clerk, outcome)) = self.back.as_ref().and_then(|back| back.try_recv().ok())
-            && let Some(director) = &mut self.director
+        if let Some((committer, outcome)) = self.back.as_ref().and_then(|back| back.try_recv().ok())
+            && let Some(coordinator) = &mut self.coordinator
         {
-            director.handle_outcome(outcome);
-            self.log_len = clerk.log_len();
-            self.clerk = Some(clerk);
+            coordinator.handle_outcome(outcome);
+            self.log_len = committer.log_len();
+            self.committer = Some(committer);
             self.tell_host(true);
         }
     }
 
     fn tell_host(&mut self, at_once: bool) {
-        let Some(director) = &self.director else { return };
-        let busy = director.is_busy();
+        let Some(coordinator) = &self.coordinator else { return };
+        let busy = coordinator.is_busy();
         let told = self
             .told_host
             .is_some_and(|(when, was)| was == busy && when.elapsed() < PROGRESS_EVERY);
         if at_once || !told {
             self.told_host = Some((Instant::now(), busy));
-            self.site.tell_host(ToHost::Progress {
-                progress: director.progress(),
+            self.node_state.tell_host(ToHost::Progress {
+                progress: coordinator.progress(),
                 log_len: self.log_len,
                 busy,
             });
@@ -178,6 +184,6 @@ fn saver(effect: &Effect) -> Option<Saver> {
 impl Drop for Leader {
     /// The next epoch's leader will put it in a record.
     fn drop(&mut self) {
-        self.site.usage().add(mem::take(&mut self.usage));
+        self.node_state.usage().add(mem::take(&mut self.usage));
     }
 }

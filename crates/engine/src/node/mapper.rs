@@ -6,84 +6,89 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
+use logstep_api::{Context, Counters, Pairs, Stage, TaskId};
+use logstep_protocol::{
+    coordinator::task_queue::{BATCH_TIME, Batch, TaskQueue},
+    message::usage::add_counters,
+    shape,
+};
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Sorter},
 };
 
-use super::{collector::Collector, feed::Feed, parcel::Parcel, site::lock, workshop::Workshop};
-use crate::{
-    attempt,
-    director::desk::{BATCH_TIME, Batch, Desk},
-    job::{Context, Counters, Pairs, Stage, TaskId},
-    panics,
-    protocol::usage::add_counters,
-    shape,
+use super::{
+    collector::Collector, local_runs::LocalRuns, node_state::lock, pair_reader::PairReader,
+    runtime::JobRuntime,
 };
+use crate::{attempt, panics};
 
 /// Map threads yield to the event loop and to reducers, which other nodes are waiting for.
 const NICENESS: i32 = 5;
 
-/// A node's [`Desk`], shared by its event loop and its workers.
+/// A node's [`TaskQueue`], shared by its event loop and its workers.
 pub struct Mapper {
-    bench: Mutex<Bench>,
+    state: Mutex<State>,
     work_dealt: Condvar,
     started: Instant,
 }
 
-struct Bench {
-    desk: Desk,
+struct State {
+    task_queue: TaskQueue,
     /// The context of each running batch.
     calls: Vec<(u64, Context)>,
 }
 
 impl Mapper {
     pub fn new(threads: usize) -> Self {
-        let bench = Bench { desk: Desk::new(threads), calls: Vec::new() };
-        Self { bench: Mutex::new(bench), work_dealt: Condvar::new(), started: Instant::now() }
+        let state = State { task_queue: TaskQueue::new(threads), calls: Vec::new() };
+        Self { state: Mutex::new(state), work_dealt: Condvar::new(), started: Instant::now() }
     }
 
-    /// Uses the desk, given the time. Then cancels or wakes workers to match.
-    pub fn with_desk<T>(&self, act: impl FnOnce(&mut Desk, Duration) -> T) -> T {
-        let Bench { desk, calls } = &mut *lock(&self.bench);
-        let result = act(desk, self.started.elapsed());
-        calls.iter().filter(|(batch, _)| desk.is_revoked(*batch)).for_each(|(_, cx)| cx.cancel());
-        if desk.has_queue() {
+    /// Uses the task queue, given the time. Then cancels or wakes workers to match.
+    pub fn with_task_queue<T>(&self, act: impl FnOnce(&mut TaskQueue, Duration) -> T) -> T {
+        let State { task_queue, calls } = &mut *lock(&self.state);
+        let result = act(task_queue, self.started.elapsed());
+        calls
+            .iter()
+            .filter(|(batch, _)| task_queue.is_revoked(*batch))
+            .for_each(|(_, cx)| cx.cancel());
+        if task_queue.has_queue() {
             self.work_dealt.notify_all();
         }
         result
     }
 
     pub fn handle_epoch(&self) {
-        self.with_desk(|desk, _| desk.handle_epoch());
+        self.with_task_queue(|task_queue, _| task_queue.handle_epoch());
     }
 
     pub fn held(&self) -> RangeSet {
-        lock(&self.bench).desk.held().clone()
+        lock(&self.state).task_queue.held().clone()
     }
 
     fn next_batch(&self, cx: &Context) -> Batch {
-        let mut bench = lock(&self.bench);
+        let mut state = lock(&self.state);
         loop {
-            if let Some(batch) = bench.desk.poll_batch(self.started.elapsed()) {
-                bench.calls.push((batch.id, cx.clone()));
+            if let Some(batch) = state.task_queue.poll_batch(self.started.elapsed()) {
+                state.calls.push((batch.id, cx.clone()));
                 return batch;
             }
-            bench = self.work_dealt.wait(bench).unwrap_or_else(PoisonError::into_inner);
+            state = self.work_dealt.wait(state).unwrap_or_else(PoisonError::into_inner);
         }
     }
 }
 
-pub fn start_workers(workshop: &Arc<Workshop>) -> Result<()> {
-    for _ in 0..workshop.site.budget.threads {
-        let workshop = workshop.clone();
-        panics::spawn("map", move || Worker::new(&workshop).run())?;
+pub fn start_workers(runtime: &Arc<JobRuntime>) -> Result<()> {
+    for _ in 0..runtime.node_state.budget.threads {
+        let runtime = runtime.clone();
+        panics::spawn("map", move || Worker::new(&runtime).run())?;
     }
     Ok(())
 }
 
 struct Worker<'a> {
-    workshop: &'a Workshop,
+    runtime: &'a JobRuntime,
     sorter: Sorter,
     /// For a task's pairs before they are combined.
     combine_sorter: Sorter,
@@ -93,44 +98,48 @@ struct Worker<'a> {
 #[derive(Default)]
 struct Output {
     done: RangeSet,
-    parcel: Parcel,
+    local_runs: LocalRuns,
     counters: Counters,
 }
 
 impl<'a> Worker<'a> {
-    fn new(workshop: &'a Workshop) -> Self {
-        let bytes = workshop.site.budget.sorter / if workshop.plan.combine { 2 } else { 1 };
-        Self { workshop, sorter: Sorter::new(bytes), combine_sorter: Sorter::new(bytes) }
+    fn new(runtime: &'a JobRuntime) -> Self {
+        let bytes = runtime.node_state.budget.sorter / if runtime.plan.combine { 2 } else { 1 };
+        Self { runtime, sorter: Sorter::new(bytes), combine_sorter: Sorter::new(bytes) }
     }
 
     fn run(mut self) {
         // On Linux this is the calling thread's alone. It is only a help, so it may fail.
         let _ = rustix::process::nice(NICENESS);
-        let site = &self.workshop.site;
+        let node_state = &self.runtime.node_state;
         loop {
-            let cx = self.workshop.context();
-            let batch = site.mapper.next_batch(&cx);
+            let cx = self.runtime.context();
+            let batch = node_state.mapper.next_batch(&cx);
             let started = Instant::now();
             let output = self.run_batch(&batch.tasks, &cx);
             let failure = output.as_ref().err().filter(|_| !cx.is_cancelled());
-            failure.inspect(|error| site.fail(error));
+            failure.inspect(|error| node_state.fail(error));
             let failed = failure.is_some();
-            let Output { done, parcel, counters } = output.unwrap_or_default();
+            let Output { done, local_runs, counters } = output.unwrap_or_default();
             {
-                let mut usage = site.usage();
+                let mut usage = node_state.usage();
                 usage.tasks_run += done.len();
                 usage.mapping += started.elapsed();
             }
-            // Under one lock, so that no task is claimed before its pairs are in the holdings.
-            let mut bench = lock(&site.mapper.bench);
-            bench.calls.retain(|(id, _)| *id != batch.id);
-            let kept = bench.desk.handle_batch_end(batch.id, &done, site.mapper.started.elapsed());
-            site.holdings.add(&kept, parcel, counters);
-            if bench.desk.is_idle() || failed {
-                site.news.notify_one();
+            // Under one lock, so that no task is claimed before its pairs are in the map output store.
+            let mut state = lock(&node_state.mapper.state);
+            state.calls.retain(|(id, _)| *id != batch.id);
+            let kept = state.task_queue.handle_batch_end(
+                batch.id,
+                &done,
+                node_state.mapper.started.elapsed(),
+            );
+            node_state.map_output.add(&kept, local_runs, counters);
+            if state.task_queue.is_idle() || failed {
+                node_state.news.notify_one();
             }
             if failed {
-                bench.desk.handle_failure();
+                state.task_queue.handle_failure();
             }
         }
     }
@@ -138,13 +147,13 @@ impl<'a> Worker<'a> {
     /// Runs the first task, with retries, and as many more as succeed in a batch's time. One that
     /// fails later ends the batch, and gets its retries as the first of another.
     fn run_batch(&mut self, tasks: &RangeSet, cx: &Context) -> Result<Output> {
-        let Self { workshop, sorter, combine_sorter } = self;
+        let Self { runtime, sorter, combine_sorter } = self;
         let deadline = Instant::now() + 2 * BATCH_TIME;
         let attempt = || {
             let (mut out, mut count, mut counters) =
-                (Collector::new(workshop, cx, sorter), 0, Counters::new());
+                (Collector::new(runtime, cx, sorter), 0, Counters::new());
             for task in tasks.iter() {
-                match run_task(task, &mut out, combine_sorter, workshop, cx) {
+                match run_task(task, &mut out, combine_sorter, runtime, cx) {
                     Ok(()) => count += 1,
                     Err(error) if count == 0 => return Err(error),
                     Err(_) => break,
@@ -155,10 +164,10 @@ impl<'a> Worker<'a> {
                 }
             }
             let done = tasks.clone().take(count);
-            Ok(Output { parcel: out.finish(&done)?, done, counters })
+            Ok(Output { local_runs: out.finish(&done)?, done, counters })
         };
         let first = TaskId(tasks.first().unwrap_or_default());
-        attempt::retry(cx, attempt).with_context(|| attempt::task_failed(workshop.job(), first, cx))
+        attempt::retry(cx, attempt).with_context(|| attempt::task_failed(runtime.job(), first, cx))
     }
 }
 
@@ -166,32 +175,34 @@ fn run_task(
     task: u64,
     out: &mut Collector,
     sorter: &mut Sorter,
-    workshop: &Workshop,
+    runtime: &JobRuntime,
     cx: &Context,
 ) -> Result<()> {
     cx.check_wanted()?;
-    let (job, shape) = (workshop.job(), &workshop.plan.shape);
+    let (job, shape) = (runtime.job(), &runtime.plan.shape);
     out.begin_task(
         task,
         shape.has_prefix(Stage::FIRST).then(|| shape::prefix(shape.group_of(task))),
     );
-    if !workshop.plan.combine {
+    if !runtime.plan.combine {
         return panics::catch("map", || job.map(TaskId(task), out, cx)).and_then(|()| out.check());
     }
     // The combiner sees all of one task's pairs and no other's, so its result depends on the input
     // alone, even if it rounds.
-    let mut mapped = Collector::new(workshop, cx, sorter);
+    let mut mapped = Collector::new(runtime, cx, sorter);
     mapped.begin_task(task, None);
     panics::catch("map", || job.map(TaskId(task), &mut mapped, cx))
         .and_then(|()| mapped.check())?;
     let mut mapped = mapped.finish(&task.into())?;
-    let limits = workshop.site.budget.merge_limits(workshop.site.budget.threads);
-    workshop.bound_fan_in(&mut mapped.pieces, &KeyRange::ALL, limits)?;
-    let mut feed =
-        Feed::open(&mapped.pieces, KeyRange::ALL, false, limits, workshop, cx)?.for_combiner();
-    let combined = feed.next_group().and_then(|any| match any {
-        Some(_) => panics::catch("combine", || job.combine(&mut Pairs::new(&mut feed), out, cx)),
+    let limits = runtime.node_state.budget.merge_limits(runtime.node_state.budget.threads);
+    runtime.bound_fan_in(&mut mapped.pieces, &KeyRange::ALL, limits)?;
+    let mut pair_reader =
+        PairReader::open(&mapped.pieces, KeyRange::ALL, false, limits, runtime, cx)?.for_combiner();
+    let combined = pair_reader.next_group().and_then(|any| match any {
+        Some(_) => {
+            panics::catch("combine", || job.combine(&mut Pairs::new(&mut pair_reader), out, cx))
+        }
         None => Ok(()),
     });
-    feed.conclude(combined).and_then(|()| out.check())
+    pair_reader.conclude(combined).and_then(|()| out.check())
 }

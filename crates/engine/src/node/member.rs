@@ -2,8 +2,20 @@
 
 use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
 
+use logstep_api::{Counters, Stage};
 use logstep_collective::view::{Epoch, Rank, View};
-use logstep_net::{BrokenLink, Mesh, Switchboard, Tree};
+use logstep_net::{BrokenLink, Endpoint, Mesh, Tree};
+use logstep_protocol::{
+    aggregator::Aggregator,
+    budget::Budget,
+    message::{
+        local::ToHost,
+        orders::{Command, Orders, Saver, Step, WriteId},
+        record::EpochRecord,
+        report::{Answer, Report},
+        usage::{Usage, add_counters},
+    },
+};
 use logstep_store::ranges::RangeSet;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -12,23 +24,11 @@ use tokio::{
 
 use super::{
     leader::Leader,
-    parcel::Parcel,
-    site::{Site, blocking},
+    local_runs::{self, LocalRuns},
+    node_state::{NodeState, blocking},
     steps::{self, Order, Steps},
 };
-use crate::{
-    budget::Budget,
-    job::{Counters, Stage},
-    process,
-    protocol::{
-        junction::Junction,
-        local::ToHost,
-        orders::{Command, Orders, Phase, Saver, Step},
-        record::Opening,
-        report::{Answer, Report},
-        usage::{Usage, add_counters},
-    },
-};
+use crate::os::process;
 
 /// A link closes when its peer dies or moves on to the next epoch. Either way a new epoch is
 /// normally here within this time, and nobody need be accused.
@@ -39,74 +39,78 @@ const FULL: u8 = 60;
 
 /// Takes part in an epoch until the future is dropped for the next.
 pub async fn take_part(
-    site: Arc<Site>,
-    switchboard: Switchboard,
-    opening: Arc<Opening>,
+    node_state: Arc<NodeState>,
+    endpoint: Endpoint,
+    opening: Arc<EpochRecord>,
     position: u64,
 ) {
     let view = &opening.view;
-    let Some(me) = view.rank_of(site.id) else { return pending().await };
-    site.enter(view.epoch);
+    let Some(me) = view.rank_of(node_state.id) else { return pending().await };
+    node_state.enter(view.epoch);
     // A paused peer is for its own host to find, which should be the first to speak.
-    let patience = site.assignment.options.suspect_after + Duration::from_millis(250);
+    let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     // The links outlive a failure, since closing them would set off one at every neighbour.
-    let (mut tree, mut mesh) = (None, open_mesh(&site, &switchboard, view, me, patience));
+    let (mut tree, mut mesh) = (None, open_mesh(&node_state, &endpoint, view, me, patience));
 
     let neighbours = mesh.iter().flat_map(|mesh| mesh.topology().neighbours(me));
     let mut peers: BTreeSet<Rank> = neighbours.collect();
     let ticking = async {
-        let tree = tree.insert(Tree::open(&switchboard, view, me, patience).await?);
+        let tree = tree.insert(Tree::open(&endpoint, view, me, patience).await?);
         peers.extend(tree.peers());
-        site.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
-        let leader =
-            (me == Rank::LEADER).then(|| Leader::new(site.clone(), opening.clone(), position));
+        node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
+        let leader = (me == Rank::LEADER)
+            .then(|| Leader::new(node_state.clone(), opening.clone(), position));
         let (steps, saves) = (Awaited::on(answered), Awaited::new());
-        let (site, epoch, counts) = (&site, view.epoch, Counts::default());
-        Member { site, epoch, me, leader, orders, steps, saves, counts }.tick(tree).await
+        let (node_state, epoch, counts) = (&node_state, view.epoch, Counts::default());
+        Member { node_state, epoch, me, leader, orders, steps, saves, counts }.tick(tree).await
     };
     let stepping = async {
         let Some(mesh) = &mut mesh else { return pending().await };
         mesh.connect().await?;
-        let workshop = site.workshop.wait().await.clone();
-        Steps::new(workshop, view.epoch, me).serve(mesh, ordered, answers).await
+        let runtime = node_state.runtime.wait().await.clone();
+        Steps::new(runtime, view.epoch, me).serve(mesh, ordered, answers).await
     };
     let broken = tokio::select! {
         Err(broken) = ticking => broken,
         Err(broken) = stepping => broken,
     };
-    report_broken_link(&site, view, broken).await;
+    report_broken_link(&node_state, view, broken).await;
     pending().await
 }
 
 fn open_mesh(
-    site: &Site,
-    switchboard: &Switchboard,
+    node_state: &NodeState,
+    endpoint: &Endpoint,
     view: &View,
     me: Rank,
     patience: Duration,
 ) -> Option<Mesh> {
     let buffers = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
-    let radix = site.assignment.options.radix.clone();
-    Mesh::new(switchboard.clone(), view, me, radix, buffers.min().unwrap_or(0), patience)
-        .map_err(|too_small| site.fail(&too_small.into()))
+    let radix = node_state.spec.options.radix.clone();
+    Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience)
+        .map_err(|too_small| node_state.fail(&too_small.into()))
         .ok()
 }
 
-async fn report_broken_link(site: &Site, view: &View, BrokenLink { peer, error }: BrokenLink) {
+async fn report_broken_link(
+    node_state: &NodeState,
+    view: &View,
+    BrokenLink { peer, error }: BrokenLink,
+) {
     tracing::debug!(epoch = %view.epoch, %peer, %error, "a link broke");
     let timed_out = error.timed_out();
     if !timed_out {
         sleep(GRACE).await;
     }
     if let Some((peer, _)) = view.node_at(peer) {
-        site.tell_host(ToHost::LinkBroken { epoch: view.epoch, peer, timed_out });
+        node_state.tell_host(ToHost::LinkBroken { epoch: view.epoch, peer, timed_out });
     }
 }
 
 struct Member<'a> {
-    site: &'a Arc<Site>,
+    node_state: &'a Arc<NodeState>,
     epoch: Epoch,
     me: Rank,
     leader: Option<Leader>,
@@ -133,23 +137,23 @@ struct Awaited {
 
 impl Member<'_> {
     async fn tick(mut self, tree: &mut Tree) -> Result<std::convert::Infallible, BrokenLink> {
-        let (mut junction, mut due) = (Junction::new(self.me, tree.children()), Instant::now());
+        let (mut aggregator, mut due) = (Aggregator::new(self.me, tree.children()), Instant::now());
         loop {
             let (children, ()) = tokio::try_join!(tree.gather::<Report>(), async {
                 self.wait(due).await;
                 Ok(())
             })?;
-            let report = junction.combine(self.report(), children);
+            let report = aggregator.combine(self.report(), children);
             // A command that missed a shared file may have succeeded, with the wrong output.
-            if !process::shows_its_files(self.site.host_pid) {
+            if !process::shows_its_files(self.node_state.host_pid) {
                 return pending().await;
             }
             let orders = match &mut self.leader {
                 Some(leader) => leader.decide(report),
                 None => tree.ask_parent::<Orders>(&report).await?.unwrap_or_default(),
             };
-            due = Instant::now() + orders.deal.pace.bounded().pause;
-            let mut orders = junction.split(orders).into_iter();
+            due = Instant::now() + orders.assignment.pace.bounded().pause;
+            let mut orders = aggregator.split(orders).into_iter();
             self.obey(orders.next().unwrap_or_default());
             tree.scatter(orders).await?;
         }
@@ -162,7 +166,7 @@ impl Member<'_> {
             leader.get_ready().await;
         }
         while !self.has_nothing_to_wait_for()
-            && timeout_at(due, self.site.news.notified()).await.is_ok()
+            && timeout_at(due, self.node_state.news.notified()).await.is_ok()
         {}
     }
 
@@ -173,22 +177,24 @@ impl Member<'_> {
             commands.iter().any(|awaited| awaited.under_way && awaited.answers.is_empty());
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
         let idle = || {
-            self.site.workshop.initialized() && self.site.mapper.with_desk(|desk, _| desk.is_idle())
+            self.node_state.runtime.initialized()
+                && self.node_state.mapper.with_task_queue(|task_queue, _| task_queue.is_idle())
         };
         !at_work && !committing && (answered || idle())
     }
 
     fn report(&mut self) -> Report {
-        let site = self.site;
-        let (fullest, loaded) = (site.holdings.fullness(), site.workshop.initialized());
-        let claims = site.mapper.with_desk(|desk, now| {
-            let hungry = loaded && !(fullest >= FULL && desk.pace().relief_due);
-            desk.poll_claims(self.me, hungry, now)
+        let node_state = self.node_state;
+        let (fullest, loaded) =
+            (node_state.map_output.fullness(), node_state.runtime.initialized());
+        let claims = node_state.mapper.with_task_queue(|task_queue, now| {
+            let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
+            task_queue.poll_claims(self.me, hungry, now)
         });
         if !claims.finished.is_empty() {
-            site.measure_memory();
+            node_state.measure_memory();
         }
-        let mut usage = site.take_usage();
+        let mut usage = node_state.take_usage();
         add_counters(&mut usage.counters, mem::take(&mut self.counts.asked_for));
         Report {
             claims,
@@ -196,8 +202,8 @@ impl Member<'_> {
             step: self.steps.take(),
             fullest,
             loading: u32::from(!loaded),
-            stop: site.is_stopping(),
-            failure: site.failure(),
+            stop: node_state.is_stopping(),
+            failure: node_state.failure(),
             usage,
         }
     }
@@ -205,22 +211,26 @@ impl Member<'_> {
     /// Does at once whatever depends on which tasks the node holds, since the leader's orders count
     /// on just those that it has accepted so far.
     fn obey(&mut self, orders: Orders) {
-        let Site { mapper, holdings, .. } = &**self.site;
-        mapper.with_desk(|desk, now| holdings.release(&desk.handle_deal(&orders.deal, now)));
+        let NodeState { mapper, map_output, .. } = &**self.node_state;
+        mapper.with_task_queue(|task_queue, now| {
+            map_output.release(&task_queue.handle_assignment(&orders.assignment, now))
+        });
         for command in orders.commands {
             match command {
                 Command::Settle { saved, consumed } => {
-                    mapper.with_desk(|desk, _| holdings.release(&desk.handle_saved(&saved)));
-                    holdings.release_copies(&consumed);
+                    mapper.with_task_queue(|task_queue, _| {
+                        map_output.release(&task_queue.handle_saved(&saved))
+                    });
+                    map_output.release_copies(&consumed);
                 }
-                Command::Forget(files) => mapper.with_desk(|desk, _| {
-                    let tasks = holdings.tasks_in(&files);
-                    desk.handle_lost(&tasks);
-                    holdings.release(&tasks);
+                Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
+                    let tasks = map_output.tasks_in(&files);
+                    task_queue.handle_lost(&tasks);
+                    map_output.release(&tasks);
                 }),
-                Command::Save(phase) => self.save(phase),
+                Command::Save(write_id) => self.save(write_id),
                 Command::Count(saver) => {
-                    self.counts.asked_for = holdings.counted_in(match saver {
+                    self.counts.asked_for = map_output.counted_in(match saver {
                         Saver::Save => &self.counts.in_save,
                         Saver::Wave => &self.counts.in_wave,
                     });
@@ -233,32 +243,35 @@ impl Member<'_> {
                         }
                         _ => RangeSet::default(),
                     };
-                    let pairs =
-                        if tasks.is_empty() { Parcel::default() } else { holdings.select(&tasks) };
+                    let pairs = if tasks.is_empty() {
+                        LocalRuns::default()
+                    } else {
+                        map_output.select(&tasks)
+                    };
                     self.steps.under_way = self.orders.send((step, tasks, pairs)).is_ok();
                 }
             }
         }
     }
 
-    fn save(&mut self, phase: Phase) {
-        let (site, epoch, answers) = (self.site.clone(), self.epoch, self.saves.0.clone());
-        let tasks = site.mapper.held();
-        let parcel = site.holdings.select(&tasks);
+    fn save(&mut self, write_id: WriteId) {
+        let (node_state, epoch, answers) =
+            (self.node_state.clone(), self.epoch, self.saves.0.clone());
+        let tasks = node_state.mapper.held();
+        let local_runs = node_state.map_output.select(&tasks);
         (self.saves.1.under_way, self.counts.in_save) = (true, tasks.clone());
         drop(blocking(move || {
             // A node without the plan has run no task.
-            let saved = site
-                .workshop
-                .get()
-                .map(|workshop| parcel.save(Stage::FIRST, epoch, phase, workshop));
-            let _ = answers.send(match saved.transpose() {
-                Ok(deposit) => {
-                    Answer { deposit: deposit.unwrap_or_default(), ..Answer::using(tasks) }
-                }
-                Err(error) => steps::failed(&site, [error.into()]),
+            let saved = node_state.runtime.get().map(|runtime| {
+                local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
             });
-            site.news.notify_one();
+            let _ = answers.send(match saved.transpose() {
+                Ok(saved_runs) => {
+                    Answer { saved_runs: saved_runs.unwrap_or_default(), ..Answer::using(tasks) }
+                }
+                Err(error) => steps::failed(&node_state, [error.into()]),
+            });
+            node_state.news.notify_one();
         }));
     }
 }

@@ -3,19 +3,17 @@
 use std::mem;
 
 use anyhow::Context as _;
+use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_net::Block;
+use logstep_protocol::message::{orders::Scope, report::add_sketches, splitters::Splitters};
 use logstep_store::run::{
     BLOCK_BYTES, BlockPacker, Error, KeyRange, Merge, Piece, Resolution, Run, Sketch,
 };
 use tokio::sync::mpsc::Sender;
 
-use super::{parcel::Parcel, parking, workshop::Workshop};
-use crate::{
-    job::Stage,
-    parallel,
-    protocol::{cuts::Cuts, orders::Scope, report::add_sketches},
-};
+use super::{local_runs::LocalRuns, parking, runtime::JobRuntime};
+use crate::parallel;
 
 const NO_REDUCER: &str =
     "it was told of no reducer for one of its keys; run the same command again, and report this";
@@ -34,15 +32,15 @@ struct Batcher {
 }
 
 impl Outbox {
-    pub fn new(pieces: Vec<Piece>, stage: Stage, keys: KeyRange, workshop: &Workshop) -> Self {
+    pub fn new(pieces: Vec<Piece>, stage: Stage, keys: KeyRange, runtime: &JobRuntime) -> Self {
         let units = pieces.iter().map(|piece| &piece.units).collect();
-        let groups = workshop.plan.shape.groups_fed_by(stage, &units);
+        let groups = runtime.plan.shape.groups_fed_by(stage, &units);
         Self { pieces, scope: Scope { stage, groups, keys } }
     }
 
     /// Reads as many indexes as there is room to keep, and gives all the damage that it meets.
-    pub fn load_indexes(&mut self, workshop: &Workshop) -> Vec<Error> {
-        let mut room = workshop.site.budget.plans as u64 / 8;
+    pub fn load_indexes(&mut self, runtime: &JobRuntime) -> Vec<Error> {
+        let mut room = runtime.node_state.budget.plans as u64 / 8;
         let mut wanted = Vec::new();
         for piece in &mut self.pieces {
             if let Run::Stored { run, index, .. } = &mut piece.run
@@ -52,8 +50,7 @@ impl Outbox {
                 wanted.push((&*run, index));
             }
         }
-        let loaded =
-            parallel::map(&wanted, |(run, index)| run.index(index, &workshop.folders.runs));
+        let loaded = parallel::map(&wanted, |(run, index)| run.index(index, &runtime.folders.runs));
         let keep = |((_, index), loaded): ((_, &mut _), Result<_, _>)| {
             loaded.map(|loaded| *index = Some(loaded)).err()
         };
@@ -61,10 +58,10 @@ impl Outbox {
     }
 
     /// Keeps to what the wave has turned out to cover.
-    pub fn narrow(&mut self, scope: Scope, workshop: &Workshop) {
-        let mut parcel = Parcel { pieces: mem::take(&mut self.pieces), large: Vec::new() };
-        parcel.keep(&workshop.plan.shape.units_of(scope.stage, &scope.groups));
-        (self.pieces, self.scope) = (parcel.pieces, scope);
+    pub fn narrow(&mut self, scope: Scope, runtime: &JobRuntime) {
+        let mut local_runs = LocalRuns { pieces: mem::take(&mut self.pieces), large: Vec::new() };
+        local_runs.keep(&runtime.plan.shape.units_of(scope.stage, &scope.groups));
+        (self.pieces, self.scope) = (local_runs.pieces, scope);
     }
 
     pub fn scope(&self) -> &Scope {
@@ -75,9 +72,9 @@ impl Outbox {
     pub fn sketch(
         &self,
         resolution: Option<Resolution>,
-        workshop: &Workshop,
+        runtime: &JobRuntime,
     ) -> Result<Sketch, Error> {
-        let sketch = self.sketch_of(&self.pieces, resolution, workshop)?;
+        let sketch = self.sketch_of(&self.pieces, resolution, runtime)?;
         Ok(add_sketches(&sketch, &Sketch::default(), resolution, fastrand::u64(..)))
     }
 
@@ -87,34 +84,37 @@ impl Outbox {
     /// a different one.
     pub fn send(
         mut self,
-        cuts: &Cuts,
+        splitters: &Splitters,
         giants: &[Vec<u8>],
         me: Rank,
         router: Sender<Vec<Block>>,
-        workshop: &Workshop,
+        runtime: &JobRuntime,
     ) -> anyhow::Result<Vec<Piece>> {
-        let (keys, limits) = (self.scope.keys, workshop.site.budget.merge_limits(1));
-        workshop.bound_fan_in(&mut self.pieces, &keys, limits)?;
-        let pivot = cuts.first_from(Rank(me.0 + 1)).unwrap_or_else(|| keys.from.clone());
+        let (keys, limits) = (self.scope.keys, runtime.node_state.budget.merge_limits(1));
+        runtime.bound_fan_in(&mut self.pieces, &keys, limits)?;
+        let pivot = splitters.first_from(Rank(me.0 + 1)).unwrap_or_else(|| keys.from.clone());
         let halves = [
             KeyRange { from: pivot.clone(), to: keys.to },
             KeyRange { from: keys.from, to: Some(pivot) },
         ];
 
         let mut batcher = Batcher { router, blocks: Vec::new(), bytes: 0 };
-        let (mut finder, mut parked, mut parked_keys) = (cuts.finder(), Vec::new(), Vec::new());
+        let (mut finder, mut parked, mut parked_keys) =
+            (splitters.finder(), Vec::new(), Vec::new());
         for key in giants {
             // The node has no pairs of the key's group.
             let Some(reducer) = finder.reducer_of(key) else { continue };
-            let (piece, ticket) = parking::park(&self.pieces, key, workshop)?;
+            let (piece, ticket) = parking::park(&self.pieces, key, runtime)?;
             batcher.push(reducer, Some(ticket));
             parked.push(piece);
             parked_keys.push(key.clone());
         }
         let halves = halves.into_iter().flat_map(|half| parking::around(half, &parked_keys));
         for half in halves.filter(|half| half.contains(&half.from)) {
-            batcher
-                .route(Merge::open(&self.pieces, half, &workshop.folders.runs, limits)?, cuts)?;
+            batcher.route(
+                Merge::open(&self.pieces, half, &runtime.folders.runs, limits)?,
+                splitters,
+            )?;
         }
         batcher.flush();
         Ok(parked)
@@ -125,21 +125,21 @@ impl Outbox {
         &self,
         pieces: &[Piece],
         resolution: Option<Resolution>,
-        workshop: &Workshop,
+        runtime: &JobRuntime,
     ) -> Result<Sketch, Error> {
         let Scope { stage, groups, keys } = &self.scope;
         let in_scope = |key: &[u8]| {
-            keys.contains(key) && groups.contains(workshop.plan.shape.group_of_key(*stage, key))
+            keys.contains(key) && groups.contains(runtime.plan.shape.group_of_key(*stage, key))
         };
         match pieces {
             [] => Ok(Sketch::default()),
-            [piece] => Ok(piece.run.sketch(&workshop.folders.runs)?.filter(in_scope)),
+            [piece] => Ok(piece.run.sketch(&runtime.folders.runs)?.filter(in_scope)),
             _ => {
                 let (early, late) = pieces.split_at(pieces.len() / 2);
-                let early = self.sketch_of(early, resolution, workshop)?;
+                let early = self.sketch_of(early, resolution, runtime)?;
                 Ok(add_sketches(
                     &early,
-                    &self.sketch_of(late, resolution, workshop)?,
+                    &self.sketch_of(late, resolution, runtime)?,
                     resolution,
                     fastrand::u64(..),
                 ))
@@ -149,8 +149,9 @@ impl Outbox {
 }
 
 impl Batcher {
-    fn route(&mut self, mut records: Merge, cuts: &Cuts) -> anyhow::Result<()> {
-        let (mut finder, mut packer, mut to) = (cuts.finder(), BlockPacker::default(), Rank(0));
+    fn route(&mut self, mut records: Merge, splitters: &Splitters) -> anyhow::Result<()> {
+        let (mut finder, mut packer, mut to) =
+            (splitters.finder(), BlockPacker::default(), Rank(0));
         while let Some((key, record)) = records.next_encoded()?
             && !self.router.is_closed()
         {

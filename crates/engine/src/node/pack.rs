@@ -1,7 +1,7 @@
 //! A node's share of the file that all nodes of its host write in a phase.
 //!
 //! They have one page cache, so this is sound even where two hosts could not do the same. A small
-//! share is left to the host's scribe: storage then gets a few requests a host, not a node.
+//! share is left to the host's write coalescer: storage then gets a few requests a host, not a node.
 
 use std::{
     collections::HashMap,
@@ -16,51 +16,52 @@ use std::{
     },
 };
 
+use logstep_protocol::message::local::{RequestId, Segment, ToHost, WriteRequest};
 use logstep_store::run::{Medium, open_to_write};
 
-use super::site::{Site, lock};
-use crate::protocol::local::{Favour, Passage, Ticket, ToHost};
+use super::node_state::{NodeState, lock};
 
 /// With more than this, the bytes cost more than the requests, and the node writes them itself.
 const SMALL_BYTES: usize = 64 << 10;
 
 pub struct Pack {
-    site: Arc<Site>,
+    node_state: Arc<NodeState>,
     path: PathBuf,
-    unwritten: Mutex<Vec<Passage>>,
+    unwritten: Mutex<Vec<Segment>>,
     file: OnceLock<File>,
 }
 
-/// The favours that a node has asked of its host, and waits for.
+/// The write requests that a node has asked of its host, and waits for.
 #[derive(Default)]
-pub struct Favours {
-    tickets: AtomicU64,
-    waiting: Mutex<HashMap<Ticket, mpsc::Sender<Result<u64, i32>>>>,
+pub struct PendingWrites {
+    next_id: AtomicU64,
+    waiting: Mutex<HashMap<RequestId, mpsc::Sender<Result<u64, i32>>>>,
 }
 
 impl Pack {
-    pub fn new(site: Arc<Site>, path: PathBuf) -> Self {
-        Self { site, path, unwritten: Mutex::default(), file: OnceLock::new() }
+    pub fn new(node_state: Arc<NodeState>, path: PathBuf) -> Self {
+        Self { node_state, path, unwritten: Mutex::default(), file: OnceLock::new() }
     }
 
-    fn ask(&self, favour: Favour) -> io::Result<u64> {
-        let Favours { tickets, waiting } = &self.site.favours;
-        let (ticket, (answer, answered)) = (Ticket(tickets.fetch_add(1, Relaxed)), mpsc::channel());
-        lock(waiting).insert(ticket, answer);
-        self.site.tell_host(ToHost::Ask { ticket, path: self.path.clone(), favour });
+    fn ask(&self, request: WriteRequest) -> io::Result<u64> {
+        let PendingWrites { next_id, waiting } = &self.node_state.pending_writes;
+        let (request_id, (answer, answered)) =
+            (RequestId(next_id.fetch_add(1, Relaxed)), mpsc::channel());
+        lock(waiting).insert(request_id, answer);
+        self.node_state.tell_host(ToHost::Ask { request_id, path: self.path.clone(), request });
         answered.recv().map_err(io::Error::other)?.map_err(io::Error::from_raw_os_error)
     }
 }
 
 impl Medium for Pack {
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        let offset = self.ask(Favour::Reserve(bytes.len() as u64))?;
+        let offset = self.ask(WriteRequest::Reserve(bytes.len() as u64))?;
         let mut unwritten = lock(&self.unwritten);
-        let held: usize = unwritten.iter().map(|passage| passage.bytes.len()).sum();
+        let held: usize = unwritten.iter().map(|segment| segment.bytes.len()).sum();
         let file = match self.file.get() {
             Some(file) => file,
             None if held + bytes.len() <= SMALL_BYTES => {
-                unwritten.push(Passage { offset, bytes: bytes.to_vec() });
+                unwritten.push(Segment { offset, bytes: bytes.to_vec() });
                 return Ok(offset);
             }
             None => {
@@ -77,7 +78,7 @@ impl Medium for Pack {
     fn sync(&self) -> io::Result<()> {
         let mut unwritten = lock(&self.unwritten);
         if !unwritten.is_empty() {
-            self.ask(Favour::Write(std::mem::take(&mut unwritten)))?;
+            self.ask(WriteRequest::Write(std::mem::take(&mut unwritten)))?;
         }
         self.file.get().map_or(Ok(()), File::sync_all)
     }
@@ -87,9 +88,9 @@ impl Medium for Pack {
     }
 }
 
-impl Favours {
-    pub fn handle_answer(&self, ticket: Ticket, answer: Result<u64, i32>) {
-        if let Some(waiting) = lock(&self.waiting).remove(&ticket) {
+impl PendingWrites {
+    pub fn handle_answer(&self, request_id: RequestId, answer: Result<u64, i32>) {
+        if let Some(waiting) = lock(&self.waiting).remove(&request_id) {
             let _ = waiting.send(answer);
         }
     }

@@ -3,17 +3,17 @@
 
 use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
 
-use super::workshop::{Durability, Workshop};
+use super::runtime::{Durability, JobRuntime};
 
 /// No record starts so: the key's length would overflow.
 const TICKET: [u8; 10] = [0xff; 10];
 
 /// Writes the values of `key`. Gives the piece, which must be kept until they are reduced, and
 /// its ticket.
-pub fn park(pieces: &[Piece], key: &[u8], workshop: &Workshop) -> Result<(Piece, Vec<u8>), Error> {
+pub fn park(pieces: &[Piece], key: &[u8], runtime: &JobRuntime) -> Result<(Piece, Vec<u8>), Error> {
     let keys = KeyRange { from: key.to_vec(), to: Some([key, &[0]].concat()) };
     // Only a sync makes them visible to other hosts.
-    let piece = workshop.spill(pieces, &keys, Durability::Synced)?;
+    let piece = runtime.spill(pieces, &keys, Durability::Synced)?;
     let Run::Stored { run, .. } = &piece.run else { return Err(Error::Malformed) };
     let ticket = postcard::to_extend(run, TICKET.to_vec()).map_err(|_| Error::Malformed)?;
     Ok((piece, ticket))

@@ -3,21 +3,24 @@
 use std::time::Instant;
 
 use anyhow::{Context as _, Result};
+use logstep_api::{Context, Layout, Pairs, Part, Stage};
 use logstep_collective::view::Epoch;
+use logstep_protocol::{
+    file_names::Own,
+    message::{orders::WriteId, report::Answer, saved::SavedPart, usage::Usage},
+};
 use logstep_store::{
     ranges::RangeSet,
     run::{Appender, KeyRange, MergeLimits, Piece, Run, Sorter},
 };
 
-use super::{collector::Collector, feed::Feed, parcel::Parcel, workshop::Workshop};
-use crate::{
-    attempt,
-    files::Own,
-    job::{Context, Layout, Pairs, Part, Stage},
-    output::writer::ContentWriter,
-    panics, parallel,
-    protocol::{orders::Phase, report::Answer, saved::SavedPart, usage::Usage},
+use super::{
+    collector::Collector,
+    local_runs::{self, LocalRuns},
+    pair_reader::PairReader,
+    runtime::JobRuntime,
 };
+use crate::{attempt, output::writer::ContentWriter, panics, parallel};
 
 /// What a shuffle has brought to one node.
 pub struct Delivery {
@@ -29,18 +32,19 @@ pub struct Delivery {
 
 /// One call to reduce a delivery.
 pub struct Reduction<'a> {
-    pub workshop: &'a Workshop,
+    pub runtime: &'a JobRuntime,
     pub cx: &'a Context,
     pub epoch: Epoch,
-    pub phase: Phase,
+    pub write_id: WriteId,
     pub even_if_empty: bool,
 }
 
 impl Delivery {
     /// What the inbox does not hold is free for reading spills, which may save a pass over them.
-    fn limits(&self, workshop: &Workshop) -> MergeLimits {
+    fn limits(&self, runtime: &JobRuntime) -> MergeLimits {
         let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
-        let (budget, held) = (workshop.site.budget, runs.map(Run::bytes).sum::<u64>() as usize);
+        let (budget, held) =
+            (runtime.node_state.budget, runs.map(Run::bytes).sum::<u64>() as usize);
         let bytes = budget.merge + budget.inbox.saturating_sub(held);
         MergeLimits { bytes: bytes / self.ranges.len().max(1) }
     }
@@ -48,35 +52,39 @@ impl Delivery {
 
 impl Reduction<'_> {
     pub fn run(&self, mut delivery: Delivery) -> Result<Answer> {
-        let Self { workshop, epoch, phase, .. } = *self;
+        let Self { runtime, epoch, write_id, .. } = *self;
         let mut answer = Answer::using(RangeSet::default());
         if delivery.ranges.is_empty() || delivery.pieces.is_empty() && !self.even_if_empty {
             return Ok(answer);
         }
-        let limits = delivery.limits(workshop);
-        workshop.bound_fan_in(&mut delivery.pieces, &KeyRange::ALL, limits)?;
+        let limits = delivery.limits(runtime);
+        runtime.bound_fan_in(&mut delivery.pieces, &KeyRange::ALL, limits)?;
 
-        if !workshop.plan.shape.is_last(delivery.stage) {
-            let mut chained = Parcel::default();
-            let parcels =
-                self.on_each_range(&delivery, |_, feed, cx| self.chain(delivery.stage, feed, cx))?;
-            parcels.into_iter().for_each(|parcel| chained.append(parcel));
+        if !runtime.plan.shape.is_last(delivery.stage) {
+            let mut chained = LocalRuns::default();
+            let run_sets = self.on_each_range(&delivery, |_, pair_reader, cx| {
+                self.chain(delivery.stage, pair_reader, cx)
+            })?;
+            run_sets.into_iter().for_each(|local_runs| chained.append(local_runs));
             let next = delivery.stage.next();
             drop(delivery);
-            answer.deposit = chained.save(next, epoch, phase, workshop)?;
-        } else if workshop.plan.layout == Layout::Parts {
-            let parts = self
-                .on_each_range(&delivery, |place, feed, cx| self.write_own_file(place, feed, cx))?;
+            answer.saved_runs = local_runs::save(chained, next, epoch, write_id, runtime)?;
+        } else if runtime.plan.layout == Layout::Parts {
+            let parts = self.on_each_range(&delivery, |place, pair_reader, cx| {
+                self.write_own_file(place, pair_reader, cx)
+            })?;
             answer.parts.extend(parts.into_iter().flatten());
         } else {
-            let pack = workshop.pack(epoch, phase);
-            let write = |place, feed: &mut Feed, cx: &Context| {
-                self.has_part(feed)?.then(|| self.write_part(place, feed, &pack, cx)).transpose()
+            let pack = runtime.pack(epoch, write_id);
+            let write = |place, pair_reader: &mut PairReader, cx: &Context| {
+                self.has_part(pair_reader)?
+                    .then(|| self.write_part(place, pair_reader, &pack, cx))
+                    .transpose()
             };
             answer.parts.extend(self.on_each_range(&delivery, write)?.into_iter().flatten());
             pack.sync()?;
         }
-        workshop.site.measure_memory();
+        runtime.node_state.measure_memory();
         Ok(answer)
     }
 
@@ -84,25 +92,31 @@ impl Reduction<'_> {
     fn on_each_range<T: Send>(
         &self,
         delivery: &Delivery,
-        work: impl Fn(u32, &mut Feed, &Context) -> Result<T> + Sync,
+        work: impl Fn(u32, &mut PairReader, &Context) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        let workshop = self.workshop;
+        let runtime = self.runtime;
         let (prefixed, limits) =
-            (workshop.plan.shape.has_prefix(delivery.stage), delivery.limits(workshop));
+            (runtime.plan.shape.has_prefix(delivery.stage), delivery.limits(runtime));
         let reduce = |(place, keys): &(u32, KeyRange)| {
             let (cx, started) = (self.cx.fork(), Instant::now());
             let done = attempt::retry(&cx, || {
-                let mut feed =
-                    Feed::open(&delivery.pieces, keys.clone(), prefixed, limits, workshop, &cx)?;
-                let done = work(*place, &mut feed, &cx);
-                feed.conclude(done)
+                let mut pair_reader = PairReader::open(
+                    &delivery.pieces,
+                    keys.clone(),
+                    prefixed,
+                    limits,
+                    runtime,
+                    &cx,
+                )?;
+                let done = work(*place, &mut pair_reader, &cx);
+                pair_reader.conclude(done)
             });
             let usage = Usage {
                 reducing: started.elapsed(),
                 counters: cx.take_counters(),
                 ..Usage::default()
             };
-            workshop.site.usage().add(usage);
+            runtime.node_state.usage().add(usage);
             done.with_context(|| {
                 format!("the reducer of the keys from \"{}\" failed", abridged(&keys.from))
             })
@@ -110,35 +124,37 @@ impl Reduction<'_> {
         parallel::each(&delivery.ranges, reduce).into_iter().collect()
     }
 
-    fn chain(&self, stage: Stage, feed: &mut Feed, cx: &Context) -> Result<Parcel> {
-        let mut sorter = Sorter::new(self.workshop.site.budget.sorter);
-        let (mut out, mut groups) = (Collector::new(self.workshop, cx, &mut sorter), Vec::new());
-        while let Some(group) = feed.next_group()? {
+    fn chain(&self, stage: Stage, pair_reader: &mut PairReader, cx: &Context) -> Result<LocalRuns> {
+        let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter);
+        let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
+        while let Some(group) = pair_reader.next_group()? {
             out.begin_group(group);
-            let job = self.workshop.job();
-            panics::catch("chain", || job.chain(stage, &mut Pairs::new(feed), &mut out, cx))?;
+            let job = self.runtime.job();
+            panics::catch("chain", || {
+                job.chain(stage, &mut Pairs::new(pair_reader), &mut out, cx)
+            })?;
             groups.push(group..group + 1);
         }
         out.check()?;
         Ok(out.finish(&groups.into_iter().collect())?)
     }
 
-    fn has_part(&self, feed: &mut Feed) -> Result<bool> {
-        Ok(feed.next_group()?.is_some() || self.even_if_empty)
+    fn has_part(&self, pair_reader: &mut PairReader) -> Result<bool> {
+        Ok(pair_reader.next_group()?.is_some() || self.even_if_empty)
     }
 
     fn write_own_file(
         &self,
         place: u32,
-        feed: &mut Feed,
+        pair_reader: &mut PairReader,
         cx: &Context,
     ) -> Result<Option<SavedPart>> {
-        if !self.has_part(feed)? {
+        if !self.has_part(pair_reader)? {
             return Ok(None);
         }
         let (file, owner) =
-            self.workshop.folders.out.create(self.workshop.site.file_name(Own::Part))?;
-        let part = self.write_part(place, feed, &file, cx)?;
+            self.runtime.folders.out.create(self.runtime.node_state.file_name(Own::Part))?;
+        let part = self.write_part(place, pair_reader, &file, cx)?;
         file.sync()?;
         owner.keep();
         Ok(Some(part))
@@ -147,15 +163,15 @@ impl Reduction<'_> {
     fn write_part(
         &self,
         place: u32,
-        feed: &mut Feed,
+        pair_reader: &mut PairReader,
         file: &Appender,
         cx: &Context,
     ) -> Result<SavedPart> {
         let mut writer =
-            ContentWriter::new(file, self.workshop.site.budget.sorter.clamp(1 << 16, 1 << 20));
+            ContentWriter::new(file, self.runtime.node_state.budget.sorter.clamp(1 << 16, 1 << 20));
         let mut part = Part::new(&mut writer);
-        let job = self.workshop.job();
-        panics::catch("reduce", || job.reduce(&mut Pairs::new(feed), &mut part, cx))?;
+        let job = self.runtime.job();
+        panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
         let note = part.note;
         Ok(SavedPart { place, note, content: writer.finish()? })
     }

@@ -3,8 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
+use logstep_api::Context;
 use logstep_collective::view::{Epoch, Rank};
 use logstep_net::{BrokenLink, Mesh};
+use logstep_protocol::message::{
+    orders::{AssemblyOp, Step, WriteId},
+    report::{Answer, Damage},
+    splitters::Splitters,
+};
 use logstep_store::{
     ranges::RangeSet,
     run::{self, Resolution},
@@ -13,30 +19,20 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::{
     inbox,
+    local_runs::LocalRuns,
+    node_state::{NodeState, blocking},
     outbox::Outbox,
-    parcel::Parcel,
     reducer::{Delivery, Reduction},
-    site::{Site, blocking},
-    workshop::Workshop,
+    runtime::JobRuntime,
 };
-use crate::{
-    files,
-    job::Context,
-    output::chores,
-    parallel,
-    protocol::{
-        cuts::Cuts,
-        orders::{Chore, Phase, Step},
-        report::{Answer, Damage},
-    },
-};
+use crate::{output::assembly, parallel, state::files};
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
-pub type Order = (Step, RangeSet, Parcel);
+pub type Order = (Step, RangeSet, LocalRuns);
 
 /// Takes the steps of one epoch.
 pub struct Steps {
-    workshop: Arc<Workshop>,
+    runtime: Arc<JobRuntime>,
     epoch: Epoch,
     me: Rank,
     /// Of all calls into the job. They are cancelled when the epoch ends.
@@ -48,10 +44,10 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub fn new(workshop: Arc<Workshop>, epoch: Epoch, me: Rank) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, epoch: Epoch, me: Rank) -> Self {
         Self {
-            cx: workshop.context(),
-            workshop,
+            cx: runtime.context(),
+            runtime,
             epoch,
             me,
             outbox: None,
@@ -67,7 +63,7 @@ impl Steps {
         mut orders: UnboundedReceiver<Order>,
         answers: UnboundedSender<Answer>,
     ) -> Result<(), BrokenLink> {
-        let workshop = self.workshop.clone();
+        let runtime = self.runtime.clone();
         loop {
             let order = tokio::select! {
                 order = orders.recv() => order,
@@ -78,43 +74,46 @@ impl Steps {
                 Step::Survey { stage, keys, saved, .. } => {
                     let saved = saved
                         .into_iter()
-                        .flat_map(|(_, piece)| workshop.site.holdings.recall(piece));
+                        .flat_map(|(_, piece)| runtime.node_state.map_output.recall(piece));
                     self.delivery = None;
                     let pieces = saved.chain(unsaved.pieces).collect();
-                    let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &workshop));
+                    let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &runtime));
                     let groups = outbox.scope().groups.clone();
                     self.sketch(tasks, None).await.map(|answer| Answer { groups, ..answer })
                 }
                 Step::Sample(scope, resolution) => {
                     self.outbox
                         .iter_mut()
-                        .for_each(|outbox| outbox.narrow(scope.clone(), &workshop));
+                        .for_each(|outbox| outbox.narrow(scope.clone(), &runtime));
                     self.sketch(tasks, Some(resolution)).await
                 }
-                Step::Shuffle { cuts, bytes_per_pair, giants } => {
-                    self.shuffle(mesh, cuts, giants, bytes_per_pair).await?
+                Step::Shuffle { splitters, bytes_per_pair, giants } => {
+                    self.shuffle(mesh, splitters, giants, bytes_per_pair).await?
                 }
-                Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty).await,
-                Step::Assemble { phase, chores } => self.assemble(phase, chores).await,
+                Step::Reduce { write_id, even_if_empty } => {
+                    self.reduce(write_id, even_if_empty).await
+                }
+                Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
                 Step::Verify(damage) => Ok(self.verify(damage).await),
             };
-            let _ = answers.send(answer.unwrap_or_else(|error| failed(&workshop.site, [error])));
-            workshop.site.news.notify_one();
+            let _ =
+                answers.send(answer.unwrap_or_else(|error| failed(&runtime.node_state, [error])));
+            runtime.node_state.news.notify_one();
         }
     }
 
     async fn sketch(&mut self, tasks: RangeSet, resolution: Option<Resolution>) -> Result<Answer> {
-        let (mut outbox, workshop) =
-            (self.outbox.take().context(OUT_OF_ORDER)?, self.workshop.clone());
+        let (mut outbox, runtime) =
+            (self.outbox.take().context(OUT_OF_ORDER)?, self.runtime.clone());
         let sketched = blocking(move || {
-            let damage = outbox.load_indexes(&workshop);
+            let damage = outbox.load_indexes(&runtime);
             let answer = match damage.is_empty() {
-                true => outbox.sketch(resolution, &workshop).map(|sketch| Answer {
+                true => outbox.sketch(resolution, &runtime).map(|sketch| Answer {
                     sketch,
                     resolution,
                     ..Answer::using(tasks)
                 }),
-                false => Ok(failed(&workshop.site, damage.into_iter().map(Into::into))),
+                false => Ok(failed(&runtime.node_state, damage.into_iter().map(Into::into))),
             };
             (outbox, answer)
         });
@@ -127,11 +126,11 @@ impl Steps {
     async fn shuffle(
         &mut self,
         mesh: &mut Mesh,
-        cuts: Cuts,
+        splitters: Splitters,
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
     ) -> Result<Result<Answer>, BrokenLink> {
-        if cuts.first_from(Rank(mesh.topology().node_count() as u32)).is_some() {
+        if splitters.first_from(Rank(mesh.topology().node_count() as u32)).is_some() {
             return Ok(Err(anyhow::anyhow!("the leader gave keys to a node that does not exist")));
         }
         let Some(outbox) = self.outbox.take() else {
@@ -139,10 +138,10 @@ impl Steps {
         };
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
         let (me, scope) = (self.me, outbox.scope().clone());
-        let (workshop, ranges) = (self.workshop.clone(), cuts.ranges_of(me, &scope.keys));
-        let sent = blocking(move || outbox.send(&cuts, &giants, me, to_router, &workshop));
-        let workshop = self.workshop.clone();
-        let received = blocking(move || inbox::receive(from_router, &workshop));
+        let (runtime, ranges) = (self.runtime.clone(), splitters.ranges_of(me, &scope.keys));
+        let sent = blocking(move || outbox.send(&splitters, &giants, me, to_router, &runtime));
+        let runtime = self.runtime.clone();
+        let received = blocking(move || inbox::receive(from_router, &runtime));
         let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
 
         let sent = sent.await.map(|parked| self.parked = parked);
@@ -154,45 +153,49 @@ impl Steps {
         }))
     }
 
-    async fn reduce(&mut self, phase: Phase, even_if_empty: bool) -> Result<Answer> {
+    async fn reduce(&mut self, write_id: WriteId, even_if_empty: bool) -> Result<Answer> {
         let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
-        let (workshop, cx, epoch) = (self.workshop.clone(), self.cx.clone(), self.epoch);
+        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         blocking(move || {
-            Reduction { workshop: &workshop, cx: &cx, epoch, phase, even_if_empty }.run(delivery)
+            Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }.run(delivery)
         })
         .await
     }
 
-    async fn assemble(&mut self, phase: Phase, chores: Vec<(Rank, Chore)>) -> Result<Answer> {
-        let folders = self.workshop.folders.clone();
-        let staging = folders.out.child(&files::staging_name(self.epoch, phase));
-        let threads = self.workshop.site.budget.threads;
-        let run = move |(_, chore): &(_, Chore)| chores::run(chore.clone(), &folders, &staging);
+    async fn assemble(
+        &mut self,
+        write_id: WriteId,
+        assembly: Vec<(Rank, AssemblyOp)>,
+    ) -> Result<Answer> {
+        let folders = self.runtime.folders.clone();
+        let staging = folders.out.child(&files::staging_name(self.epoch, write_id));
+        let threads = self.runtime.node_state.budget.threads;
+        let run = move |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &folders, &staging);
         let (mut assembled, mut errors) = (Vec::new(), Vec::new());
-        for done in blocking(move || parallel::map_on(threads, &chores, run)).await {
+        for done in blocking(move || parallel::map_on(threads, &assembly, run)).await {
             match done {
                 Ok(content) => assembled.push(content),
                 Err(error) => errors.push(error.into()),
             }
         }
-        Ok(Answer { assembled, ..failed(&self.workshop.site, errors) })
+        Ok(Answer { assembled, ..failed(&self.runtime.node_state, errors) })
     }
 
     async fn verify(&mut self, reported: Vec<(Rank, Damage)>) -> Answer {
-        let site = self.workshop.site.clone();
+        let node_state = self.runtime.node_state.clone();
         blocking(move || {
             let look = |(_, damage): &(_, Damage)| {
-                let folder = run::Folder::new(&damage.folder, site.traffic.clone());
+                let folder = run::Folder::new(&damage.folder, node_state.traffic.clone());
                 folder.look_for(&damage.file, damage.flaw).map(|()| damage.file.clone())
             };
             let (mut sound, mut errors) = (Vec::new(), Vec::new());
             for found in parallel::map(&reported, look) {
                 match found {
-                    Ok(file) => sound.push((site.id.host, file)),
+                    Ok(file) => sound.push((node_state.id.host, file)),
                     Err(error) => errors.push(error.into()),
                 }
             }
-            Answer { sound, ..failed(&site, errors) }
+            Answer { sound, ..failed(&node_state, errors) }
         })
         .await
     }
@@ -208,7 +211,7 @@ const OUT_OF_ORDER: &str = "the leader's steps came out of order";
 
 /// The answer of a node that could not do as it was told. Damage is for the leader to repair, and
 /// anything else halts the job.
-pub fn failed(site: &Site, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
+pub fn failed(node_state: &NodeState, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
     let mut answer = Answer::using(RangeSet::default());
     for error in errors {
         match error.downcast_ref() {
@@ -216,9 +219,9 @@ pub fn failed(site: &Site, errors: impl IntoIterator<Item = anyhow::Error>) -> A
                 file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
                 folder: path.parent().unwrap_or(path).to_owned(),
                 flaw: *flaw,
-                seen_by: site.id.host,
+                seen_by: node_state.id.host,
             }),
-            _ => answer.failure = Some(site.describe(&error)),
+            _ => answer.failure = Some(node_state.describe(&error)),
         }
     }
     answer

@@ -13,13 +13,14 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use logstep_protocol::message::saved::Content;
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::is_local,
 };
 
-use super::chores;
-use crate::{parallel, protocol::saved::Content};
+use super::assembly;
+use crate::parallel;
 
 /// A file that has changed at each of so many looks counts as damaged.
 const LOOKS: usize = 4;
@@ -90,7 +91,7 @@ pub fn inspect(
         let verify = |content: &&Content| {
             let file = folder.open(&content.file)?;
             file.distrust_cache();
-            chores::verify(content, &file)
+            assembly::verify(content, &file)
         };
         parallel::map(&unread, verify).into_iter().collect::<Result<(), _>>()?;
         sound = dates;

@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+use logstep_protocol::message::{record::Sealed, saved::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::{is_local, refresh, sync_dir},
@@ -20,11 +21,11 @@ use logstep_store::{
 
 use super::inspection::inspect;
 use crate::{
-    files::{self, Folders},
-    history::History,
-    launch,
-    protocol::{record::Sealed, saved::Content},
-    report,
+    launch, report,
+    state::{
+        commit_log::CommitLog,
+        files::{self, Folders},
+    },
 };
 
 /// NFS clients may keep what they know of a folder for a minute.
@@ -46,13 +47,13 @@ pub enum Fate {
 /// `checked` is the date of the files that need not be read again.
 pub fn publish(
     state: &Path,
-    history: &History,
+    commit_log: &CommitLog,
     sealed: &Sealed,
     checked: Option<SystemTime>,
 ) -> Result<Fate> {
     let Sealed { staging, output, .. } = sealed;
     let folders = Folders::new(state, parent(staging), Arc::default());
-    if let Err(error) = put_in_place(state, history, sealed, checked) {
+    if let Err(error) = put_in_place(state, commit_log, sealed, checked) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
@@ -73,11 +74,11 @@ pub fn publish(
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
-pub fn finish_for_leader(state: &Path, history: &History, sealed: &Sealed) -> Result<Fate> {
+pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
     if is_in_place(sealed) && !state.join("runs").exists() {
         return Ok(Fate::Published);
     }
-    publish(state, history, sealed, None)
+    publish(state, commit_log, sealed, None)
 }
 
 /// Whether a seal is void. The emptied folder says so until the job is complete.
@@ -92,7 +93,7 @@ pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
 
 fn put_in_place(
     state: &Path,
-    history: &History,
+    commit_log: &CommitLog,
     sealed: &Sealed,
     checked: Option<SystemTime>,
 ) -> Result<()> {
@@ -103,7 +104,7 @@ fn put_in_place(
     fs::read_dir(staging).with_context(unreadable)?;
     // No second name may lead to the output's bytes after their last check.
     files::delete_all(&parts);
-    report::write(state, history, sealed);
+    report::write(state, commit_log, sealed);
     launch::check_output_is_free(output)?;
     let folder = Folder::new(staging, Arc::default());
     inspect(files, &folder, checked)?;

@@ -2,9 +2,8 @@
 
 use std::io::{self, Write};
 
+use logstep_protocol::message::saved::Content;
 use logstep_store::run::{Appender, Error, Extent};
-
-use crate::protocol::saved::Content;
 
 /// Extents this large go to the device while the next is made. Smaller ones are better gathered.
 const WRITEBACK_BYTES: usize = 1 << 20;

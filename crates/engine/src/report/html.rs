@@ -12,12 +12,13 @@ mod tests;
 mod time;
 mod timeline;
 
+use logstep_launcher::options::format_size;
+
 use self::markup::{count, duration, escape, facts, figure, section};
-use super::Report;
-use crate::options::format_size;
+use super::JobReport;
 
 /// The whole page.
-pub fn page(report: &Report) -> String {
+pub fn page(report: &JobReport) -> String {
     let mut sections = vec![
         headline(report),
         section("Timeline", &timeline::draw(report)),
@@ -45,7 +46,7 @@ pub fn page(report: &Report) -> String {
     )
 }
 
-fn headline(report: &Report) -> String {
+fn headline(report: &JobReport) -> String {
     let seconds = report.all_launches.wall_seconds;
     let rate = format_size((report.input_bytes as f64 / seconds.max(1e-3)) as u64);
     let tiles = [
@@ -59,7 +60,7 @@ fn headline(report: &Report) -> String {
     format!("<header><h1>logstep report</h1><div class=tiles>{tiles}</div></header>")
 }
 
-fn memory(report: &Report) -> String {
+fn memory(report: &JobReport) -> String {
     let totals = &report.all_launches;
     let advice = match totals.spilled_bytes {
         0 => "Everything fitted in memory.",
@@ -74,7 +75,7 @@ fn memory(report: &Report) -> String {
     format!("{}<p>{advice}</p>", facts(rows))
 }
 
-fn storage(report: &Report) -> String {
+fn storage(report: &JobReport) -> String {
     let totals = &report.all_launches;
     let least = report.input_bytes + report.shared_bytes + report.output_bytes;
     let moved = totals.storage_read_bytes + totals.storage_written_bytes;
@@ -88,7 +89,7 @@ fn storage(report: &Report) -> String {
     format!("{}<p>Storage moved {times} times the least that it could have.</p>", facts(rows))
 }
 
-fn settings(report: &Report) -> String {
+fn settings(report: &JobReport) -> String {
     let version = ("logstep", report.version.to_owned());
     let settings = report.settings.iter().map(|setting| (&*setting.name, setting.value.clone()));
     let counters = report.all_launches.counters.iter().map(|(name, &sum)| (&**name, count(sum)));

@@ -1,13 +1,13 @@
 //! The job's first table as MultiQC custom content, which `multiqc STATE_DIR` finds by its name.
 
+use logstep_api::Table;
 use serde_json::{Map, Value, json};
 
-use super::Report;
-use crate::job::Table;
+use super::JobReport;
 
 pub const NAME: &str = "logstep_mqc.json";
 
-pub fn content(report: &Report) -> Value {
+pub fn content(report: &JobReport) -> Value {
     let totals = totals(report);
     let table = report.tables.first().unwrap_or(&totals);
     let row = |(name, values): &(String, Vec<f64>)| {
@@ -29,7 +29,7 @@ pub fn content(report: &Report) -> Value {
 }
 
 /// What there is to say of a job that has no table.
-fn totals(report: &Report) -> Table {
+fn totals(report: &JobReport) -> Table {
     let figures = [
         ("Seconds", report.all_launches.wall_seconds),
         ("Nodes", report.nodes as f64),

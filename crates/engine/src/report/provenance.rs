@@ -2,10 +2,10 @@
 
 use std::env;
 
+use logstep_api::Setting;
 use serde::Serialize;
 
-use super::Report;
-use crate::job::Setting;
+use super::JobReport;
 
 pub const NAME: &str = "provenance.json";
 
@@ -26,7 +26,7 @@ struct Source<'a> {
 }
 
 impl<'a> Provenance<'a> {
-    pub fn of(report: &'a Report) -> Self {
+    pub fn of(report: &'a JobReport) -> Self {
         let inputs = report.inputs.iter().map(|input| Source {
             name: &input.name,
             version: &input.version,

@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-
-use crate::job::{Emit, Pair, PairSource, chained_sequence};
+use logstep_api::{Emit, Pair, PairSource, chained_sequence};
 
 /// Pairs as they were emitted, until sorted.
 #[derive(Default)]

@@ -12,13 +12,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_protocol::message::record::SharedFile;
 use rustix::{
     fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create},
     io::Errno,
 };
 
 use super::huge_pages;
-use crate::protocol::record::SharedFile;
 
 /// An empty copy of the right size.
 pub(super) fn create(file: &SharedFile) -> Result<File> {

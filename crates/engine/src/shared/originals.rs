@@ -4,9 +4,8 @@ use std::{fs::File, io, num::NonZero, ops::Range, os::unix::fs::FileExt};
 
 use anyhow::{Context, Result};
 use logstep_net::allgather::Storage;
+use logstep_protocol::message::record::SharedFile;
 use rustix::fs::{Advice, fadvise};
-
-use crate::protocol::record::SharedFile;
 
 /// Opens a file only when some of it falls to this host, which for most hosts is never.
 pub(super) struct Originals {

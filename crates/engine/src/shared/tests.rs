@@ -1,11 +1,11 @@
 use std::{io::Write, net::Ipv4Addr, process::Command};
 
+use logstep_api::FileStamp;
 use logstep_collective::view::{Epoch, Host};
 use logstep_net::Secret;
 use tempfile::TempDir;
 
 use super::*;
-use crate::job::FileStamp;
 
 fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
     let path = dir.path().join(name);
@@ -16,9 +16,9 @@ fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
 fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles> {
     let launch = Launch { id: 1, unix_ms: 0, reducer: 0, settings: Vec::new(), tasks: 0, shared };
     let bind =
-        |me| Switchboard::bind((Ipv4Addr::LOCALHOST, 0).into(), me, Secret::new([1; 32])).unwrap();
+        |me| Endpoint::bind((Ipv4Addr::LOCALHOST, 0).into(), me, Secret::new([1; 32])).unwrap();
     let boards: Vec<_> = (0..hosts).map(|me| (HostId(me), bind(me))).collect();
-    let host = |(id, board): &(HostId, Switchboard)| {
+    let host = |(id, board): &(HostId, Endpoint)| {
         let address = (Ipv4Addr::LOCALHOST, board.port()).into();
         Host { id: *id, address, threads: 1, memory_bytes: 0, nodes: Vec::new() }
     };

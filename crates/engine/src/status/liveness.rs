@@ -1,7 +1,7 @@
 //! Whether anything is still at work on a job whose log does not say that it has ended.
 //!
 //! A host that answers settles it. A refused connection may be a firewall's, and a loopback address
-//! may be another machine's, so then the pulse must stand still too.
+//! may be another machine's, so then the heartbeat must stand still too.
 
 use std::{
     io::ErrorKind,
@@ -12,20 +12,18 @@ use std::{
 };
 
 use logstep_collective::view::{Epoch, Host, View};
-use logstep_net::{Channel, Label, LinkError, Switchboard};
+use logstep_net::{Channel, Endpoint, Label, LinkError};
+use logstep_protocol::message::{heartbeat::Heartbeat, local::Ending, waiting::Waiting};
 use tokio::{task::JoinSet, time::timeout};
 
-use super::History;
-use crate::{
-    host::{secret, unix_ms},
-    protocol::{local::Ending, pulse::Pulse, waiting::Waiting},
-};
+use super::LogTail;
+use crate::host::{secret, unix_ms};
 
-/// If so many of the most senior hosts are gone, the pulse will tell about the rest.
+/// If so many of the most senior hosts are gone, the heartbeat will tell about the rest.
 const HOSTS_TRIED: usize = 16;
 const KNOCK_LIMIT: Duration = Duration::from_secs(1);
 /// A sign of life that has not been renewed for this long has stopped.
-const STILL: Duration = Pulse::PERIOD.saturating_mul(2);
+const STILL: Duration = Heartbeat::PERIOD.saturating_mul(2);
 
 pub(super) enum Life {
     /// The latest epoch goes on, with this to say if its leader is silent.
@@ -46,16 +44,18 @@ enum Knock {
     Answered,
 }
 
-pub(super) fn find(state: &Path, history: &History) -> Life {
+pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     let open = history.opening.as_ref().filter(|_| match &history.sealed {
         Some(sealed) => sealed.staging.exists(),
         None => !matches!(history.ending, Some(Ending::Halted(_))),
     });
     let answer = open.map_or(Knock::Refused, |opening| knock(state, &opening.view));
     let last_sign = open.map_or(0, |opening| opening.unix_ms);
-    let last_sign = history.pulse.as_ref().map_or(last_sign, |pulse| pulse.unix_ms.max(last_sign));
+    let last_sign =
+        history.heartbeat.as_ref().map_or(last_sign, |heartbeat| heartbeat.unix_ms.max(last_sign));
     // The others may take this long to replace a leader that has fallen silent.
-    let grace = history.pulse.as_ref().map_or(Duration::ZERO, |pulse| 2 * pulse.suspect_after);
+    let grace =
+        history.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| 2 * heartbeat.suspect_after);
     let quiet = age(last_sign);
     if answer == Knock::Answered || answer == Knock::Unanswered && quiet < grace + 2 * STILL {
         let silence = || format!("its leader or the file system, silent for {} s", quiet.as_secs());
@@ -72,7 +72,7 @@ pub(super) fn find(state: &Path, history: &History) -> Life {
     let began = Instant::now();
     while began.elapsed() < watch {
         thread::sleep(Duration::from_millis(50));
-        if Pulse::read(state).ok().flatten().is_some_and(|new| Some(new) != history.pulse) {
+        if Heartbeat::read(state).ok().flatten().is_some_and(|new| Some(new) != history.heartbeat) {
             return Life::Working { silence: None };
         }
         let is_renewed = |new: &Waiting| note.as_ref().is_some_and(|old| old != new);
@@ -87,10 +87,10 @@ pub(super) fn find(state: &Path, history: &History) -> Life {
 fn knock(state: &Path, view: &View) -> Knock {
     let knock_on_all = async {
         let (me, address) = (fastrand::u64(..), (Ipv4Addr::LOCALHOST, 0).into());
-        let switchboard = Switchboard::bind(address, me, secret::find(state).ok()??).ok()?;
+        let endpoint = Endpoint::bind(address, me, secret::find(state).ok()??).ok()?;
         let hosts = view.hosts.iter().take(HOSTS_TRIED);
         let mut knocks: JoinSet<_> =
-            hosts.map(|host| knock_on(host.clone(), switchboard.clone(), me)).collect();
+            hosts.map(|host| knock_on(host.clone(), endpoint.clone(), me)).collect();
         let mut best = Knock::Refused;
         while best != Knock::Answered
             && let Some(Ok(answer)) = knocks.join_next().await
@@ -103,9 +103,9 @@ fn knock(state: &Path, view: &View) -> Knock {
     runtime.ok().and_then(|runtime| runtime.block_on(knock_on_all)).unwrap_or(Knock::Unanswered)
 }
 
-async fn knock_on(host: Host, switchboard: Switchboard, me: u64) -> Knock {
+async fn knock_on(host: Host, endpoint: Endpoint, me: u64) -> Knock {
     let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: me };
-    let dial = switchboard.dial(host.address, Some(host.id.0), label, KNOCK_LIMIT);
+    let dial = endpoint.dial(host.address, Some(host.id.0), label, KNOCK_LIMIT);
     match timeout(KNOCK_LIMIT, dial).await {
         Ok(Ok(_)) => Knock::Answered,
         Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Knock::Refused,

@@ -1,18 +1,16 @@
 use std::{net::Ipv4Addr, time::Duration};
 
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
-use logstep_net::Switchboard;
+use logstep_net::Endpoint;
+use logstep_protocol::message::{
+    record::{Launch, SavedPhase},
+    saved::Change,
+    usage::Usage,
+};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{
-    host::secret,
-    protocol::{
-        record::{Launch, SavedPhase},
-        saved::Change,
-        usage::Usage,
-    },
-};
+use crate::host::secret;
 
 /// A state folder with a secret and these records.
 fn state(records: &[Record]) -> TempDir {
@@ -38,7 +36,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
         memory_bytes: 0,
         nodes: vec![Node { serial: 0, port: 0 }, Node { serial: 1, port: 0 }],
     };
-    Record::Epoch(Opening {
+    Record::Epoch(EpochRecord {
         view: View::new(Epoch(epoch), vec![host]),
         launch: Launch {
             id: 9,
@@ -75,9 +73,9 @@ fn a_folder_with_no_record_is_a_stopped_job_and_no_folder_is_an_error() {
 }
 
 #[test]
-fn saved_work_comes_from_the_log_whatever_the_pulse_says() {
+fn saved_work_comes_from_the_log_whatever_the_heartbeat_says() {
     let dir = state(&[epoch(1, 1), phase(1, 10), phase(2, 30), epoch(2, 1), epoch(3, 1)]);
-    let pulse = Pulse {
+    let heartbeat = Heartbeat {
         beat: 1,
         launch: 9,
         epoch: Epoch(1),
@@ -88,7 +86,7 @@ fn saved_work_comes_from_the_log_whatever_the_pulse_says() {
         suspect_after: Duration::from_secs(10),
         unix_ms: 0,
     };
-    pulse.write(dir.path()).unwrap();
+    heartbeat.write(dir.path()).unwrap();
     let status = read(dir.path()).unwrap();
     assert_eq!((status.epoch, status.saved_phases, status.saved_tasks), (3, 2, 30));
     assert_eq!((status.total_tasks, status.lost_hosts.as_str()), (100, "h[2-3]"));
@@ -98,15 +96,15 @@ fn saved_work_comes_from_the_log_whatever_the_pulse_says() {
 async fn a_job_runs_for_as_long_as_one_of_its_hosts_answers() {
     let dir = state(&[]);
     let secret = secret::obtain(dir.path()).unwrap();
-    let switchboard = Switchboard::bind((Ipv4Addr::LOCALHOST, 0).into(), 1, secret).unwrap();
-    append(&dir, &[epoch(1, switchboard.port())]);
+    let endpoint = Endpoint::bind((Ipv4Addr::LOCALHOST, 0).into(), 1, secret).unwrap();
+    append(&dir, &[epoch(1, endpoint.port())]);
     let look = async || {
         let dir = dir.path().to_owned();
         let status = tokio::task::spawn_blocking(move || read(&dir)).await.unwrap().unwrap();
         (status.state, status.live_nodes)
     };
     assert_eq!(look().await, (State::Running, 2));
-    drop(switchboard);
+    drop(endpoint);
     assert_eq!(look().await, (State::Stopped, 0));
 }
 

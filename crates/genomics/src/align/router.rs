@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use logstep_align::{Alignments, Genome};
-use logstep_engine::job::{Context, Emit};
+use logstep_api::{Context, Emit};
 
 use crate::{
     Caller,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use logstep_engine::job::{Input, Layout, Plan};
+use logstep_api::{Input, Layout, Plan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, tasks::Tasks};

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
-use logstep_engine::job::TaskId;
+use logstep_api::TaskId;
 use serde::Deserialize;
 
 use crate::sheet::{Lane, Sheet};
@@ -59,7 +59,7 @@ impl<'a> Tasks<'a> {
 
 #[cfg(test)]
 mod tests {
-    use logstep_engine::job::FileStamp;
+    use logstep_api::FileStamp;
 
     use super::*;
 

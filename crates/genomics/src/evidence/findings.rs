@@ -1,7 +1,7 @@
 //! What a caller found in one sample's region, and its cutting into windows.
 
 use anyhow::Result;
-use logstep_engine::job::Emit;
+use logstep_api::Emit;
 
 use super::{Evidence, Site, Stray};
 use crate::{

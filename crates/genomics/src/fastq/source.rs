@@ -4,7 +4,7 @@ use std::{fs::File, io::Read, num::NonZero, path::Path};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use flate2::{Decompress, FlushDecompress, Status};
-use logstep_engine::job::{Context, FileStamp};
+use logstep_api::{Context, FileStamp};
 use rustix::fs::{Advice, fadvise};
 
 use super::buffer::Buffer;

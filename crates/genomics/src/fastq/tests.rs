@@ -1,7 +1,7 @@
 use std::{fs, io::Write};
 
 use flate2::{Compression, write::GzEncoder};
-use logstep_engine::job::Node;
+use logstep_api::NodeContext;
 use tempfile::TempDir;
 
 use super::*;
@@ -16,7 +16,7 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
         (name.clone(), FileStamp::of(&folder.path().join(name)).unwrap())
     };
     let files: Vec<_> = contents.iter().enumerate().map(write).collect();
-    let node = Node::new([], PathBuf::new(), 1, 32 << 20);
+    let node = NodeContext::new([], PathBuf::new(), 1, 32 << 20);
     let cx = Context::new(node.clone());
     let mut reader = Reader::open(folder.path(), &files, &cx)?;
     let (mut batch, mut lines) = (Batch::default(), Vec::new());

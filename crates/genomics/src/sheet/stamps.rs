@@ -7,7 +7,7 @@
 use std::{collections::HashMap, ffi::OsStr, fs, path::Path};
 
 use anyhow::{Context, Result};
-use logstep_engine::job::FileStamp;
+use logstep_api::FileStamp;
 
 use super::{Place, in_parallel};
 

@@ -3,7 +3,7 @@
 use std::{fmt::Write as _, fs, io::Read, ops::Range, path::PathBuf, sync::Arc};
 
 use clap::Parser;
-use logstep_engine::{Assignment, ClusterOptions, serial};
+use logstep_engine::{ClusterOptions, JobSpec, serial};
 use logstep_genomics::{Caller, Campaign, Options, index};
 use tempfile::TempDir;
 
@@ -107,7 +107,7 @@ impl Cohort {
         let _ = fs::remove_dir_all(self.path("out"));
         let words = format!("test --serial --caller {caller} {options}");
         let command = Command::parse_from(words.split_whitespace());
-        serial::run(&Assignment {
+        serial::run(&JobSpec {
             job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, command.campaign)),
             output: self.path("out"),
             state: self.path("out.state"),

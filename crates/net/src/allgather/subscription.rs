@@ -57,8 +57,8 @@ async fn subscribe(
     requests: &mut mpsc::UnboundedReceiver<Request>,
     context: &Context,
 ) -> Result<(), LinkError> {
-    let Context { switchboard, label, patience, .. } = context;
-    let mut link = switchboard.dial(address, Some(host.0), *label, *patience).await?;
+    let Context { endpoint, label, patience, .. } = context;
+    let mut link = endpoint.dial(address, Some(host.0), *label, *patience).await?;
     // These were meant for the last link.
     while requests.try_recv().is_ok() {}
     context.tell(Event::Supplier { host, open: true });

@@ -62,7 +62,7 @@ async fn serve(
     context: &Context,
 ) -> Result<(), LinkError> {
     let host = HostId(link.peer());
-    // Moves the socket to this runtime, so that the switchboard's is not woken for every packet.
+    // Moves the socket to this runtime, so that the endpoint's is not woken for every packet.
     let mut stream = TcpStream::from_std(link.stream.into_std()?)?;
     // Chunks wait here rather than in the kernel, where a notice could not pass them.
     SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK_BYTES as u32)?;

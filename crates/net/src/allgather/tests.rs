@@ -49,26 +49,22 @@ impl Storage for Originals {
 
 struct Cluster {
     originals: Originals,
-    switchboards: Vec<Switchboard>,
+    endpoints: Vec<Endpoint>,
     views: watch::Sender<Arc<View>>,
 }
 
 impl Cluster {
     fn new(hosts: u64, sizes: &[usize]) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
-        let bind = |me| Switchboard::bind(address, me, Secret::new([7; 32])).unwrap();
+        let bind = |me| Endpoint::bind(address, me, Secret::new([7; 32])).unwrap();
         let views = watch::Sender::new(Arc::new(View::new(Epoch(0), Vec::new())));
-        Self {
-            originals: Originals::new(sizes),
-            switchboards: (0..hosts).map(bind).collect(),
-            views,
-        }
+        Self { originals: Originals::new(sizes), endpoints: (0..hosts).map(bind).collect(), views }
     }
 
     fn open_epoch(&self, members: impl IntoIterator<Item = usize>) {
         let host = |index: usize| Host {
             id: HostId(index as u64),
-            address: (Ipv4Addr::LOCALHOST, self.switchboards[index].port()).into(),
+            address: (Ipv4Addr::LOCALHOST, self.endpoints[index].port()).into(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),
@@ -86,7 +82,7 @@ impl Cluster {
         };
         let replica = Arc::new(Replica::new(self.originals.0.iter().map(file).collect()).unwrap());
         let peers = Peers {
-            switchboard: self.switchboards[index].clone(),
+            endpoint: self.endpoints[index].clone(),
             me: HostId(index as u64),
             launch: 1,
             views: self.views.subscribe(),

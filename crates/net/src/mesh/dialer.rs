@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 use logstep_collective::view::{Epoch, NodeId, Rank, View};
 use tokio::task::JoinSet;
 
-use crate::{BrokenLink, Channel, Label, Link, Switchboard, identity};
+use crate::{BrokenLink, Channel, Endpoint, Label, Link, identity};
 
 /// More at once would only lengthen the queues of switches and listeners.
 const CONCURRENT_DIALS: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Dialer {
-    switchboard: Switchboard,
+    endpoint: Endpoint,
     epoch: Epoch,
     me: Rank,
     patience: Duration,
@@ -24,7 +24,7 @@ pub(super) struct Dialer {
 
 impl Dialer {
     pub fn new(
-        switchboard: Switchboard,
+        endpoint: Endpoint,
         view: &View,
         me: Rank,
         neighbours: &[Rank],
@@ -38,7 +38,7 @@ impl Dialer {
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
         let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());
         let to_answer = to_answer.into_iter().map(|peer| peer.0.into()).collect();
-        Self { switchboard, epoch, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
+        Self { endpoint, epoch, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
     }
 
     /// The next link to open, until all are. Cancelling loses nothing.
@@ -54,7 +54,7 @@ impl Dialer {
         };
         tokio::select! {
             Some(Ok(dialled)) = self.dialling.join_next() => dialled.map(Some),
-            (label, link) = self.switchboard.accept_if(awaited), if !self.to_answer.is_empty() => {
+            (label, link) = self.endpoint.accept_if(awaited), if !self.to_answer.is_empty() => {
                 self.to_answer.remove(&label.from);
                 Ok(Some((Rank(label.from as u32), link)))
             }
@@ -65,9 +65,9 @@ impl Dialer {
     fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
         let from = self.me.0.into();
         let label = Label { epoch: self.epoch, channel: Channel::Shuffle, from };
-        let (switchboard, patience) = (self.switchboard.clone(), self.patience);
+        let (endpoint, patience) = (self.endpoint.clone(), self.patience);
         self.dialling.spawn(async move {
-            let dialled = switchboard.dial(address, Some(identity(id)), label, patience).await;
+            let dialled = endpoint.dial(address, Some(identity(id)), label, patience).await;
             dialled.map(|link| (peer, link)).map_err(|error| BrokenLink { peer, error })
         });
     }

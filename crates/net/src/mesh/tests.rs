@@ -5,22 +5,22 @@ use super::*;
 use crate::{Secret, identity};
 
 fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -> Vec<Mesh> {
-    let mut switchboards = Vec::new();
+    let mut endpoints = Vec::new();
     let hosts = (1..).zip(hosts).map(|(number, &nodes)| {
         let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 0).into());
         let nodes = (0..nodes).map(|serial| {
             let me = identity(NodeId { host: id, serial });
-            switchboards.push(Switchboard::bind(address, me, Secret::new([1; 32])).unwrap());
-            Node { serial, port: switchboards.last().unwrap().port() }
+            endpoints.push(Endpoint::bind(address, me, Secret::new([1; 32])).unwrap());
+            Node { serial, port: endpoints.last().unwrap().port() }
         });
         Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }
     });
     let view = View::new(Epoch(1), hosts.collect());
-    let mesh = |(me, switchboard)| {
+    let mesh = |(me, endpoint)| {
         let radix = radix.parse().unwrap();
-        Mesh::new(switchboard, &view, Rank(me), radix, buffer_bytes, patience).unwrap()
+        Mesh::new(endpoint, &view, Rank(me), radix, buffer_bytes, patience).unwrap()
     };
-    (0..).zip(switchboards).map(mesh).collect()
+    (0..).zip(endpoints).map(mesh).collect()
 }
 
 fn block(origin: u32, destination: u32, number: usize, bytes: usize) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_collective::topology::Radix;
-use logstep_engine::protocol::record::Record;
+use logstep_protocol::message::record::Record;
 
 use crate::{
     Command, Fault, Job, Nodes, Setup, World,
@@ -81,8 +81,8 @@ fn figures(world: &World<Nodes>) -> Vec<(String, u64)> {
     let by_node: [(_, Figure); _] = [
         ("Control bytes a tick", |t| t.control_bytes / t.ticks.max(1)),
         ("Control memory without cuts", |t| t.control_memory as u64),
-        ("Cuts of the first stage", |t| t.cuts[0] as u64),
-        ("Cuts of the last stage", |t| t.cuts[1] as u64),
+        ("Cuts of the first stage", |t| t.splitters[0] as u64),
+        ("Cuts of the last stage", |t| t.splitters[1] as u64),
     ];
     let by_node = by_node.into_iter().flat_map(|(what, of)| {
         spread(nodes, of).map(|(whose, figure)| (format!("{what}, {whose}"), figure))

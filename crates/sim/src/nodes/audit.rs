@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use logstep_collective::view::Epoch;
-use logstep_engine::{
+use logstep_protocol::{
     ledger::Ledger,
-    protocol::{
+    message::{
         progress::Progress,
         record::{Halt, Record, Sealed},
         saved::Change,
@@ -65,7 +65,7 @@ impl Auditor {
                 .with_context(|| format!("it names {file}, which is not durable"))
         };
         let mut found = HashSet::new();
-        for piece in job.shape.stages().flat_map(|stage| &self.ledger.deposit(stage).pieces) {
+        for piece in job.shape.stages().flat_map(|stage| &self.ledger.saved_runs(stage).pieces) {
             let pairs = durable(&piece.run.file, piece.run.index)?.iter();
             let counted = pairs.filter(|pair| piece.units.contains(pair.unit));
             found.extend(counted.map(|pair| (pair.task, pair.index)));

@@ -1,14 +1,14 @@
-//! The lowest rank's extra duty: running the production director, and doing what it asks.
+//! The lowest rank's extra duty: running the production coordinator, and doing what it asks.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use logstep_engine::{
-    director::{CONGESTED, Crew, Director, Effect, Outcome},
-    files,
+use logstep_engine::state::files;
+use logstep_protocol::{
+    coordinator::{CONGESTED, Coordinator, Effect, Members, Outcome},
     ledger::Ledger,
-    protocol::{
+    message::{
         local::{Ending, ToHost},
-        orders::{Chore, Orders},
+        orders::{AssemblyOp, Orders},
         record::{Record, SavedPhase, Sealed},
         report::Report,
         saved::SavedPart,
@@ -20,7 +20,7 @@ use super::{Actor, Plant};
 use crate::storage::Mount;
 
 pub(super) struct Leader {
-    director: Director,
+    coordinator: Coordinator,
     started: Duration,
     log_len: u64,
     is_waiting: bool,
@@ -30,7 +30,7 @@ pub(super) struct Leader {
 
 /// What a leader heard and said.
 pub struct Tick {
-    /// By the director's clock.
+    /// By the coordinator's clock.
     pub now: Duration,
     /// Whether an effect was under way.
     pub is_waiting: bool,
@@ -41,7 +41,7 @@ pub struct Tick {
 }
 
 impl Leader {
-    /// Whether storage is at work on something that the director needs.
+    /// Whether storage is at work on something that the coordinator needs.
     pub fn is_waiting(&self) -> bool {
         self.is_waiting
     }
@@ -65,9 +65,9 @@ impl Actor<'_> {
         };
         self.spawn_in_epoch(reading, move |node, ledger| {
             node.sweep(ledger.files().into_iter().cloned().collect());
-            let crew = Crew::of(&node.member().wires.opening.view);
+            let members = Members::of(&node.member().wires.opening.view);
             node.member().leader = Some(Box::new(Leader {
-                director: Director::new(crew, ledger, node.world.nodes.save_every)
+                coordinator: Coordinator::new(members, ledger, node.world.nodes.save_every)
                     .reading(node.world.nodes.job.task_bytes),
                 started: node.world.now(),
                 log_len: records + 1,
@@ -85,14 +85,14 @@ impl Actor<'_> {
         let now = time - self.leader().started;
         if self.world.nodes.job.task_bytes > 0 {
             let delay = self.world.up_to(2 * CONGESTED);
-            self.leader().director.handle_storage_delay(delay, now);
+            self.leader().coordinator.handle_storage_delay(delay, now);
         }
-        let Leader { director, log_len, told_host, .. } = self.leader();
-        director.handle_report(report, now);
-        let (orders, effect) = (director.poll_orders(now), director.poll_effect());
-        let (log_len, busy) = (*log_len, director.is_busy());
+        let Leader { coordinator, log_len, told_host, .. } = self.leader();
+        coordinator.handle_report(report, now);
+        let (orders, effect) = (coordinator.poll_orders(now), coordinator.poll_effect());
+        let (log_len, busy) = (*log_len, coordinator.is_busy());
         if told_host.replace((log_len, busy)) != Some((log_len, busy)) {
-            let progress = director.progress();
+            let progress = coordinator.progress();
             self.world.see_announced(&progress);
             self.tell_host(ToHost::Progress { progress, log_len, busy });
         }
@@ -103,7 +103,7 @@ impl Actor<'_> {
         if let Some((transcript, report)) = nodes.transcript.as_mut().zip(heard) {
             transcript.push(Tick { now, is_waiting, report, orders: orders.clone() });
         }
-        self.world.see_dealt(epoch, &orders.deal.now.plus(&orders.deal.ahead), log_len);
+        self.world.see_dealt(epoch, &orders.assignment.now.plus(&orders.assignment.ahead), log_len);
         for command in &orders.commands {
             self.world.trace(format_args!("epoch {epoch} orders {command:?}"));
         }
@@ -132,15 +132,15 @@ impl Actor<'_> {
                 let phase = SavedPhase { change, usage, progress, unix_ms };
                 self.append(Record::Phase(phase), superseded);
             }
-            Effect::Stage { phase, parts } => {
-                leader.staging = files::staging_name(epoch, phase);
-                let link = |(at, part): (usize, SavedPart)| Chore::Link {
+            Effect::PrepareOutput { write_id, parts } => {
+                leader.staging = files::staging_name(epoch, write_id);
+                let link = |(at, part): (usize, SavedPart)| AssemblyOp::Link {
                     part: part.content,
                     name: format!("part-{at:09}"),
                     date: std::time::UNIX_EPOCH,
                 };
-                let chores = parts.into_iter().enumerate().map(link).collect();
-                let staging = self.slowly(async { Outcome::Staged(chores) });
+                let assembly = parts.into_iter().enumerate().map(link).collect();
+                let staging = self.slowly(async { Outcome::Staged(assembly) });
                 self.spawn_in_epoch(staging, |node, outcome| node.conclude(outcome));
             }
             Effect::Seal { files, progress } => {
@@ -188,7 +188,7 @@ impl Actor<'_> {
     }
 
     fn conclude(&mut self, outcome: Outcome) {
-        self.leader().director.handle_outcome(outcome);
+        self.leader().coordinator.handle_outcome(outcome);
         self.leader().is_waiting = false;
     }
 

@@ -2,31 +2,31 @@
 
 use std::time::Duration;
 
-use logstep_engine::{director::desk::Batch, files::Own};
+use logstep_protocol::{coordinator::task_queue::Batch, file_names::Own};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
 
-use super::{Actor, holdings};
+use super::{Actor, map_output};
 use crate::job::mix;
 
 impl Actor<'_> {
-    /// Cancels and starts batches, to match the desk.
+    /// Cancels and starts batches, to match the task queue.
     pub fn employ_workers(&mut self) {
         let (now, threads) = (self.world.now(), usize::from(self.world.setup.threads));
         for id in self.node().batches.clone() {
             // A job may look for its cancellation seldom, or never.
-            if self.node().desk.is_revoked(id) && self.world.rng.u8(..4) == 0 {
+            if self.node().task_queue.is_revoked(id) && self.world.rng.u8(..4) == 0 {
                 self.after(Duration::ZERO, move |node| node.end_batch(id, RangeSet::default()));
             }
         }
         while self.node().batches.len() < threads
-            && let Some(batch) = self.node().desk.poll_batch(now)
+            && let Some(batch) = self.node().task_queue.poll_batch(now)
         {
             self.start_batch(batch);
         }
     }
 
     pub fn delete_unused_spills(&mut self) {
-        let unused = self.node().holdings.take_unused();
+        let unused = self.node().map_output.take_unused();
         self.delete(unused);
     }
 
@@ -58,8 +58,8 @@ impl Actor<'_> {
         let pairs = done.iter().flat_map(|task| nodes.job.map(task, nodes.attempts)).collect();
         let node = self.node();
         node.batches.retain(|&running| running != id);
-        let kept = node.desk.handle_batch_end(id, &done, now);
-        node.holdings.add(pairs, kept);
+        let kept = node.task_queue.handle_batch_end(id, &done, now);
+        node.map_output.add(pairs, kept);
         self.make_room();
         self.employ_workers();
         self.tick();
@@ -67,27 +67,27 @@ impl Actor<'_> {
 
     /// Spills the accepted tasks, if memory is full.
     fn make_room(&mut self) {
-        let (limit, node) = (self.budget().holdings as u64, self.node());
-        if node.holdings.bytes() <= limit || node.holdings.is_spilling {
+        let (limit, node) = (self.budget().map_output as u64, self.node());
+        if node.map_output.bytes() <= limit || node.map_output.is_spilling {
             return;
         }
-        let mut victims = node.holdings.select(node.desk.held());
+        let mut victims = node.map_output.select(node.task_queue.held());
         victims.retain(|piece| piece.memory().is_some());
         if victims.is_empty() {
             return;
         }
-        node.holdings.is_spilling = true;
+        node.map_output.is_spilling = true;
         self.world.nodes.mark("spills");
         let (name, mount) = (self.file_name(Own::Spill), self.mount());
         let spill = async move {
-            let pairs = holdings::merge(&victims, &KeyRange::ALL, &mount).await?;
-            holdings::write(&name, pairs, &mount).await.map(|run| (victims, run))
+            let pairs = map_output::merge(&victims, &KeyRange::ALL, &mount).await?;
+            map_output::write(&name, pairs, &mount).await.map(|run| (victims, run))
         };
         self.spawn(spill, |node, spilled| {
             let node = node.node();
-            node.holdings.is_spilling = false;
+            node.map_output.is_spilling = false;
             match spilled {
-                Ok((victims, run)) => node.holdings.replace(&victims, run),
+                Ok((victims, run)) => node.map_output.replace(&victims, run),
                 Err(trouble) => node.failure = Some(format!("{trouble:?}")),
             }
         });

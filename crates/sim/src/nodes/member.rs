@@ -2,23 +2,23 @@
 
 use std::{collections::BTreeMap, mem, rc::Rc, time::Duration};
 
+use logstep_api::Stage;
 use logstep_collective::{router::Router, tree::Place, view::Rank};
-use logstep_engine::{
+use logstep_engine::state::files;
+use logstep_protocol::{
+    aggregator::Aggregator,
     budget::Budget,
-    files,
-    job::Stage,
-    protocol::{
-        junction::Junction,
-        orders::{Command, Orders, Phase},
+    message::{
+        orders::{Command, Orders, WriteId},
         report::{Answer, Report},
     },
 };
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    Actor, Node, Plant, holdings,
+    Actor, Node, Plant,
     leader::Leader,
-    size,
+    map_output, size,
     steps::{self, Wave},
     wires::{Message, Wires},
 };
@@ -39,7 +39,7 @@ pub(super) struct Member {
     save: Awaited,
     place: Place,
     reports: BTreeMap<Rank, Report>,
-    junction: Junction,
+    aggregator: Aggregator,
     /// Its own claim, while it waits for orders.
     claimed: Option<RangeSet>,
     due: Duration,
@@ -65,7 +65,7 @@ impl Member {
             step: Awaited::Nothing,
             is_broken: false,
             save: Awaited::Nothing,
-            junction: Junction::new(me, &place.children),
+            aggregator: Aggregator::new(me, &place.children),
             place,
             reports: BTreeMap::new(),
             claimed: None,
@@ -77,7 +77,7 @@ impl Member {
 
 impl Actor<'_> {
     pub fn begin_epoch(&mut self) {
-        self.node().desk.handle_epoch();
+        self.node().task_queue.handle_epoch();
         let Node { traffic, member, .. } = self.node();
         traffic.peers.clear();
         let links = member.wires.topology.neighbours(member.me).len();
@@ -110,7 +110,7 @@ impl Actor<'_> {
         let at_work = commands.iter().any(|command| matches!(command, Awaited::UnderWay))
             || member.leader.as_ref().is_some_and(|leader| leader.is_waiting());
         let answered = commands.iter().any(|command| matches!(command, Awaited::Answered(_)));
-        let is_time = now >= member.due || !at_work && (answered || node.desk.is_idle());
+        let is_time = now >= member.due || !at_work && (answered || node.task_queue.is_idle());
         let is_ready = member.claimed.is_none()
             && member.reports.len() == member.place.children.len()
             && (member.me != Rank::LEADER || member.leader.is_some());
@@ -123,7 +123,7 @@ impl Actor<'_> {
         self.node().traffic.count_held(held);
         let member = self.member();
         member.claimed = Some(own.claims.finished.clone());
-        let report = member.junction.combine(own, mem::take(&mut member.reports).into_values());
+        let report = member.aggregator.combine(own, mem::take(&mut member.reports).into_values());
         match member.place.parent {
             Some(parent) => self.send(parent, Message::Report(Box::new(report))),
             None => {
@@ -139,10 +139,10 @@ impl Actor<'_> {
 
     fn report(&mut self) -> Report {
         let (now, budget, node) = (self.world.now(), self.budget(), self.node());
-        let fullest = (node.holdings.bytes() * 100 / budget.holdings as u64).min(100) as u8;
-        let hungry = !(fullest >= FULL && node.desk.pace().relief_due);
+        let fullest = (node.map_output.bytes() * 100 / budget.map_output as u64).min(100) as u8;
+        let hungry = !(fullest >= FULL && node.task_queue.pace().relief_due);
         Report {
-            claims: node.desk.poll_claims(node.member.me, hungry, now),
+            claims: node.task_queue.poll_claims(node.member.me, hungry, now),
             save: node.member.save.take(),
             step: node.member.step.take(),
             fullest,
@@ -154,22 +154,22 @@ impl Actor<'_> {
 
     /// The size of the sets of tasks that it keeps, for itself and for the nodes below it.
     fn task_sets(&mut self) -> usize {
-        let Node { desk, member, .. } = self.node();
-        size(desk.held()) + member.junction.sets().map(size).sum::<usize>()
+        let Node { task_queue, member, .. } = self.node();
+        size(task_queue.held()) + member.aggregator.sets().map(size).sum::<usize>()
     }
 
     fn pass_on(&mut self, orders: Orders) {
         let (keeps, node) = (self.task_sets(), self.node());
         let stage = node.member.wave.scope.as_ref().map_or(Stage::FIRST, |scope| scope.stage);
         node.traffic.count_orders(&orders, stage, keeps);
-        let (now, pause, member) = (self.world.now(), orders.deal.pace.pause, self.member());
+        let (now, pause, member) = (self.world.now(), orders.assignment.pace.pause, self.member());
         member.due = now + pause;
         let claimed = member.claimed.take().expect("orders answer a report");
         let (children, mut shares) =
-            (member.place.children.clone(), member.junction.split(orders).into_iter());
+            (member.place.children.clone(), member.aggregator.split(orders).into_iter());
         let mut own = shares.next().unwrap_or_default();
         if self.world.nodes.plant == Some(Plant::AcceptedTwice) {
-            own.deal.accepted = claimed;
+            own.assignment.accepted = claimed;
         }
         self.obey(own);
         for (child, orders) in children.into_iter().zip(shares) {
@@ -180,7 +180,7 @@ impl Actor<'_> {
 
     fn obey(&mut self, orders: Orders) {
         let now = self.world.now();
-        let rejected = self.node().desk.handle_deal(&orders.deal, now);
+        let rejected = self.node().task_queue.handle_assignment(&orders.assignment, now);
         self.release(&rejected);
         if !rejected.is_empty() {
             self.world.nodes.mark("claims rejected");
@@ -188,18 +188,18 @@ impl Actor<'_> {
         for command in orders.commands {
             match command {
                 Command::Settle { saved, .. } => {
-                    let released = self.node().desk.handle_saved(&saved);
+                    let released = self.node().task_queue.handle_saved(&saved);
                     self.release(&released);
                 }
                 Command::Forget(files) => {
-                    let lost = self.node().holdings.tasks_in(&files);
-                    self.node().desk.handle_lost(&lost);
+                    let lost = self.node().map_output.tasks_in(&files);
+                    self.node().task_queue.handle_lost(&lost);
                     self.release(&lost);
                     if !lost.is_empty() {
                         self.world.nodes.mark("unsaved tasks lost to damage");
                     }
                 }
-                Command::Save(phase) => self.save(phase),
+                Command::Save(write_id) => self.save(write_id),
                 Command::Count(_) => {}
                 Command::Step(step) => self.take_step(step),
             }
@@ -208,19 +208,19 @@ impl Actor<'_> {
     }
 
     fn release(&mut self, tasks: &RangeSet) {
-        self.node().holdings.release(tasks);
+        self.node().map_output.release(tasks);
         self.delete_unused_spills();
     }
 
-    fn save(&mut self, phase: Phase) {
+    fn save(&mut self, write_id: WriteId) {
         let (epoch, mount, node) = (self.epoch(), self.mount(), self.node());
-        let tasks = node.desk.held().clone();
-        let pack = files::pack_name(epoch, phase, node.id.host);
-        let saving = holdings::save(node.holdings.select(&tasks), pack, node.id, mount);
+        let tasks = node.task_queue.held().clone();
+        let pack = files::pack_name(epoch, write_id, node.id.host);
+        let saving = map_output::save(node.map_output.select(&tasks), pack, node.id, mount);
         node.member.save = Awaited::UnderWay;
         let saving = self.slowly(saving);
         self.spawn_in_epoch(saving, |node, saved| {
-            let answer = saved.map(|deposit| Answer { deposit, ..Answer::using(tasks) });
+            let answer = saved.map(|saved_runs| Answer { saved_runs, ..Answer::using(tasks) });
             node.member().save = Awaited::Answered(Box::new(answer.unwrap_or_else(steps::failed)));
         });
     }

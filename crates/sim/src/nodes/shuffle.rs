@@ -6,10 +6,10 @@ use logstep_collective::{
     router::{Block, Transmit, Violation},
     view::Rank,
 };
-use logstep_engine::protocol::{cuts::Cuts, report::Answer};
+use logstep_protocol::message::{report::Answer, splitters::Splitters};
 use logstep_store::ranges::RangeSet;
 
-use super::{Actor, Plant, holdings, wires::Message};
+use super::{Actor, Plant, map_output, wires::Message};
 use crate::{job::Pair, shelf::Trouble};
 
 const PAIRS_A_BLOCK: usize = 4;
@@ -23,17 +23,17 @@ pub(super) struct Shuffle {
 }
 
 impl Actor<'_> {
-    pub fn shuffle(&mut self, cuts: Cuts, bytes_per_pair: u64) {
+    pub fn shuffle(&mut self, splitters: Splitters, bytes_per_pair: u64) {
         let (mount, member) = (self.mount(), self.member());
         let keys = member.wave.scope.as_ref().expect("a survey comes first").keys.clone();
-        member.wave.ranges = cuts.ranges_of(member.me, &keys);
+        member.wave.ranges = splitters.ranges_of(member.me, &keys);
         let pieces = mem::take(&mut member.wave.outbox);
         let begun = member.router.begin(bytes_per_pair);
         self.pump(begun);
 
-        let reading = self.slowly(async move { holdings::merge(&pieces, &keys, &mount).await });
+        let reading = self.slowly(async move { map_output::merge(&pieces, &keys, &mount).await });
         self.spawn_in_epoch(reading, move |node, pairs| {
-            let Some(mut blocks) = blocks(pairs.as_deref().unwrap_or_default(), &cuts) else {
+            let Some(mut blocks) = blocks(pairs.as_deref().unwrap_or_default(), &splitters) else {
                 return node.world.violate("a node was told of no reducer for a key".to_owned());
             };
             if node.strikes(Plant::DroppedBlock) {
@@ -89,8 +89,8 @@ impl Actor<'_> {
     }
 }
 
-fn blocks(sorted: &[Pair], cuts: &Cuts) -> Option<Vec<Block>> {
-    let mut finder = cuts.finder();
+fn blocks(sorted: &[Pair], splitters: &Splitters) -> Option<Vec<Block>> {
+    let mut finder = splitters.finder();
     let reducer = |pair: &Pair| finder.reducer_of(&pair.key.to_be_bytes());
     let (reducers, mut rest) = (sorted.iter().map(reducer).collect::<Option<Vec<_>>>()?, sorted);
     let block = |peers: &[Rank]| {

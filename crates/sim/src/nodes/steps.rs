@@ -3,23 +3,24 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use logstep_collective::view::Rank;
-use logstep_engine::{
-    files::{self, Own},
-    protocol::{
-        orders::{Chore, Phase, Scope, Step},
+use logstep_engine::state::files;
+use logstep_protocol::{
+    file_names::Own,
+    message::{
+        orders::{AssemblyOp, Scope, Step, WriteId},
         report::{Answer, add_sketches},
         saved::{Content, SavedPart},
     },
 };
-use logstep_store::storage::Storage;
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Resolution, Sketch},
+    storage::Storage,
 };
 
 use super::{
     Actor, Plant,
-    holdings::{self, Piece, Run},
+    map_output::{self, Piece, Run},
     member::Awaited,
     shuffle::Shuffle,
 };
@@ -47,8 +48,8 @@ impl Actor<'_> {
         self.member().step = Awaited::UnderWay;
         match step {
             Step::Survey { stage, keys, unsaved, saved } => {
-                let tasks = self.node().desk.held().within(&unsaved);
-                let mut outbox = self.node().holdings.select(&tasks);
+                let tasks = self.node().task_queue.held().within(&unsaved);
+                let mut outbox = self.node().map_output.select(&tasks);
                 outbox.extend(saved.into_iter().map(|(_, piece)| Piece::saved(piece)));
                 if self.strikes(Plant::SentTwice) {
                     outbox.extend(outbox.first().cloned());
@@ -66,9 +67,11 @@ impl Actor<'_> {
                 outbox.retain(|piece| !piece.units.is_empty());
                 self.sketch(scope, Answer::using(RangeSet::default()), Some(resolution));
             }
-            Step::Shuffle { cuts, bytes_per_pair, .. } => self.shuffle(cuts, bytes_per_pair),
-            Step::Reduce { phase, even_if_empty } => self.reduce(phase, even_if_empty),
-            Step::Assemble { phase, chores } => self.assemble(phase, chores),
+            Step::Shuffle { splitters, bytes_per_pair, .. } => {
+                self.shuffle(splitters, bytes_per_pair)
+            }
+            Step::Reduce { write_id, even_if_empty } => self.reduce(write_id, even_if_empty),
+            Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly),
             // Every simulated host sees the same files.
             Step::Verify(reported) => {
                 let damaged = reported.into_iter().map(|(_, damage)| damage).collect();
@@ -118,7 +121,7 @@ impl Actor<'_> {
         });
     }
 
-    fn reduce(&mut self, phase: Phase, even_if_empty: bool) {
+    fn reduce(&mut self, write_id: WriteId, even_if_empty: bool) {
         let Wave { scope, inbox, ranges, .. } = mem::take(&mut self.member().wave);
         let stage = scope.expect("a survey comes first").stage;
         let (job, mount, me) = (self.world.nodes.job.clone(), self.mount(), self.node().id);
@@ -132,7 +135,7 @@ impl Actor<'_> {
             let parts: Vec<_> = reduced.map(|part| (self.file_name(Own::Part), part)).collect();
             self.work(async move {
                 for (file, (place, pairs)) in parts {
-                    let extents = vec![holdings::write(&file, pairs, &mount).await?.index];
+                    let extents = vec![map_output::write(&file, pairs, &mount).await?.index];
                     let content = Content { file, extents };
                     answer.parts.push(SavedPart { place, content, note: Vec::new() });
                 }
@@ -144,19 +147,22 @@ impl Actor<'_> {
                 run: Run::Memory(pairs.into()),
             };
             let pieces = reduced.map(piece).filter(|piece| !piece.units.is_empty()).collect();
-            let pack = files::pack_name(self.epoch(), phase, me.host);
+            let pack = files::pack_name(self.epoch(), write_id, me.host);
             self.work(async move {
-                Ok(Answer { deposit: holdings::save(pieces, pack, me, mount).await?, ..answer })
+                Ok(Answer {
+                    saved_runs: map_output::save(pieces, pack, me, mount).await?,
+                    ..answer
+                })
             });
         }
     }
 
-    fn assemble(&mut self, phase: Phase, chores: Vec<(Rank, Chore)>) {
-        let (staging, mount) = (files::staging_name(self.epoch(), phase), self.mount());
+    fn assemble(&mut self, write_id: WriteId, assembly: Vec<(Rank, AssemblyOp)>) {
+        let (staging, mount) = (files::staging_name(self.epoch(), write_id), self.mount());
         self.work(async move {
             let mut answer = Answer::using(RangeSet::default());
-            for (_, chore) in chores {
-                let Chore::Link { part, name, .. } = chore else { continue };
+            for (_, op) in assembly {
+                let AssemblyOp::Link { part, name, .. } = op else { continue };
                 mount
                     .on_shelf(|shelf| shelf.read(&part.file, part.extents[0], &KeyRange::ALL))
                     .await?;
@@ -175,7 +181,7 @@ pub(super) fn failed(trouble: Trouble) -> Answer {
         Trouble::Damaged(file) => {
             let (flaw, seen_by) =
                 (logstep_store::run::Flaw::Missing, logstep_collective::view::HostId(0));
-            let damage = logstep_engine::protocol::report::Damage {
+            let damage = logstep_protocol::message::report::Damage {
                 file,
                 folder: "runs".into(),
                 flaw,

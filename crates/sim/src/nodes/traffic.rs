@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use logstep_api::Stage;
 use logstep_collective::view::Rank;
-use logstep_engine::{
-    job::Stage,
-    protocol::orders::{Command, Orders, Step},
-};
+use logstep_protocol::message::orders::{Command, Orders, Step};
 use serde::Serialize;
 
 use super::wires::Message;
@@ -29,7 +27,7 @@ pub struct Traffic {
     /// The most that it had at once of reports or orders and of sets of tasks, but not of cuts.
     pub control_memory: usize,
     /// The largest cuts that it got, in the first stage and in later ones.
-    pub cuts: [usize; 2],
+    pub splitters: [usize; 2],
     /// Frames of shuffles.
     pub frames: u64,
     /// The most that its router held.
@@ -62,14 +60,14 @@ impl Traffic {
 
     /// Counts orders that come during a wave of `stage`, on top of the bytes that it `keeps`.
     pub(super) fn count_orders(&mut self, orders: &Orders, stage: Stage, keeps: usize) {
-        let cuts = |command: &Command| match command {
-            Command::Step(Step::Shuffle { cuts, .. }) => size(cuts),
+        let splitters = |command: &Command| match command {
+            Command::Step(Step::Shuffle { splitters, .. }) => size(splitters),
             _ => 0,
         };
-        let cuts: usize = orders.commands.iter().map(cuts).sum();
-        let largest = &mut self.cuts[usize::from(stage != Stage::FIRST)];
-        *largest = cuts.max(*largest);
-        self.count_held(keeps + size(orders) - cuts);
+        let splitters: usize = orders.commands.iter().map(splitters).sum();
+        let largest = &mut self.splitters[usize::from(stage != Stage::FIRST)];
+        *largest = splitters.max(*largest);
+        self.count_held(keeps + size(orders) - splitters);
     }
 }
 

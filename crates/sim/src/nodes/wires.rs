@@ -13,7 +13,9 @@ use logstep_collective::{
     topology::Topology,
     view::{NodeId, Rank},
 };
-use logstep_engine::protocol::{local::ToHost, orders::Orders, record::Opening, report::Report};
+use logstep_protocol::message::{
+    local::ToHost, orders::Orders, record::EpochRecord, report::Report,
+};
 
 use super::{Actor, Nodes, Plant};
 use crate::World;
@@ -25,7 +27,7 @@ const ROUTER_BYTES: usize = 32 << 20;
 
 /// One epoch's links, and what all its nodes would work out alike.
 pub(super) struct Wires {
-    pub opening: Arc<Opening>,
+    pub opening: Arc<EpochRecord>,
     pub position: u64,
     pub topology: Arc<Topology>,
     ids: Vec<NodeId>,
@@ -66,7 +68,7 @@ impl Wires {
 }
 
 impl World<Nodes> {
-    pub(super) fn wires_of(&mut self, opening: Arc<Opening>, position: u64) -> Rc<Wires> {
+    pub(super) fn wires_of(&mut self, opening: Arc<EpochRecord>, position: u64) -> Rc<Wires> {
         let Nodes { wires, radix, .. } = &mut self.nodes;
         let wires = wires.entry(opening.view.epoch).or_insert_with(|| {
             let ids: Vec<_> = opening.view.node_ids().collect();

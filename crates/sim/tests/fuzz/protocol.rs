@@ -4,13 +4,14 @@ use std::{fs, sync::LazyLock, time::Duration};
 
 use fastrand::Rng;
 use logstep_collective::view::{Rank, View};
-use logstep_engine::{
-    director::{
-        Crew, Director, Effect, Outcome,
-        desk::{Batch, Desk},
+use logstep_protocol::{
+    aggregator::Aggregator,
+    coordinator::{
+        Coordinator, Effect, Members, Outcome,
+        task_queue::{Batch, TaskQueue},
     },
     ledger::Ledger,
-    protocol::{junction::Junction, record::Record, report::Report},
+    message::{record::Record, report::Report},
     shape::Shape,
 };
 use logstep_sim::{Command, Job, Nodes, Setup, World, nodes::Tick};
@@ -55,20 +56,22 @@ impl Sample {
         &opening.view
     }
 
-    /// Plays the reports to a director, each at its time, and gives the effect under way at the end.
+    /// Plays the reports to a coordinator, each at its time, and gives the effect under way at the end.
     fn direct(&self, ledger: Ledger, mut meddle: impl FnMut(&Report) -> Report) -> Option<Effect> {
-        let mut director = Director::new(Crew::of(self.view()), ledger, SAVE_EVERY);
-        let (mut junction, mut effect) = (junction(), None);
+        let mut coordinator = Coordinator::new(Members::of(self.view()), ledger, SAVE_EVERY);
+        let (mut aggregator, mut effect) = (aggregator(), None);
         for &Tick { now, ref report, is_waiting, .. } in &self.ticks {
             match effect.take_if(|_| !is_waiting) {
-                Some(Effect::Stage { .. }) => director.handle_outcome(Outcome::Staged(Vec::new())),
-                Some(_) => director.handle_outcome(Outcome::Committed),
+                Some(Effect::PrepareOutput { .. }) => {
+                    coordinator.handle_outcome(Outcome::Staged(Vec::new()))
+                }
+                Some(_) => coordinator.handle_outcome(Outcome::Committed),
                 None => {}
             }
-            director.handle_report(junction.combine(Report::default(), [meddle(report)]), now);
-            junction.split(director.poll_orders(now));
-            director.progress();
-            effect = effect.or(director.poll_effect());
+            coordinator.handle_report(aggregator.combine(Report::default(), [meddle(report)]), now);
+            aggregator.split(coordinator.poll_orders(now));
+            coordinator.progress();
+            effect = effect.or(coordinator.poll_effect());
         }
         effect
     }
@@ -98,14 +101,14 @@ fn a_garbled_record_file_is_refused_by_name() {
 }
 
 #[test]
-fn a_director_can_start_from_garbled_records() {
+fn a_coordinator_can_start_from_garbled_records() {
     fuzz(3000, |rng| {
         let sample = Sample::any(rng);
         let mut ledger = Ledger::new(sample.shape.clone());
         for record in &sample.log[..rng.usize(1..=sample.log.len())] {
             match if rng.u8(..4) == 0 { garble(record, rng) } else { record.clone() } {
                 Record::Phase(phase) => drop(ledger.apply(phase.change)),
-                Record::Epoch(opening) => drop(Crew::of(&opening.view)),
+                Record::Epoch(opening) => drop(Members::of(&opening.view)),
                 Record::Halt(_) | Record::Sealed(_) => {}
             }
         }
@@ -114,7 +117,7 @@ fn a_director_can_start_from_garbled_records() {
 }
 
 #[test]
-fn a_director_outlives_garbled_reports() {
+fn a_coordinator_outlives_garbled_reports() {
     fuzz(5000, |rng| {
         let sample = Sample::any(rng);
         sample.direct(Ledger::new(sample.shape.clone()), |report| {
@@ -132,26 +135,27 @@ fn a_director_outlives_garbled_reports() {
 }
 
 #[test]
-fn a_desk_outlives_garbled_orders() {
+fn a_task_queue_outlives_garbled_orders() {
     fuzz(2000, |rng| {
-        let (mut desk, mut running) = (Desk::new(2), Vec::new());
-        let mut junction = junction();
+        let (mut task_queue, mut running) = (TaskQueue::new(2), Vec::new());
+        let mut aggregator = aggregator();
         for Tick { now, report, orders, .. } in &Sample::any(rng).ticks {
-            // Slow enough for the desk to trust its own timing.
+            // Slow enough for the task queue to trust its own timing.
             let now = *now * 10;
-            let own = Report { claims: desk.poll_claims(Rank(0), true, now), ..Report::default() };
-            junction.combine(own, [report.clone()]);
+            let own =
+                Report { claims: task_queue.poll_claims(Rank(0), true, now), ..Report::default() };
+            aggregator.combine(own, [report.clone()]);
             let orders = if rng.u8(..4) == 0 { garble(orders, rng) } else { orders.clone() };
-            desk.handle_deal(&junction.split(orders)[0].deal, now);
+            task_queue.handle_assignment(&aggregator.split(orders)[0].assignment, now);
             if let Some(Batch { id, mut tasks }) = running.pop() {
-                desk.handle_batch_end(id, &tasks.take(1000), now);
+                task_queue.handle_batch_end(id, &tasks.take(1000), now);
             }
-            running.extend(desk.poll_batch(now));
+            running.extend(task_queue.poll_batch(now));
         }
     });
 }
 
 /// The leader's, with one child.
-fn junction() -> Junction {
-    Junction::new(Rank(0), std::slice::from_ref(&(1..3)))
+fn aggregator() -> Aggregator {
+    Aggregator::new(Rank(0), std::slice::from_ref(&(1..3)))
 }

@@ -2,7 +2,9 @@
 
 use std::{mem, ops::Range};
 
-use super::{Lease, MemoryRun, Resolution, Run, Slab, large::MAX_INLINE_BYTES, sketch::Sampler};
+use super::{
+    MemoryRun, Reservation, Resolution, Run, Slab, large::MAX_INLINE_BYTES, sketch::Sampler,
+};
 
 /// A block is closed before it grows past this, unless its first record alone does.
 pub const BLOCK_BYTES: usize = 64 << 10;
@@ -60,11 +62,11 @@ impl MemoryBuilder {
         }
     }
 
-    pub fn finish(mut self, lease: Lease) -> Run {
+    pub fn finish(mut self, reservation: Reservation) -> Run {
         self.closed
             .extend(Some(self.open_start..self.slab.filled()).filter(|last| !last.is_empty()));
         let records = self.slab.freeze();
         let blocks = self.closed.into_iter().map(|span| records.slice(span)).collect();
-        MemoryRun::of(blocks, self.sampler.finish(), Some(lease))
+        MemoryRun::of(blocks, self.sampler.finish(), Some(reservation))
     }
 }

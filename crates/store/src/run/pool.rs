@@ -13,7 +13,7 @@ pub struct Pool {
 }
 
 /// Bytes charged to a pool until this is dropped.
-pub struct Lease {
+pub struct Reservation {
     pool: Pool,
     bytes: usize,
 }
@@ -25,16 +25,16 @@ impl Pool {
     }
 
     /// Charges `bytes`, if there is room.
-    pub fn lease(&self, bytes: usize) -> Option<Lease> {
+    pub fn reserve(&self, bytes: usize) -> Option<Reservation> {
         let grown = |used: usize| Some(used + bytes).filter(|&used| used <= self.limit);
         self.used.fetch_update(Relaxed, Relaxed, grown).ok()?;
-        Some(Lease { pool: self.clone(), bytes })
+        Some(Reservation { pool: self.clone(), bytes })
     }
 
     /// Charges memory that is in use already, room or not.
-    pub fn charge(&self, bytes: usize) -> Lease {
+    pub fn charge(&self, bytes: usize) -> Reservation {
         self.used.fetch_add(bytes, Relaxed);
-        Lease { pool: self.clone(), bytes }
+        Reservation { pool: self.clone(), bytes }
     }
 
     /// Its size.
@@ -43,7 +43,7 @@ impl Pool {
     }
 }
 
-impl Drop for Lease {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.pool.used.fetch_sub(self.bytes, Relaxed);
     }

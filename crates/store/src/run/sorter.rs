@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, ops::Range};
 
-use super::{Lease, Record, Run, builder::MemoryBuilder, record::Prefix, slab::prefetch};
+use super::{Record, Reservation, Run, builder::MemoryBuilder, record::Prefix, slab::prefetch};
 
 /// How many records ahead of the one being copied memory is asked for.
 const LOOK_AHEAD: usize = 12;
@@ -74,11 +74,11 @@ impl Sorter {
     }
 
     /// Empties it into memory, under a lease of [`run_bytes`](Self::run_bytes).
-    pub fn drain(&mut self, lease: Lease) -> Run {
+    pub fn drain(&mut self, reservation: Reservation) -> Run {
         let mut run = MemoryBuilder::new(self.records.len(), self.seed());
         self.sorted().for_each(|(key, record)| run.push(key, record));
         self.clear();
-        run.finish(lease)
+        run.finish(reservation)
     }
 
     fn seed(&self) -> u64 {

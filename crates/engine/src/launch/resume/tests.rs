@@ -1,19 +1,19 @@
+use logstep_api::{Layout, Plan};
 use logstep_collective::view::{Epoch, View};
-
-use super::*;
-use crate::{
-    job::{Layout, Plan},
-    launch::plans::Blueprint,
-    ledger::tests::{discarded, mapped, reduced},
-    protocol::{
-        record::{Launch, Opening, SavedPhase},
+use logstep_protocol::{
+    ledger::fixtures::{discarded, mapped, reduced},
+    message::{
+        record::{EpochRecord, Launch, SavedPhase},
         saved::Change,
     },
     shape::Shape,
 };
 
+use super::*;
+use crate::launch::plans::NodePlan;
+
 /// A group for each input, given as its name, version and number of tasks.
-fn basis(inputs: &[(&str, &str, u64)]) -> Basis {
+fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
     let mut end = 0;
     let input = |&(name, version, tasks): &(&str, &str, u64)| {
         end += tasks;
@@ -22,25 +22,21 @@ fn basis(inputs: &[(&str, &str, u64)]) -> Basis {
     let inputs: Vec<_> = inputs.iter().map(input).collect();
     let groups = inputs.iter().map(|input| input.tasks.start).collect();
     let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
-    Basis { shape, settings: Vec::new(), inputs }
+    Dependencies { shape, settings: Vec::new(), inputs }
 }
 
 /// The refusal, if any, of new inputs after a launch on `a` and `b` has saved some changes.
 fn refusal(changes: &[Change], inputs: &[(&str, &str, u64)]) -> Option<String> {
-    let (dir, old) = (tempfile::tempdir().unwrap(), basis(&[("a", "1", 10), ("b", "1", 10)]));
+    let (dir, old) =
+        (tempfile::tempdir().unwrap(), dependencies(&[("a", "1", 10), ("b", "1", 10)]));
     let (state, shape) = (dir.path(), old.shape.clone());
-    let blueprint = Blueprint {
-        shape,
-        combine: false,
-        layout: Layout::Parts,
-        out: state.into(),
-        task_bytes: 0,
-    };
-    plans::write(state, 7, &old, &blueprint, &[]).unwrap();
+    let node_plan =
+        NodePlan { shape, combine: false, layout: Layout::Parts, out: state.into(), task_bytes: 0 };
+    plans::write(state, 7, &old, &node_plan, &[]).unwrap();
     let launch =
         Launch { id: 7, unix_ms: 0, reducer: 0, settings: vec![], tasks: 20, shared: vec![] };
     let view = View::new(Epoch(1), vec![]);
-    let opening = Record::Epoch(Opening {
+    let opening = Record::Epoch(EpochRecord {
         view,
         launch,
         missing: String::new(),
@@ -51,11 +47,11 @@ fn refusal(changes: &[Change], inputs: &[(&str, &str, u64)]) -> Option<String> {
         let (usage, progress, unix_ms) = Default::default();
         Record::Phase(SavedPhase { change: change.clone(), usage, progress, unix_ms })
     };
-    let history = History::open(state, "test").unwrap();
+    let commit_log = CommitLog::open(state, "test").unwrap();
     for (record, position) in [opening].into_iter().chain(changes.iter().map(phase)).zip(0..) {
-        assert!(history.append(position, &record).unwrap());
+        assert!(commit_log.append(position, &record).unwrap());
     }
-    let checked = check(state, &history, history.count().unwrap(), &basis(inputs));
+    let checked = check(state, &commit_log, commit_log.count().unwrap(), &dependencies(inputs));
     checked.err().map(|error| error.to_string())
 }
 

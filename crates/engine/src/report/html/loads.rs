@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use logstep_launcher::options::format_size;
+
 use super::{
     chart::{Band, Chart},
     markup::figure,
     plural,
 };
-use crate::{
-    options::format_size,
-    report::{EventKind, Report},
-};
+use crate::report::{EventKind, JobReport};
 
 /// For each stage, the wave whose busiest reducer was furthest above the mean, in bytes.
-pub fn draw(report: &Report) -> String {
+pub fn draw(report: &JobReport) -> String {
     let mut stages: BTreeMap<u8, Vec<Wave>> = BTreeMap::new();
     for event in &report.timeline {
         if let EventKind::Wave { stage, bytes: bytes @ 1.., nodes, ref loads, .. } = event.kind {

@@ -1,7 +1,8 @@
 //! A job's own table: every row, sortable, with a bar behind each figure so that odd ones show.
 
+use logstep_api::Table;
+
 use super::markup::{escape, figure};
-use crate::job::Table;
 
 /// With more rows than fit on the screen, the least, the median and the most come first.
 const ROWS_AT_A_GLANCE: usize = 12;

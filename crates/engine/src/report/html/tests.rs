@@ -1,14 +1,13 @@
+use logstep_api::{Setting, Table};
+
 use super::page;
-use crate::{
-    job::{Setting, Table},
-    report::{Event, EventKind, Report},
-};
+use crate::report::{Event, EventKind, JobReport};
 
 /// Three days on 8,000 nodes: a wave for each patient, a save each minute, a failure each hour.
-fn long_campaign() -> Report {
+fn long_campaign() -> JobReport {
     const MINUTES: u64 = 3 * 24 * 60;
     let mut rng = fastrand::Rng::with_seed(1);
-    let mut report = Report { total_tasks: 10_000_000, phases: MINUTES, ..Report::default() };
+    let mut report = JobReport { total_tasks: 10_000_000, phases: MINUTES, ..JobReport::default() };
     (report.hosts, report.nodes, report.threads) = (1000, 8000, 8000);
     for minute in 0..=MINUTES {
         let epoch = (minute / 60 + 1) as u32;
@@ -73,6 +72,6 @@ fn text_from_users_and_jobs_cannot_become_markup() {
 
 #[test]
 fn a_job_that_did_nothing_shows_no_nonsense() {
-    let page = page(&Report::default());
+    let page = page(&JobReport::default());
     assert!(!page.contains("NaN") && !page.contains("inf "), "{page}");
 }

@@ -1,18 +1,20 @@
 //! The running time, shared out among what the average thread was doing.
 
+use logstep_launcher::options::format_size;
+
 use super::{
     chart::{Band, Chart},
     markup::{count, duration, facts, figure, legend},
     timeline,
 };
-use crate::{options::format_size, report::Report};
+use crate::report::JobReport;
 
 /// A job's counter with this ending is CPU time that no engine could spare it, such as alignment.
 const ESSENTIAL: &str = "_cpu_ns";
 
 const BAR: Band = 4..34;
 
-pub fn draw(report: &Report) -> String {
+pub fn draw(report: &JobReport) -> String {
     let totals = &report.all_launches;
     let (wall, threads) = (totals.wall_seconds.max(1e-3), mean_threads(report));
     let (map, reduce) =
@@ -58,7 +60,7 @@ pub fn draw(report: &Report) -> String {
 }
 
 /// A job cannot know how fast its storage could have been, so this gives the rate that it needed.
-fn verdict(report: &Report, work: &str, floor: f64) -> String {
+fn verdict(report: &JobReport, work: &str, floor: f64) -> String {
     if floor < 1e-3 {
         return "<p>There was too little work to give a floor.</p>".into();
     }
@@ -75,7 +77,7 @@ fn verdict(report: &Report, work: &str, floor: f64) -> String {
 }
 
 /// Over the whole running time, taking every node to be like those of the last epoch.
-fn mean_threads(report: &Report) -> f64 {
+fn mean_threads(report: &JobReport) -> f64 {
     let epochs = timeline::live_nodes(report);
     let ends = epochs.clone().skip(1).map(|(at, _)| at).chain([report.all_launches.wall_seconds]);
     let (mut node_seconds, mut seconds) = (0.0, 0.0);

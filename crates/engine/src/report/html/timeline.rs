@@ -7,15 +7,15 @@ use super::{
     markup::{count, duration, escape, figure, time_unit},
     plural,
 };
-use crate::report::{Event, EventKind, Report};
+use crate::report::{Event, EventKind, JobReport};
 
 /// The chart, and under it the list of whatever was not routine.
-pub fn draw(report: &Report) -> String {
+pub fn draw(report: &JobReport) -> String {
     chart(report) + &incidents(report)
 }
 
 /// Each event with the running time before it. Time between launches is left out: it can be days.
-pub fn moments(report: &Report) -> impl Iterator<Item = (f64, &Event)> + Clone {
+pub fn moments(report: &JobReport) -> impl Iterator<Item = (f64, &Event)> + Clone {
     report.timeline.iter().scan((0, 0), |(running_ms, last_ms), event| {
         if !matches!(event.kind, EventKind::Launch) {
             *running_ms += event.unix_ms.saturating_sub(*last_ms);
@@ -26,14 +26,14 @@ pub fn moments(report: &Report) -> impl Iterator<Item = (f64, &Event)> + Clone {
 }
 
 /// The number of nodes from each epoch's opening on.
-pub fn live_nodes(report: &Report) -> impl Iterator<Item = (f64, usize)> + Clone {
+pub fn live_nodes(report: &JobReport) -> impl Iterator<Item = (f64, usize)> + Clone {
     moments(report).filter_map(|(at, event)| match event.kind {
         EventKind::Epoch { nodes, .. } => Some((at, nodes)),
         _ => None,
     })
 }
 
-pub fn nodes_lost(report: &Report) -> u64 {
+pub fn nodes_lost(report: &JobReport) -> u64 {
     let lost = |event: &Event| match event.kind {
         EventKind::Epoch { lost, .. } => lost as u64,
         _ => 0,
@@ -53,7 +53,7 @@ const WAVES: [(Band, &str, &str); 3] = [
 const PHASES: Band = 204..218;
 const MOST_INCIDENTS: usize = 200;
 
-fn chart(report: &Report) -> String {
+fn chart(report: &JobReport) -> String {
     let total = moments(report).last().map_or(0.0, |(at, _)| at).max(1e-3);
     let places = || moments(report).map(|(at, event)| (at / total, event));
     let instants = |wanted: fn(&EventKind) -> bool| {
@@ -114,7 +114,7 @@ fn add_axis(chart: &mut Chart, total_seconds: f64) {
     }
 }
 
-fn incidents(report: &Report) -> String {
+fn incidents(report: &JobReport) -> String {
     let described = moments(report).filter_map(|(at, event)| Some((at, event, describe(event)?)));
     let described: Vec<_> = described.collect();
     let skipped = described.len().saturating_sub(MOST_INCIDENTS);

@@ -1,0 +1,178 @@
+//! What a call into a job may know about where it runs.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Condvar, Mutex, PoisonError,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+/// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
+/// influence what the call emits.
+#[derive(Clone)]
+pub struct Context {
+    node: Arc<NodeContext>,
+    call: Arc<Call>,
+}
+
+/// Sums that a job keeps, by name.
+pub type Counters = BTreeMap<String, u64>;
+
+/// What all calls on one node have in common. Jobs need this only for their own tests.
+pub struct NodeContext {
+    plan_data: Box<dyn AsRef<[u8]> + Send + Sync>,
+    shared_dir: PathBuf,
+    threads: usize,
+    memory_bytes: u64,
+    read_bytes: AtomicU64,
+    building: Arc<Gate>,
+    loading: Arc<Gate>,
+}
+
+/// The right to hold a pair larger than [`Context::scratch_bytes`], until dropped.
+pub struct LargePair(Arc<Gate>);
+
+#[derive(Default)]
+struct Call {
+    cancelled: Arc<AtomicBool>,
+    counters: Mutex<Counters>,
+}
+
+/// A lock whose guard may pass from thread to thread.
+#[derive(Default)]
+struct Gate {
+    held: Mutex<bool>,
+    freed: Condvar,
+}
+
+impl Context {
+    /// The context of a new call, which can be cancelled apart from all others.
+    pub fn new(node: Arc<NodeContext>) -> Self {
+        Self { node, call: Arc::default() }
+    }
+
+    /// [`Plan::data`](super::Plan::data).
+    pub fn plan_data(&self) -> &[u8] {
+        (*self.node.plan_data).as_ref()
+    }
+
+    /// A folder with each shared file under its own name. They lie in the host's memory and cannot
+    /// change, so mapping one costs nothing. The folder is the host's own, and goes when the job does.
+    pub fn shared_dir(&self) -> &Path {
+        &self.node.shared_dir
+    }
+
+    /// The node's worker threads. Each makes one call at a time.
+    pub fn threads(&self) -> usize {
+        self.node.threads
+    }
+
+    /// How much memory this call may use for its own work.
+    pub fn scratch_bytes(&self) -> usize {
+        self.node.memory_bytes as usize / 8 / self.node.threads
+    }
+
+    /// The largest key and value together that can be emitted: a quarter of the node's memory.
+    pub fn max_pair_bytes(&self) -> usize {
+        // The slack is for a job's own framing, such as a tab.
+        self.node.memory_bytes as usize / 4 + 64
+    }
+
+    /// Waits until no other map call on this node is building a pair larger than its scratch space.
+    pub fn hold_large_pair(&self) -> LargePair {
+        self.node.building.enter()
+    }
+
+    /// Adds to a sum that the report shows under `counters`. Only attempts that count are added.
+    pub fn count(&self, name: &str, amount: u64) {
+        let mut counters = self.call.counters.lock().unwrap_or_else(PoisonError::into_inner);
+        match counters.get_mut(name) {
+            Some(sum) => *sum = sum.saturating_add(amount),
+            None => drop(counters.insert(name.to_owned(), amount)),
+        }
+    }
+
+    /// Adds to the report's count of bytes read from shared storage.
+    pub fn count_read(&self, bytes: u64) {
+        self.node.read_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// Whether the call's result is no longer wanted. Emitting and reading pairs then fail, so only
+    /// a call that can go long without either needs to ask.
+    pub fn is_cancelled(&self) -> bool {
+        self.call.cancelled.load(Ordering::Relaxed)
+    }
+
+    /// Tells the call that its result is no longer wanted.
+    pub fn cancel(&self) {
+        self.call.cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// What has been counted since this was last asked.
+    pub fn take_counters(&self) -> Counters {
+        std::mem::take(&mut self.call.counters.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// The context of another call, which is cancelled together with this one.
+    #[doc(hidden)]
+    pub fn fork(&self) -> Self {
+        let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
+        Self { node: self.node.clone(), call: Arc::new(call) }
+    }
+
+    /// Waits until no other reducer on this node has a large pair before it.
+    #[doc(hidden)]
+    pub fn load_large_pair(&self) -> LargePair {
+        self.node.loading.enter()
+    }
+
+    /// Fails if the call has been cancelled.
+    #[inline]
+    #[doc(hidden)]
+    pub fn check_wanted(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_cancelled(), "the call was cancelled");
+        Ok(())
+    }
+}
+
+impl NodeContext {
+    /// A node with `threads` workers and a budget of `memory_bytes`.
+    pub fn new(
+        plan_data: impl AsRef<[u8]> + Send + Sync + 'static,
+        shared_dir: PathBuf,
+        threads: usize,
+        memory_bytes: u64,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            plan_data: Box::new(plan_data),
+            shared_dir,
+            threads: threads.max(1),
+            memory_bytes,
+            read_bytes: AtomicU64::new(0),
+            building: Arc::default(),
+            loading: Arc::default(),
+        })
+    }
+
+    /// The bytes that calls have counted as read since this was last asked.
+    pub fn take_read_bytes(&self) -> u64 {
+        self.read_bytes.swap(0, Ordering::Relaxed)
+    }
+}
+
+impl Gate {
+    fn enter(self: &Arc<Self>) -> LargePair {
+        let held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        *self.freed.wait_while(held, |held| *held).unwrap_or_else(PoisonError::into_inner) = true;
+        LargePair(self.clone())
+    }
+}
+
+impl Drop for LargePair {
+    fn drop(&mut self) {
+        *self.0.held.lock().unwrap_or_else(PoisonError::into_inner) = false;
+        self.0.freed.notify_one();
+    }
+}

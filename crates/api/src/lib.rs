@@ -1,0 +1,115 @@
+//! What a job is: the whole interface between the engine and the science.
+//!
+//! A job is cut into numbered tasks. [`Job::map`] turns a task into key-value pairs. The engine
+//! sorts them by key and gives each key to one call of [`Job::reduce`], which writes a part of the
+//! output. A job with more than one stage has [`Job::chain`] between the two.
+//!
+//! Any call may be made twice, on any node, or be cancelled half-way. Exactly one attempt counts.
+//! If what each call emits depends on its input alone, so does the output. A call that panics has
+//! failed, like one that returns an error.
+
+mod context;
+mod output;
+mod pairs;
+mod plan;
+
+use std::path::PathBuf;
+
+pub use anyhow::{Error, Result};
+pub use context::{Context, Counters, LargePair, NodeContext};
+pub use output::{Finish, Layout, Part, Table, WrittenPart};
+#[doc(hidden)]
+pub use pairs::chained_sequence;
+pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
+pub use plan::{FileStamp, Input, Plan, Setting};
+use serde::{Deserialize, Serialize};
+
+/// A MapReduce job. Every process builds its own from the same command line, so building one must
+/// be cheap and must not touch storage.
+pub trait Job: Send + Sync + 'static {
+    /// Everything apart from the input files that decides the answer. A job refuses to resume if
+    /// one that its saved work depends on has changed.
+    fn settings(&self) -> Vec<Setting>;
+
+    /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
+    fn plan(&self) -> Result<Plan>;
+
+    /// The files that [`Plan::shared`] will name, so that each host's default memory budget can
+    /// leave room for them before there is a plan.
+    fn shared_files(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
+
+    /// Turns one task into pairs.
+    fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()>;
+
+    /// Shrinks all of one task's pairs before they travel. Called only if [`Plan::combine`] is set.
+    fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, _cx: &Context) -> Result<()> {
+        pairs.copy_to(out)
+    }
+
+    /// Reduces a range of keys of `stage`, all from one group, to pairs for the next stage. Called
+    /// for every stage but the last.
+    fn chain(
+        &self,
+        _stage: Stage,
+        pairs: &mut Pairs,
+        out: &mut dyn Emit,
+        _cx: &Context,
+    ) -> Result<()> {
+        pairs.copy_to(out)
+    }
+
+    /// Reduces a range of keys of the last stage to a part of the output.
+    ///
+    /// Where ranges are cut depends on the cluster, so what is written for one key must not depend
+    /// on its neighbours. A range is empty only if the whole stage is.
+    fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()>;
+
+    /// What goes before the first part, under [`Layout::Joined`].
+    fn header(&self, _cx: &Context) -> Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    /// Completes the output, given every part in key order.
+    fn finish(&self, _parts: &[WrittenPart], _cx: &Context) -> Result<Finish> {
+        Ok(Finish::default())
+    }
+
+    /// Says which input a task reads, for error messages.
+    fn describe(&self, _task: TaskId, _cx: &Context) -> Option<String> {
+        None
+    }
+}
+
+/// Numbers a job's tasks from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId(pub u64);
+
+/// Numbers a job's shuffles from 0. [`Job::map`] feeds the first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stage(pub u8);
+
+impl Stage {
+    /// The stage that map tasks feed.
+    pub const FIRST: Self = Self(0);
+
+    /// The stage that this one feeds.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The stage that feeds this one, unless map tasks do.
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+}
+
+impl std::fmt::Display for TaskId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,153 @@
+//! Pairs on their way out of a job and back into it.
+
+use anyhow::Result;
+
+/// Takes the pairs that a job makes.
+///
+/// A key's values reach its reducer by ascending `order`. Equal ones come in the order of their
+/// tasks, then as emitted; after [`Job::chain`](super::Job::chain), in the order of their groups,
+/// then in a fixed order, which for pairs under 16 KiB is that of their bytes.
+///
+/// Pairs of up to 64 KiB travel in memory. Larger ones, up to [`Context::max_pair_bytes`], go by
+/// way of shared storage.
+///
+/// [`Context::max_pair_bytes`]: super::Context::max_pair_bytes
+pub trait Emit: Send {
+    /// Emits a pair with a place among its key's values, such as a position on a genome.
+    fn emit_ordered(&mut self, key: &[u8], order: u64, value: &[u8]) -> Result<()>;
+
+    /// Emits a pair with order 0.
+    fn emit(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.emit_ordered(key, 0, value)
+    }
+}
+
+/// One pair, borrowed until the next is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pair<'a> {
+    /// The key.
+    pub key: &'a [u8],
+    /// See [`Emit::emit_ordered`].
+    pub order: u64,
+    /// The value.
+    pub value: &'a [u8],
+}
+
+/// Where [`Pairs`] come from. Jobs need this only to test their reducers.
+pub trait PairSource: Send {
+    /// Moves to the next pair, or to the first.
+    fn advance(&mut self) -> Result<()>;
+
+    /// The pair moved to, or nothing at the end.
+    fn current(&self) -> Option<Pair<'_>>;
+
+    /// For a key that is too long to be copied: whether the next pair has it too.
+    fn long_key_recurs(&mut self) -> Result<Option<bool>> {
+        Ok(None)
+    }
+}
+
+/// A stream of pairs in the byte order of their keys. No key needs to fit in memory.
+///
+/// Read it pair by pair with [`next_pair`](Self::next_pair), or key by key with
+/// [`next_key`](Self::next_key).
+pub struct Pairs<'a> {
+    source: &'a mut dyn PairSource,
+    /// Whether the source's current pair is still to be handed out.
+    unread: bool,
+    /// The key that `next_key` gave last, unless it is a long one.
+    key: Option<Vec<u8>>,
+    /// A long key is left in the source, which stays on its pairs. This is whether more follow.
+    long_key_recurs: Option<bool>,
+}
+
+/// The values of one key.
+pub struct Values<'p, 'a>(&'p mut Pairs<'a>);
+
+impl<'a> Pairs<'a> {
+    /// Reads from a source that has not been advanced yet.
+    pub fn new(source: &'a mut dyn PairSource) -> Self {
+        Self { source, unread: false, key: None, long_key_recurs: None }
+    }
+
+    /// The next pair, whatever its key.
+    pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        if self.long_key_recurs.is_some() && !self.key_goes_on()? {
+            self.long_key_recurs = None;
+        }
+        self.look_ahead()?;
+        self.unread = false;
+        Ok(self.source.current())
+    }
+
+    /// Moves to the next key, past any unread values of the last.
+    pub fn next_key(&mut self) -> Result<Option<Values<'_, 'a>>> {
+        while self.key_goes_on()? {
+            self.unread = false;
+        }
+        self.long_key_recurs = None;
+        self.look_ahead()?;
+        if self.source.current().is_none() {
+            return Ok(None);
+        }
+        self.long_key_recurs = self.source.long_key_recurs()?;
+        match self.source.current().filter(|_| self.long_key_recurs.is_none()) {
+            Some(pair) => pair.key.clone_into(self.key.get_or_insert_default()),
+            None => self.key = None,
+        }
+        Ok(Some(Values(self)))
+    }
+
+    /// Emits every remaining pair unchanged.
+    pub fn copy_to(&mut self, out: &mut dyn Emit) -> Result<()> {
+        while let Some(pair) = self.next_pair()? {
+            out.emit_ordered(pair.key, pair.order, pair.value)?;
+        }
+        Ok(())
+    }
+
+    fn look_ahead(&mut self) -> Result<()> {
+        if !self.unread {
+            self.source.advance()?;
+            self.unread = true;
+        }
+        Ok(())
+    }
+
+    fn key_goes_on(&mut self) -> Result<bool> {
+        if let Some(recurs) = self.long_key_recurs {
+            if recurs && !self.unread {
+                self.look_ahead()?;
+                self.long_key_recurs = self.source.long_key_recurs()?.or(Some(false));
+            }
+            return Ok(self.unread);
+        }
+        self.look_ahead()?;
+        Ok(self.source.current().is_some_and(|pair| Some(pair.key) == self.key.as_deref()))
+    }
+}
+
+impl Values<'_, '_> {
+    /// The key.
+    pub fn key(&self) -> &[u8] {
+        let in_place = || self.0.source.current().map(|pair| pair.key);
+        self.0.key.as_deref().or_else(in_place).unwrap_or_default()
+    }
+
+    /// The key's next pair.
+    pub fn next_pair(&mut self) -> Result<Option<Pair<'_>>> {
+        if self.0.key_goes_on()? { self.0.next_pair() } else { Ok(None) }
+    }
+
+    /// The key's next value.
+    pub fn next_value(&mut self) -> Result<Option<&[u8]>> {
+        Ok(self.next_pair()?.map(|pair| pair.value))
+    }
+}
+
+/// Orders chained values that tie on key, order and group. When they were emitted depends on where
+/// ranges were cut, so only their content can decide. Small ones are left to be compared in place.
+#[doc(hidden)]
+pub fn chained_sequence(key: &[u8], value: &[u8]) -> u64 {
+    if key.len() + value.len() < 16 << 10 { 0 } else { xxhash_rust::xxh3::xxh3_64(value) | 1 }
+}

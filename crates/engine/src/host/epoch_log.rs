@@ -1,0 +1,220 @@
+//! A host's dealings with the commit log: finding its end, and opening epochs.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use logstep_collective::{
+    membership::LogStatus,
+    view::{Epoch, View},
+};
+use logstep_protocol::message::{
+    heartbeat::Heartbeat,
+    local::Ending,
+    record::{EpochRecord, Halt, Launch, Record, Sealed},
+};
+use logstep_store::{
+    log::{Appended, Protocol},
+    storage::Storage,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A durable record that opens an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedEpoch {
+    /// The record.
+    pub opening: Arc<EpochRecord>,
+    /// Its number in the log.
+    pub position: u64,
+}
+
+/// What one host knows of the log's end. It reads only the records that it must.
+#[derive(Debug)]
+pub struct EpochLog<S> {
+    log: Protocol<S>,
+    /// All these records are durable, and `opened` is the last of them to open an epoch.
+    len: u64,
+    opened: Option<LoggedEpoch>,
+    last: Last,
+}
+
+/// What to do about a view.
+#[derive(Debug)]
+pub enum Next {
+    /// Nothing: the log has moved on.
+    Yield,
+    /// Plan a launch, and [`EpochLog::open`] the view with it.
+    Launch,
+    /// [`EpochLog::open`] the view with this launch, which a host of the last view carries on.
+    Continue(Launch),
+}
+
+#[derive(Debug)]
+enum Last {
+    Open,
+    Halt(Halt),
+    Sealed(Box<Sealed>),
+}
+
+impl<S: Storage> EpochLog<S> {
+    /// Knows nothing yet.
+    pub fn new(log: Protocol<S>) -> Self {
+        Self { log, len: 0, opened: None, last: Last::Open }
+    }
+
+    /// Takes in a record that a peer has passed on.
+    pub fn learn(&mut self, opened: LoggedEpoch) {
+        if opened.position >= self.len {
+            (self.len, self.last) = (opened.position + 1, Last::Open);
+            self.opened = Some(opened);
+        }
+    }
+
+    /// Catches up with the log. With a recent heartbeat, that takes a constant number of requests.
+    pub async fn look(&mut self, heartbeat: Option<&Heartbeat>) -> Result<()> {
+        let mut from = self.len;
+        if let Some(heartbeat) = heartbeat.filter(|heartbeat| heartbeat.log_len > self.len)
+            && self.confirm(heartbeat).await?
+        {
+            from = self.len.max(heartbeat.log_len - 1);
+        }
+        let mut last = None;
+        for position in (from..self.log.len(from).await?).rev() {
+            // A stale look is harmless. One that skipped a record would not be.
+            let Some(record) = self.read(position).await? else { return Ok(()) };
+            let Record::Epoch(opening) = record else {
+                last.get_or_insert((position, record));
+                continue;
+            };
+            self.learn(LoggedEpoch { opening: Arc::new(opening), position });
+            break;
+        }
+        if let Some((position, record)) = last {
+            self.absorb(position, record);
+        }
+        Ok(())
+    }
+
+    /// Looks at the log, and says what proposing `view` takes.
+    pub async fn consider(&mut self, view: &View, heartbeat: Option<&Heartbeat>) -> Result<Next> {
+        let len_when_judged = self.len;
+        self.look(heartbeat).await?;
+        let latest = self.opened.as_ref().map(|opened| &*opened.opening);
+        if latest.map_or(Epoch(0), |latest| latest.view.epoch).next() != view.epoch {
+            return Ok(Next::Yield);
+        }
+        // Survivors come first in a view.
+        let survives = |latest: &&EpochRecord| {
+            view.hosts
+                .first()
+                .is_some_and(|first| latest.view.hosts.iter().any(|h| h.id == first.id))
+        };
+        Ok(match (latest.filter(survives), &self.last) {
+            (Some(latest), Last::Open) => Next::Continue(latest.launch.clone()),
+            // A new record shows that the hosts which were taken for dead are not.
+            (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
+            _ => Next::Yield,
+        })
+    }
+
+    /// Appends the record that opens an epoch, unless another record stands in its way.
+    pub async fn open(&mut self, opening: EpochRecord, next: &Next) -> Result<()> {
+        let record = Record::Epoch(opening);
+        // The last epoch's leader may go on saving phases until it is fenced.
+        while let Some(Record::Phase(_)) = self.append(&record).await?
+            && matches!(next, Next::Continue(_))
+        {}
+        Ok(())
+    }
+
+    /// Records the end of a launch whose last host has no node left to do so.
+    pub async fn halt(&mut self, epoch: Epoch, halt: Halt) -> Result<()> {
+        self.look(None).await?;
+        let is_ours = self.opened.as_ref().is_some_and(|opened| opened.as_ref().epoch == epoch);
+        if is_ours && matches!(self.last, Last::Open) {
+            self.append(&Record::Halt(halt)).await?;
+        }
+        Ok(())
+    }
+
+    /// The record of the latest epoch.
+    pub fn opened(&self) -> Option<&LoggedEpoch> {
+        self.opened.as_ref()
+    }
+
+    /// The record that decides the output, if there is one.
+    pub fn sealed(&self) -> Option<&Sealed> {
+        if let Last::Sealed(sealed) = &self.last { Some(sealed) } else { None }
+    }
+
+    /// Takes in that the sealed folder has been withdrawn, so that records may follow.
+    pub fn void_seal(&mut self) {
+        self.last = Last::Open;
+    }
+
+    /// What membership needs to know.
+    pub fn log_status(&self, heartbeat: Option<&Heartbeat>) -> LogStatus<LoggedEpoch, Ending> {
+        let ending = match &self.last {
+            Last::Open => None,
+            Last::Halt(halt) => Some(Ending::Halted(halt.clone())),
+            Last::Sealed(_) => Some(Ending::Complete),
+        };
+        let beat =
+            heartbeat.map_or(0, |heartbeat| heartbeat.beat ^ u64::from(heartbeat.epoch.0) << 32);
+        let heartbeat = xxh3_64_with_seed(&self.len.to_le_bytes(), beat);
+        LogStatus { opening: self.opened.clone(), ending, heartbeat }
+    }
+
+    /// Whether the log holds the epoch that a heartbeat speaks of. It may be that of a removed log.
+    async fn confirm(&mut self, heartbeat: &Heartbeat) -> Result<bool> {
+        let position = heartbeat.opening_position;
+        if position >= self.len
+            && let Some(Record::Epoch(opening)) = self.read(position).await?
+        {
+            self.learn(LoggedEpoch { opening: Arc::new(opening), position });
+        }
+        Ok(self.opened.as_ref().is_some_and(|opened| {
+            opened.position == position && opened.opening.launch.id == heartbeat.launch
+        }))
+    }
+
+    /// Returns the winner's record, if that is another.
+    async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
+        let position = self.len;
+        let rival = match self.log.append(position, &postcard::to_stdvec(record)?).await? {
+            Appended::Won => None,
+            Appended::Lost(bytes) => Some(self.decode(position, &bytes)?),
+        };
+        self.absorb(position, rival.as_ref().unwrap_or(record).clone());
+        Ok(rival)
+    }
+
+    fn absorb(&mut self, position: u64, record: Record) {
+        self.last = match record {
+            Record::Epoch(opening) => {
+                return self.learn(LoggedEpoch { opening: Arc::new(opening), position });
+            }
+            Record::Phase(_) => Last::Open,
+            Record::Halt(halt) => Last::Halt(halt),
+            Record::Sealed(sealed) => Last::Sealed(Box::new(sealed)),
+        };
+        self.len = position + 1;
+    }
+
+    async fn read(&self, position: u64) -> Result<Option<Record>> {
+        self.log.read(position).await?.map(|bytes| self.decode(position, &bytes)).transpose()
+    }
+
+    fn decode(&self, position: u64, bytes: &[u8]) -> Result<Record> {
+        postcard::from_bytes(bytes).with_context(|| {
+            let path = self.log.path(position);
+            format!("{} was written by another version of logstep: use that one", path.display())
+        })
+    }
+}
+
+impl AsRef<View> for LoggedEpoch {
+    fn as_ref(&self) -> &View {
+        &self.opening.view
+    }
+}

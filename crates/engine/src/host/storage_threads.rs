@@ -1,0 +1,258 @@
+//! The host's file calls. Each kind has a thread, which may hang without harm to the others.
+
+use std::{
+    io,
+    sync::{Arc, PoisonError, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use logstep_collective::{
+    membership::{LogStatus, Reply},
+    view::{Epoch, Exclusion, HostId, View},
+};
+use logstep_launcher::Placement;
+use logstep_protocol::message::{
+    heartbeat::Heartbeat,
+    local::Ending,
+    record::{EpochRecord, ExcludedHost, Halt},
+    waiting::Waiting,
+};
+use logstep_store::{
+    log::{LogError, Protocol},
+    storage::{Folder, block_on, knock},
+};
+use tokio::sync::oneshot;
+
+use super::{
+    Workload,
+    console::Console,
+    epoch_log::{EpochLog, LoggedEpoch, Next},
+    event_loop::{Event, Events},
+    failure,
+    supervisor::ReapLock,
+    unix_ms,
+};
+use crate::panics;
+
+/// How long an exiting host waits for storage.
+pub(super) const LAST_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) enum LogRequest {
+    Learn(LoggedEpoch),
+    Look,
+    Propose(View),
+    Halt { epoch: Epoch, halt: Halt, done: oneshot::Sender<()> },
+}
+
+pub(super) struct StorageThreads {
+    log_requests: mpsc::Sender<LogRequest>,
+    probes: mpsc::Sender<()>,
+    signs: mpsc::SyncSender<Sign>,
+}
+
+/// A sign of life, for the state folder.
+pub(super) enum Sign {
+    Heartbeat(Heartbeat),
+    Waiting(Waiting),
+}
+
+/// The log as one host uses it. Every call blocks.
+pub(super) struct LogClient {
+    workload: Arc<dyn Workload>,
+    me: HostId,
+    epoch_log: EpochLog<Folder>,
+    reap_lock: ReapLock,
+    placement: Option<Placement>,
+}
+
+impl StorageThreads {
+    pub fn start(mut log_client: LogClient, events: Events, console: Console) -> io::Result<Self> {
+        let (log_requests, request_queue) = mpsc::channel();
+        let (probes, probe_queue) = mpsc::channel();
+        let (signs, sign_queue) = mpsc::sync_channel(1);
+
+        let (workload, replies) = (Arc::clone(&log_client.workload), events.clone());
+        serve("probe", probe_queue, move |()| {
+            let asked = Instant::now();
+            let answered = workload.is_benchmark() || knock(workload.state()).is_ok();
+            if !answered || asked.elapsed() > LAST_WAIT {
+                tracing::info!(answered, took = ?asked.elapsed(), "storage is slow");
+            }
+            let _ = replies.send(Event::Reply(Reply::Probed { answered }));
+        })?;
+        let workload = Arc::clone(&log_client.workload);
+        let mut led = None;
+        serve("heartbeat", sign_queue, move |sign| {
+            let written = match &sign {
+                _ if workload.is_benchmark() => return,
+                Sign::Heartbeat(heartbeat)
+                    if led.replace(heartbeat.epoch) != Some(heartbeat.epoch) =>
+                {
+                    heartbeat.start(workload.state())
+                }
+                Sign::Heartbeat(heartbeat) => heartbeat.write(workload.state()),
+                Sign::Waiting(waiting) => waiting.write(workload.state()),
+            };
+            if let Err(error) = written {
+                tracing::debug!(%error, "cannot write a sign of life");
+            }
+        })?;
+        serve("log", request_queue, move |request| {
+            let _ = events.send(match log_client.run(request) {
+                Ok(None) => return,
+                Ok(Some(reply)) => Event::Reply(reply),
+                Err(error) if may_pass(&error) => {
+                    console.warn(format!("{error:#}; trying again"));
+                    Event::Reply(Reply::Looked(None))
+                }
+                Err(error) => Event::Fatal(error),
+            });
+        })?;
+        Ok(Self { log_requests, probes, signs })
+    }
+
+    pub fn ask(&self, request: LogRequest) {
+        let _ = self.log_requests.send(request);
+    }
+
+    pub fn probe(&self) {
+        let _ = self.probes.send(());
+    }
+
+    /// Skips the sign if storage is behind.
+    pub fn show(&self, sign: Sign) {
+        let _ = self.signs.try_send(sign);
+    }
+}
+
+impl LogClient {
+    pub fn new(workload: Arc<dyn Workload>, me: HostId, reap_lock: ReapLock) -> Self {
+        let log = Protocol::new(Folder::new(workload.state().join("log")), &me.to_string(), 0);
+        Self { workload, me, epoch_log: EpochLog::new(log), reap_lock, placement: None }
+    }
+
+    /// So that the epochs that this host opens can name the hosts that they lack.
+    pub fn learn_names(&mut self, placement: &Placement) {
+        self.placement = Some(placement.clone());
+    }
+
+    pub fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        if self.workload.is_benchmark() {
+            return self.log_status(None);
+        }
+        let heartbeat = self.heartbeat()?;
+        block_on(self.epoch_log.look(heartbeat.as_ref()))?;
+        let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
+        if leader.is_some_and(|leader| leader.id == self.me) {
+            // Our own node tells of its ending, once it has put the output in place.
+            return Ok(LogStatus { ending: None, ..self.epoch_log.log_status(heartbeat.as_ref()) });
+        }
+        self.log_status(heartbeat.as_ref())
+    }
+
+    fn run(&mut self, request: LogRequest) -> Result<Option<Reply<LoggedEpoch, Ending>>> {
+        match request {
+            LogRequest::Learn(opened) => self.epoch_log.learn(opened),
+            LogRequest::Look => return Ok(Some(Reply::Looked(Some(self.look()?)))),
+            LogRequest::Propose(view) => return self.propose(view).map(Some),
+            LogRequest::Halt { epoch, halt, done } => {
+                block_on(self.epoch_log.halt(epoch, halt))?;
+                let _ = done.send(());
+            }
+        }
+        Ok(None)
+    }
+
+    fn propose(&mut self, view: View) -> Result<Reply<LoggedEpoch, Ending>> {
+        let (heartbeat, next) = if self.workload.is_benchmark() {
+            (None, Next::Launch)
+        } else {
+            let heartbeat = self.heartbeat()?;
+            let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
+            (heartbeat, next)
+        };
+        let launch = match &next {
+            Next::Yield => None,
+            Next::Continue(launch) => Some(launch.clone()),
+            Next::Launch => match self.call(|workload| workload.prepare()) {
+                Ok(launch) => Some(launch),
+                Err(refusal) => return Ok(Reply::Refused(failure(&refusal))),
+            },
+        };
+        let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();
+        let named = |exclusion: &Exclusion| {
+            let host = self.placement.as_ref()?.name_of(exclusion.address);
+            Some(ExcludedHost { host, reason: exclusion.reason.clone() })
+        };
+        let excluded = view.excluded.iter().filter_map(named).collect();
+        match launch.map(|launch| EpochRecord {
+            view,
+            launch,
+            missing,
+            excluded,
+            unix_ms: unix_ms(),
+        }) {
+            Some(opening) if self.workload.is_benchmark() => {
+                self.epoch_log.learn(LoggedEpoch { opening: Arc::new(opening), position: 0 });
+            }
+            Some(opening) => {
+                block_on(self.epoch_log.open(opening, &next))?;
+            }
+            None => {}
+        }
+        Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// Runs the job's own code.
+    fn call<T>(&self, call: impl FnOnce(&dyn Workload) -> T) -> T {
+        let _reap_lock = self.reap_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        call(&*self.workload)
+    }
+
+    fn log_status(
+        &mut self,
+        heartbeat: Option<&Heartbeat>,
+    ) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        if let Some(opened) = self.epoch_log.opened() {
+            self.workload.check_can_resume(&opened.opening.launch)?;
+        }
+        if let Some(sealed) = self.epoch_log.sealed()
+            && !self.call(|workload| workload.finish(sealed))?
+        {
+            self.epoch_log.void_seal();
+        }
+        Ok(self.epoch_log.log_status(heartbeat))
+    }
+
+    /// A heartbeat that cannot be read must not pass for one that has stopped.
+    fn heartbeat(&self) -> Result<Option<Heartbeat>, LogError> {
+        let state = self.workload.state();
+        Heartbeat::read(state).map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
+    }
+}
+
+pub(super) fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(LogError::may_pass)
+}
+
+fn serve<T: Send + 'static>(
+    name: &str,
+    queue: mpsc::Receiver<T>,
+    handle: impl FnMut(T) + Send + 'static,
+) -> io::Result<()> {
+    panics::spawn(name, || queue.into_iter().for_each(handle))
+}
+
+/// Runs a blocking call on a thread that nobody will wait for at exit.
+pub(super) fn detached<T: Send + 'static>(
+    call: impl FnOnce() -> T + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (result, receiver) = oneshot::channel();
+    thread::spawn(|| {
+        panics::enter_engine();
+        drop(result.send(call()));
+    });
+    receiver
+}

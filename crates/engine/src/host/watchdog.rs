@@ -1,0 +1,85 @@
+//! Tells a node that has hung from one that is only short of a core.
+//!
+//! Silence alone proves nothing on a crowded machine: the node may have had no turn to speak, or
+//! its host no turn to listen. So the host asks the kernel whether a silent node still stirs.
+
+use std::time::Duration;
+
+use crate::os::process::Vitals;
+
+/// How much longer a node may be silent while it stirs. Beyond that, it is caught in a loop.
+const STIRRING_FACTOR: u32 = 30;
+
+/// The watch over one node.
+pub(super) struct Watchdog {
+    suspect_after: Duration,
+    last_heard: Duration,
+    last_stirred: Duration,
+    naps: Option<u64>,
+}
+
+/// How often a node says that it is alive, and its host checks.
+pub(super) fn alive_period(suspect_after: Duration) -> Duration {
+    (suspect_after / 8).min(Duration::from_millis(500))
+}
+
+impl Watchdog {
+    pub fn new(now: Duration, suspect_after: Duration) -> Self {
+        Self { suspect_after, last_heard: now, last_stirred: now, naps: None }
+    }
+
+    pub fn handle_word(&mut self, now: Duration) {
+        *self = Self::new(now, self.suspect_after);
+    }
+
+    /// To be asked every [`alive_period`]. A silent node is examined twice in `suspect_after`, and
+    /// no more: a starved host may have thousands.
+    pub fn has_hung(&mut self, now: Duration, examine: impl FnOnce() -> Option<Vitals>) -> bool {
+        if now < self.last_stirred + self.suspect_after / 2 {
+            return false;
+        }
+        // A sound node wakes once a period, so it has napped since the last look or is held up.
+        let stirs =
+            |Vitals { is_held_up, naps }| self.naps.replace(naps) != Some(naps) || is_held_up;
+        let patience = if examine().is_some_and(stirs) {
+            self.last_stirred = now;
+            STIRRING_FACTOR * self.suspect_after
+        } else {
+            self.suspect_after
+        };
+        now - self.last_heard > patience
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SUSPECT_AFTER: Duration = Duration::from_secs(10);
+
+    /// How long a silent node lives, given whether it is held up in each round, and its naps.
+    fn seconds_to_live(vitals: impl Fn(u64) -> (bool, u64)) -> f64 {
+        let mut watchdog = Watchdog::new(Duration::ZERO, SUSPECT_AFTER);
+        let time = |round| alive_period(SUSPECT_AFTER) * round as u32;
+        let last = (1..).find(|&round| {
+            let (is_held_up, naps) = vitals(round);
+            watchdog.has_hung(time(round), || Some(Vitals { is_held_up, naps }))
+        });
+        time(last.unwrap()).as_secs_f64()
+    }
+
+    #[test]
+    fn a_paused_node_is_given_up_on_time() {
+        assert_eq!(seconds_to_live(|_| (false, 7)), 10.5);
+    }
+
+    #[test]
+    fn a_node_that_waits_for_a_core_is_spared_for_long() {
+        assert_eq!(seconds_to_live(|_| (true, 7)), 305.0);
+    }
+
+    #[test]
+    fn a_starved_node_is_spared_after_its_turn_though_its_word_is_still_unread() {
+        assert_eq!(seconds_to_live(|round| (round < 40, round.max(39) / 2)), 305.0);
+    }
+}

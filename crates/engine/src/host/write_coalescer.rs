@@ -1,0 +1,166 @@
+//! Hands out room in the files that a host's nodes write together, and writes their small shares.
+//!
+//! To open, write and sync costs a file server the same handful of requests for one share as for
+//! thirty. So shares wait a little for company, and the longer the more hosts there are.
+
+use std::{
+    collections::HashMap,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use logstep_protocol::message::local::{RequestId, Segment, ToNode, WriteRequest};
+use logstep_store::run::open_to_write;
+use rustix::io::Errno;
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    time::{Instant, timeout_at},
+};
+
+use super::pipe::{self, Frame};
+use crate::panics;
+
+/// A share waits this long for each host, so all together sync at most 500 times a second.
+const WAIT_A_HOST: Duration = Duration::from_millis(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) struct WriteCoalescer {
+    /// The end of each file.
+    ends: HashMap<PathBuf, u64>,
+    batching: Batching,
+    shares: UnboundedSender<(Share, Batching)>,
+}
+
+/// Where the answer to a write request goes.
+pub(super) struct Requester {
+    pub request_id: RequestId,
+    pub outbox: UnboundedSender<Frame>,
+}
+
+/// How many shares are worth waiting for, and for how long.
+#[derive(Clone, Copy, Default)]
+struct Batching {
+    shares: usize,
+    wait: Duration,
+}
+
+struct Share {
+    path: PathBuf,
+    segments: Vec<Segment>,
+    requester: Requester,
+}
+
+impl WriteCoalescer {
+    pub fn start() -> Self {
+        let (shares, queue) = unbounded_channel();
+        tokio::spawn(serve(queue));
+        Self { ends: HashMap::new(), batching: Batching::default(), shares }
+    }
+
+    /// An epoch of so many hosts has opened, with so many nodes on this one.
+    pub fn enter(&mut self, hosts: usize, nodes: usize) {
+        let wait = (WAIT_A_HOST * hosts as u32).min(LONGEST_WAIT);
+        self.batching = Batching { shares: nodes, wait };
+    }
+
+    pub fn handle(&mut self, path: PathBuf, request: WriteRequest, requester: Requester) {
+        match request {
+            WriteRequest::Reserve(bytes) => {
+                let end = self.ends.entry(path).or_default();
+                requester.answer(Ok(*end));
+                *end = end.saturating_add(bytes);
+            }
+            WriteRequest::Write(segments) => {
+                let _ = self.shares.send((Share { path, segments, requester }, self.batching));
+            }
+        }
+    }
+}
+
+impl Requester {
+    fn answer(&self, answer: Result<u64, i32>) {
+        let _ =
+            self.outbox.send(pipe::encode(&ToNode::Answer { request_id: self.request_id, answer }));
+    }
+}
+
+async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
+    while let Some((first, batching)) = queue.recv().await {
+        let (mut shares, due) = (vec![first], Instant::now() + batching.wait);
+        while shares.len() < batching.shares
+            && let Ok(Some((share, _))) = timeout_at(due, queue.recv()).await
+        {
+            shares.push(share);
+        }
+        while let Some(path) = shares.first().map(|share| share.path.clone()) {
+            let shares: Vec<_> = shares.extract_if(.., |share| share.path == path).collect();
+            // A thread each time, so that a file which hangs holds up no other.
+            thread::spawn(move || {
+                panics::enter_engine();
+                let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
+                let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
+                shares.iter().for_each(|share| share.requester.answer(answer.map(|()| 0)));
+            });
+        }
+    }
+}
+
+fn write(path: &Path, shares: &[Share]) -> io::Result<()> {
+    let mut segments: Vec<_> = shares.iter().flat_map(|share| &share.segments).collect();
+    segments.sort_by_key(|segment| segment.offset);
+    let file = open_to_write(path)?;
+    for row in segments.chunk_by(|one, next| one.offset + one.bytes.len() as u64 == next.offset) {
+        let bytes: Vec<_> = row.iter().map(|segment| &segment.bytes[..]).collect();
+        file.write_all_at(&bytes.concat(), row[0].offset)?;
+    }
+    file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has some nodes ask at once, and gives the answers.
+    async fn ask(path: &Path, pending_writes: Vec<WriteRequest>) -> Vec<Result<u64, i32>> {
+        let (mut write_coalescer, (outbox, mut frames)) =
+            (WriteCoalescer::start(), unbounded_channel());
+        write_coalescer.enter(1000, pending_writes.len());
+        for request in pending_writes {
+            write_coalescer.handle(
+                path.into(),
+                request,
+                Requester { request_id: RequestId(0), outbox: outbox.clone() },
+            );
+        }
+        drop(outbox);
+        let mut answers = Vec::new();
+        while let Some(frame) = frames.recv().await {
+            if let Ok(ToNode::Answer { answer, .. }) = pipe::read(&mut &frame[..]).await {
+                answers.push(answer);
+            }
+        }
+        answers
+    }
+
+    fn share(offset: u64, text: &str) -> WriteRequest {
+        WriteRequest::Write(vec![Segment { offset, bytes: text.into() }])
+    }
+
+    #[tokio::test]
+    async fn shares_land_in_their_places_and_leave_the_gaps_alone() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "....kept").unwrap();
+        let answers = ask(file.path(), vec![share(8, "ef"), share(2, "cd"), share(0, "ab")]).await;
+        assert_eq!(answers, [Ok(0); 3]);
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "abcdkeptef");
+    }
+
+    #[tokio::test]
+    async fn every_node_hears_of_a_failure() {
+        let answers = ask("/dev/full".as_ref(), vec![share(0, "a"), share(1, "b")]).await;
+        assert_eq!(answers, [Err(Errno::NOSPC.raw_os_error()); 2]);
+    }
+}

@@ -1,0 +1,52 @@
+//! Timing empty requests to storage, for the [throttle](logstep_protocol::coordinator).
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use logstep_protocol::coordinator::CONGESTED;
+use logstep_store::storage::knock;
+
+use crate::{node::node_state::lock, panics};
+
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// Asks storage ten times a second, until it is dropped.
+pub struct LatencyProbe(Arc<Mutex<Readings>>);
+
+#[derive(Default)]
+struct Readings {
+    asked: Option<Instant>,
+    /// The worst since they were last read.
+    delay: Option<Duration>,
+}
+
+impl LatencyProbe {
+    pub fn start(dir: PathBuf) -> Self {
+        let readings = Arc::new(Mutex::new(Readings::default()));
+        let weak = Arc::downgrade(&readings);
+        // Without the thread there are no readings, and the throttle keeps its first guess.
+        let _ = panics::spawn("gauge", move || {
+            while let Some(readings) = weak.upgrade() {
+                let asked = Instant::now();
+                lock(&readings).asked = Some(asked);
+                let delay = knock(&dir).ok().map(|()| asked.elapsed());
+                let mut readings = lock(&readings);
+                *readings = Readings { asked: None, delay: delay.max(readings.delay) };
+                drop(readings);
+                thread::sleep(PERIOD);
+            }
+        });
+        Self(readings)
+    }
+
+    /// The latest delay, if there is news. A request that is late counts before it is answered.
+    pub fn read(&self) -> Option<Duration> {
+        let mut readings = lock(&self.0);
+        let late = readings.asked.map(|asked| asked.elapsed()).filter(|&so_far| so_far > CONGESTED);
+        readings.delay.take().max(late)
+    }
+}

@@ -1,0 +1,58 @@
+//! Sorted pairs in a node's hands, and making them durable.
+
+use std::sync::Arc;
+
+use logstep_api::Stage;
+use logstep_collective::view::Epoch;
+use logstep_protocol::{
+    message::{
+        orders::WriteId,
+        saved::{SavedPiece, SavedRuns},
+    },
+    run_set::RunSet,
+};
+use logstep_store::run::{Error, KeyRange, Merge, OwnedFile, Piece, Run};
+
+use super::runtime::JobRuntime;
+
+/// Pairs of one stage, in memory or in this node's own spills.
+pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
+
+/// Makes the pairs durable. Those in memory become one run in the host's file of the phase, and
+/// stay at hand while there is room. Spills are durable already, and are not written again.
+pub(super) fn save(
+    mut runs: LocalRuns,
+    stage: Stage,
+    epoch: Epoch,
+    write_id: WriteId,
+    runtime: &JobRuntime,
+) -> Result<SavedRuns, Error> {
+    let (node_state, memory) = (&runtime.node_state, runs.take_memory());
+    let mut saved_runs = SavedRuns::default();
+    if !memory.is_empty() {
+        let pack = runtime.pack(epoch, write_id);
+        let merge = Merge::open(
+            &memory,
+            KeyRange::ALL,
+            &runtime.folders.runs,
+            node_state.budget.merge_limits(1),
+        )?;
+        let run = merge.write_to(&pack, memory.iter().map(|piece| piece.run.bytes()).sum())?;
+        pack.sync()?;
+        let units = memory.iter().map(|piece| &piece.units).collect();
+        let saved = SavedPiece { run, units, writer: node_state.id };
+        node_state.map_output.keep_copy(stage, &saved, memory);
+        saved_runs.pieces.push(saved);
+    }
+    for Piece { run, units } in runs.pieces {
+        if let Run::Stored { run, owner, .. } = run {
+            owner.inspect(|file| file.keep());
+            saved_runs.pieces.push(SavedPiece { run, units, writer: node_state.id });
+        }
+    }
+    for (file, units) in runs.large {
+        file.keep();
+        saved_runs.large.push((file.name().to_owned(), units));
+    }
+    Ok(saved_runs)
+}

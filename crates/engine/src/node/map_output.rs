@@ -1,0 +1,175 @@
+//! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
+
+use std::{collections::VecDeque, sync::Mutex};
+
+use logstep_api::{Counters, Stage};
+use logstep_protocol::message::{saved::SavedPiece, usage::add_counters};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Error, KeyRange, Piece, Pool, Reservation, Run, StoredRun},
+};
+
+use super::{
+    local_runs::LocalRuns,
+    node_state::lock,
+    runtime::{Durability, JobRuntime},
+};
+
+/// Sorted pairs within one share of the budget. No lock is held across a call to storage, but for
+/// the one that spillers queue on.
+pub struct MapOutputStore {
+    pool: Pool,
+    unsaved: Mutex<Unsaved>,
+    /// Oldest first.
+    copies: Mutex<VecDeque<Copy>>,
+    spilling: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    local_runs: LocalRuns,
+    /// What the job counted in each batch, by its first task.
+    counters: Vec<(u64, Counters)>,
+}
+
+/// The records of a saved run, still in memory.
+struct Copy {
+    stage: Stage,
+    run: StoredRun,
+    pieces: Vec<Piece>,
+}
+
+impl MapOutputStore {
+    pub fn new(bytes: usize) -> Self {
+        let (unsaved, copies, spilling) = Default::default();
+        Self { pool: Pool::new(bytes), unsaved, copies, spilling }
+    }
+
+    /// Takes the output of some tasks.
+    pub fn add(&self, tasks: &RangeSet, mut local_runs: LocalRuns, counters: Counters) {
+        local_runs.keep(tasks);
+        let mut unsaved = lock(&self.unsaved);
+        unsaved.local_runs.append(local_runs);
+        unsaved
+            .counters
+            .extend(tasks.first().filter(|_| !counters.is_empty()).map(|task| (task, counters)));
+    }
+
+    /// The pairs of some unsaved tasks.
+    pub fn select(&self, tasks: &RangeSet) -> LocalRuns {
+        let mut local_runs = lock(&self.unsaved).local_runs.clone();
+        local_runs.keep(tasks);
+        local_runs
+    }
+
+    /// What the job counted in some unsaved tasks.
+    pub fn counted_in(&self, tasks: &RangeSet) -> Counters {
+        let (unsaved, mut sums) = (lock(&self.unsaved), Counters::new());
+        let batches = unsaved.counters.iter().filter(|(task, _)| tasks.contains(*task));
+        batches.for_each(|(_, counters)| add_counters(&mut sums, counters.clone()));
+        sums
+    }
+
+    /// Drops the pairs of some tasks.
+    pub fn release(&self, tasks: &RangeSet) {
+        if !tasks.is_empty() {
+            let mut unsaved = lock(&self.unsaved);
+            unsaved.local_runs.remove(tasks);
+            unsaved.counters.retain(|(task, _)| !tasks.contains(*task));
+        }
+    }
+
+    /// The unsaved tasks whose pairs depend on any of these files.
+    pub fn tasks_in(&self, files: &[String]) -> RangeSet {
+        lock(&self.unsaved).local_runs.units_in(files)
+    }
+
+    /// How much of the share is unsaved pairs, in percent.
+    pub fn fullness(&self) -> u8 {
+        let unsaved = lock(&self.unsaved);
+        let runs =
+            unsaved.local_runs.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
+        (runs.map(Run::bytes).sum::<u64>() * 100 / self.pool.limit() as u64).min(100) as u8
+    }
+
+    /// Remembers that these pieces hold the records of a saved one.
+    pub fn keep_copy(&self, stage: Stage, saved: &SavedPiece, pieces: Vec<Piece>) {
+        lock(&self.copies).push_back(Copy { stage, run: saved.run.clone(), pieces });
+    }
+
+    /// The records of a saved piece, from memory if they are still there.
+    pub fn recall(&self, saved: SavedPiece) -> Vec<Piece> {
+        match lock(&self.copies).iter().find(|copy| copy.run == saved.run) {
+            Some(copy) => {
+                let mut local_runs = LocalRuns { pieces: copy.pieces.clone(), large: Vec::new() };
+                local_runs.keep(&saved.units);
+                local_runs.pieces
+            }
+            None => vec![Piece { run: Run::saved(saved.run), units: saved.units }],
+        }
+    }
+
+    /// Drops copies of pairs that will not be read again, given for each stage.
+    pub fn release_copies(&self, consumed: &[RangeSet]) {
+        let is_consumed = |copy: &Copy| {
+            let units = consumed.get(usize::from(copy.stage.0));
+            units.is_some_and(|units| copy.pieces.iter().all(|piece| units.covers(&piece.units)))
+        };
+        lock(&self.copies).retain(|copy| !is_consumed(copy));
+    }
+
+    /// Finds room for a new run: by dropping copies, and then by spilling accepted tasks. Gives
+    /// nothing if the share is taken up by work in progress.
+    pub fn make_room(
+        &self,
+        bytes: usize,
+        runtime: &JobRuntime,
+    ) -> Result<Option<Reservation>, Error> {
+        if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
+            return Ok(Some(reservation));
+        }
+        let _one_at_a_time = lock(&self.spilling);
+        if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
+            return Ok(Some(reservation));
+        }
+        // Accepted tasks are all saved in one phase, so the file will have one record to answer to.
+        let victims = self.select(&runtime.node_state.mapper.held()).take_memory();
+        if !victims.is_empty() {
+            let spill = runtime.spill(&victims, &KeyRange::ALL, Durability::Synced)?;
+            self.replace(&victims, spill);
+        }
+        drop(victims);
+        Ok(self.pool.reserve(bytes))
+    }
+
+    /// Charges a run that is about to be spilled, room or not.
+    pub fn overdraw(&self, bytes: usize) -> Reservation {
+        self.pool.charge(bytes)
+    }
+
+    fn reserve_instead_of_copies(&self, bytes: usize) -> Option<Reservation> {
+        loop {
+            if let Some(reservation) = self.pool.reserve(bytes) {
+                return Some(reservation);
+            }
+            lock(&self.copies).pop_front()?;
+        }
+    }
+
+    /// Puts a spill in the place of its pieces. Some of their tasks may have been released since.
+    fn replace(&self, victims: &[Piece], mut spill: Piece) {
+        let mut unsaved = lock(&self.unsaved);
+        let mut moved = Vec::new();
+        for piece in &mut unsaved.local_runs.pieces {
+            if let Some(victim) =
+                victims.iter().find(|victim| victim.run.shares_memory_with(&piece.run))
+            {
+                moved.push(piece.units.within(&victim.units));
+                piece.units.remove(&victim.units);
+            }
+        }
+        spill.units = moved.iter().collect();
+        unsaved.local_runs.pieces.push(spill);
+        unsaved.local_runs.pieces.retain(|piece| !piece.units.is_empty());
+    }
+}

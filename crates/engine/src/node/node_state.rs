@@ -1,0 +1,153 @@
+//! What a node knows from its start, and its line to its host.
+
+use std::sync::{
+    Arc, Mutex, MutexGuard, PoisonError,
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+};
+
+use logstep_collective::view::{Epoch, NodeId};
+use logstep_protocol::{
+    budget::Budget,
+    file_names::{Own, own_name},
+    message::{
+        local::{NodeConfig, ToHost},
+        usage::Usage,
+    },
+};
+use logstep_store::run::Traffic;
+use tokio::sync::{Notify, SetOnce, mpsc::UnboundedSender};
+
+use super::{
+    leader::LedgerCache, map_output::MapOutputStore, mapper::Mapper, pack::PendingWrites,
+    runtime::JobRuntime,
+};
+use crate::JobSpec;
+
+/// The parts of a node that outlive epochs, shared by all its threads.
+pub struct NodeState {
+    pub spec: JobSpec,
+    pub id: NodeId,
+    /// The process that holds the shared files.
+    pub host_pid: u32,
+    pub memory_bytes: u64,
+    pub budget: Budget,
+    pub mapper: Mapper,
+    pub map_output: MapOutputStore,
+    pub ledger_cache: Mutex<Option<LedgerCache>>,
+    /// Set once the host has the shared files.
+    pub runtime: SetOnce<Arc<JobRuntime>>,
+    /// Tells the event loop that it may have something to report.
+    pub news: Notify,
+    pub traffic: Arc<Traffic>,
+    pub pending_writes: PendingWrites,
+    host_name: String,
+    to_host: UnboundedSender<ToHost>,
+    epoch: AtomicU32,
+    files_made: AtomicU64,
+    stop: AtomicBool,
+    failure: Mutex<Option<String>>,
+    usage: Mutex<Usage>,
+}
+
+impl NodeState {
+    pub fn new(spec: JobSpec, node_config: &NodeConfig, to_host: UnboundedSender<ToHost>) -> Self {
+        let budget = Budget::new(node_config.memory_bytes, node_config.threads);
+        Self {
+            id: node_config.id,
+            host_pid: std::os::unix::process::parent_id(),
+            memory_bytes: node_config.memory_bytes,
+            budget,
+            mapper: Mapper::new(budget.threads),
+            map_output: MapOutputStore::new(budget.map_output),
+            ledger_cache: Mutex::default(),
+            runtime: SetOnce::new(),
+            news: Notify::new(),
+            traffic: Arc::default(),
+            host_name: node_config.host_name.clone(),
+            to_host,
+            pending_writes: PendingWrites::default(),
+            epoch: AtomicU32::new(0),
+            files_made: AtomicU64::new(0),
+            stop: AtomicBool::new(false),
+            failure: Mutex::default(),
+            usage: Mutex::default(),
+            spec,
+        }
+    }
+
+    pub fn tell_host(&self, message: ToHost) {
+        // With the host gone, this process is about to end.
+        let _ = self.to_host.send(message);
+    }
+
+    pub fn enter(&self, epoch: Epoch) {
+        self.epoch.store(epoch.0, Relaxed);
+        self.mapper.handle_epoch();
+    }
+
+    /// A name for a new file of this node's own.
+    pub fn file_name(&self, kind: Own) -> String {
+        let epoch = Epoch(self.epoch.load(Relaxed));
+        own_name(epoch, self.id, self.files_made.fetch_add(1, Relaxed), kind)
+    }
+
+    pub fn request_stop(&self) {
+        self.stop.store(true, Relaxed);
+        self.news.notify_one();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.load(Relaxed)
+    }
+
+    /// Notes that the job cannot go on. Every leader is told until one has halted it.
+    pub fn fail(&self, error: &anyhow::Error) {
+        lock(&self.failure).get_or_insert(self.describe(error));
+        self.news.notify_one();
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        lock(&self.failure).clone()
+    }
+
+    /// An error for the user, who needs to know where it happened.
+    pub fn describe(&self, error: &anyhow::Error) -> String {
+        format!("node {} on {}: {error:#}", self.id.serial, self.host_name)
+    }
+
+    /// What is to be added to the next report.
+    pub fn usage(&self) -> MutexGuard<'_, Usage> {
+        lock(&self.usage)
+    }
+
+    /// Notes the process's private resident memory, if it is the most so far.
+    pub fn measure_memory(&self) {
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let mut pages = statm.split(' ').skip(1).map(|pages| pages.parse::<u64>().unwrap_or(0));
+        let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+        let bytes = resident.saturating_sub(shared) * rustix::param::page_size() as u64;
+        self.usage().add(Usage { peak_node_memory_bytes: bytes, ..Usage::default() });
+    }
+
+    /// What the node has used since this was last asked.
+    pub fn take_usage(&self) -> Usage {
+        let by_job = self.runtime.get().map_or(0, |runtime| runtime.node_context.take_read_bytes());
+        let mut usage = std::mem::take(&mut *self.usage());
+        usage.storage_read_bytes += by_job + self.traffic.read.swap(0, Relaxed);
+        usage.storage_written_bytes += self.traffic.written.swap(0, Relaxed);
+        usage
+    }
+}
+
+/// A panic ends the process, so no lock stays poisoned for long.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs blocking work off the event loop. It starts at once, and goes on if the result is dropped.
+pub fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let thread = tokio::task::spawn_blocking(work);
+    async { thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+}

@@ -1,0 +1,138 @@
+//! Handing merged records to a job, one group at a time.
+
+use anyhow::Result;
+use logstep_api::{Context, LargePair, Pair, PairSource};
+use logstep_protocol::shape::GroupPrefix;
+use logstep_store::run::{Error, KeyRange, Merge, MergeLimits, Piece, Resolved};
+
+use super::runtime::JobRuntime;
+
+/// The pairs of a range of keys, as a reducer or a combiner sees them.
+pub struct PairReader<'a> {
+    records: Resolved,
+    cx: &'a Context,
+    /// Whether keys start with a group's prefix.
+    prefixed: bool,
+    /// That of the group being fed.
+    prefix: GroupPrefix,
+    place: Place,
+    /// Large pairs are loaded in turns, unless this is false.
+    takes_turns: bool,
+    turn: Option<LargePair>,
+    /// Why reading failed. A job may wrap or swallow the error that it is given.
+    failure: Option<Error>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// The current record is a group's first, and has not been handed out.
+    Before,
+    Within,
+    /// The current record, if there is one, is the next group's first.
+    After,
+}
+
+impl<'a> PairReader<'a> {
+    /// For a reducer. Start with [`next_group`](Self::next_group).
+    pub fn open(
+        pieces: &[Piece],
+        keys: KeyRange,
+        prefixed: bool,
+        limits: MergeLimits,
+        runtime: &JobRuntime,
+        cx: &'a Context,
+    ) -> Result<Self, Error> {
+        let folder = &runtime.folders.runs;
+        let records = Resolved::new(Merge::open(pieces, keys, folder, limits)?, folder.clone());
+        Ok(Self {
+            records,
+            cx,
+            prefixed,
+            prefix: [0; 4],
+            place: Place::Within,
+            takes_turns: true,
+            turn: None,
+            failure: None,
+        })
+    }
+
+    /// A combiner holds one large pair while it builds another, so two that waited for their turns
+    /// could wait for each other.
+    pub fn for_combiner(self) -> Self {
+        Self { takes_turns: false, ..self }
+    }
+
+    /// Moves to the first group, or past what is left of the last, and gives its number.
+    pub fn next_group(&mut self) -> Result<Option<u64>> {
+        if self.records.current().is_none() && self.place == Place::Within {
+            self.step()?;
+            self.place = Place::After;
+        }
+        while self.place != Place::After {
+            self.advance()?;
+        }
+        let Some(record) = self.records.current() else { return Ok(None) };
+        self.prefix =
+            record.key.first_chunk().copied().filter(|_| self.prefixed).unwrap_or_default();
+        self.place = Place::Before;
+        Ok(Some(u32::from_be_bytes(self.prefix).into()))
+    }
+
+    /// What came of reading the feed: its own failure if it had one, and otherwise the reader's.
+    pub fn conclude<T>(self, reader: Result<T>) -> Result<T> {
+        self.cx.check_wanted()?;
+        self.failure.map_or(reader, |failure| Err(failure.into()))
+    }
+
+    #[inline]
+    fn step(&mut self) -> Result<()> {
+        let Self { records, cx, takes_turns, turn, failure, .. } = self;
+        if failure.is_none() {
+            let last_turn = turn.take();
+            let stepped = records.advance(|bytes| {
+                drop(last_turn);
+                *turn =
+                    (*takes_turns && bytes > cx.scratch_bytes() / 2).then(|| cx.load_large_pair());
+            });
+            *failure = stepped.err();
+        }
+        self.check()
+    }
+
+    #[inline]
+    fn check(&self) -> Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |failure| Err(anyhow::anyhow!("{failure}")))
+    }
+}
+
+impl PairSource for PairReader<'_> {
+    fn advance(&mut self) -> Result<()> {
+        self.cx.check_wanted()?;
+        match self.place {
+            Place::Before => self.place = Place::Within,
+            Place::Within => {
+                self.step()?;
+                let goes_on =
+                    |key: &[u8]| !self.prefixed || key.first_chunk() == Some(&self.prefix);
+                if !self.records.current().is_some_and(|record| goes_on(record.key)) {
+                    self.place = Place::After;
+                }
+            }
+            Place::After => {}
+        }
+        Ok(())
+    }
+
+    fn current(&self) -> Option<Pair<'_>> {
+        let record = self.records.current().filter(|_| self.place == Place::Within)?;
+        let key = record.key.get(if self.prefixed { self.prefix.len() } else { 0 }..)?;
+        Some(Pair { key, order: record.order, value: record.value })
+    }
+
+    fn long_key_recurs(&mut self) -> Result<Option<bool>> {
+        self.records.long_key_recurs().or_else(|failure| {
+            self.failure = Some(failure);
+            self.check().map(|()| None)
+        })
+    }
+}

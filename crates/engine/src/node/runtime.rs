@@ -1,0 +1,139 @@
+//! What a node needs to work on pairs: the job, its plan and its folders.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use logstep_api::{Context, Job};
+use logstep_collective::view::Epoch;
+use logstep_protocol::{
+    file_names::Own,
+    message::{local::Loaded, orders::WriteId, usage::Usage},
+};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Appender, Error, KeyRange, Merge, MergeLimits, Piece, Run},
+};
+
+use super::{
+    mapper,
+    node_state::{NodeState, blocking},
+    pack::Pack,
+};
+use crate::{
+    launch::plans::{self, NodePlan},
+    state::files::{self, Folders},
+};
+
+/// A node whose host has the shared files.
+pub struct JobRuntime {
+    pub node_state: Arc<NodeState>,
+    pub plan: NodePlan,
+    pub node_context: Arc<logstep_api::NodeContext>,
+    pub folders: Folders,
+}
+
+/// Whether a spill may come to be named by a commit record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// It may, so it is synced while the file is at hand.
+    Synced,
+    /// It is gone with the wave.
+    Passing,
+}
+
+impl JobRuntime {
+    /// Reads the plan and starts the map workers.
+    pub fn open_in_background(node_state: Arc<NodeState>, loaded: Loaded) {
+        drop(blocking(move || {
+            if let Err(error) = Self::open(&node_state, loaded) {
+                node_state.fail(&error);
+            }
+        }));
+    }
+
+    pub fn job(&self) -> &dyn Job {
+        self.node_state.spec.job.as_ref()
+    }
+
+    pub fn context(&self) -> Context {
+        Context::new(self.node_context.clone())
+    }
+
+    /// Joins the host's file of a phase.
+    pub fn pack(&self, epoch: Epoch, write_id: WriteId) -> Appender {
+        let name = files::pack_name(epoch, write_id, self.node_state.id.host);
+        let pack = Pack::new(self.node_state.clone(), self.folders.runs.path().join(&name));
+        self.folders.runs.write_through(name, pack)
+    }
+
+    /// Merges the pieces' records within `keys` into a file of their own.
+    pub fn spill(
+        &self,
+        pieces: &[Piece],
+        keys: &KeyRange,
+        durability: Durability,
+    ) -> Result<Piece, Error> {
+        let (file, owner) = self.folders.runs.create(self.node_state.file_name(Own::Spill))?;
+        let merge = Merge::open(
+            pieces,
+            keys.clone(),
+            &self.folders.runs,
+            self.node_state.budget.merge_limits(1),
+        )?;
+        let run = merge.write_to(&file, pieces.iter().map(|piece| piece.run.bytes()).sum())?;
+        if durability == Durability::Synced {
+            file.sync()?;
+        }
+        self.node_state.usage().spilled_bytes += run.bytes;
+        let units: RangeSet = pieces.iter().map(|piece| &piece.units).collect();
+        Ok(Piece { run: Run::Stored { run, index: None, owner: Some(owner) }, units })
+    }
+
+    /// Merges the smallest stored runs, until one merge within `limits` can read all that are left.
+    pub fn bound_fan_in(
+        &self,
+        pieces: &mut Vec<Piece>,
+        keys: &KeyRange,
+        limits: MergeLimits,
+    ) -> Result<(), Error> {
+        loop {
+            let stored = pieces.iter().filter(|piece| !piece.run.in_memory()).count();
+            if stored <= limits.fan_in() {
+                return Ok(());
+            }
+            let merged =
+                (stored - limits.fan_in() + 1).min(self.node_state.budget.merge_limits(1).fan_in());
+            pieces.sort_by_key(|piece| {
+                (!piece.run.in_memory(), std::cmp::Reverse(piece.run.bytes()))
+            });
+            let smallest = pieces.split_off(pieces.len() - merged);
+            pieces.push(self.spill(&smallest, keys, Durability::Passing)?);
+        }
+    }
+
+    fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<()> {
+        let Loaded { dir, took, storage_read_bytes, .. } = loaded;
+        let (plan, data) = plans::open_node_plan(&dir)?;
+        let runtime = Arc::new(Self {
+            node_state: node_state.clone(),
+            node_context: logstep_api::NodeContext::new(
+                data,
+                dir,
+                node_state.budget.threads,
+                node_state.memory_bytes,
+            ),
+            folders: Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone()),
+            plan,
+        });
+        if node_state.runtime.set(runtime.clone()).is_ok() {
+            node_state.usage().add(Usage {
+                shared_load: took,
+                storage_read_bytes,
+                ..Usage::default()
+            });
+            mapper::start_workers(&runtime)?;
+            node_state.news.notify_one();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+use std::{sync::Arc, time::UNIX_EPOCH};
+
+use super::*;
+
+struct Bench {
+    folders: Folders,
+    staging: Folder,
+    _dir: tempfile::TempDir,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let folders = Folders::new(dir.path(), &dir.path().join("out"), Arc::default());
+        folders.create().unwrap();
+        let staging = folders.out.child("staging");
+        fs::create_dir(staging.path()).unwrap();
+        Self { folders, staging, _dir: dir }
+    }
+
+    fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
+        run(op, &self.folders, &self.staging)
+    }
+}
+
+fn write(folder: &Folder, name: &str, bytes: &[u8]) -> Content {
+    let file = folder.write_from(name.into(), 0).unwrap();
+    let mut writer = ContentWriter::new(&file, 700_001);
+    writer.push(bytes).unwrap();
+    writer.finish().unwrap()
+}
+
+fn is_damage(result: Result<Content, Error>) -> bool {
+    matches!(result, Err(Error::Damaged { .. }))
+}
+
+#[test]
+fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
+    let bench = Bench::new();
+    let mut parts = [3, 0, 5 << 20, 1, 6 << 20].map(|bytes| vec![0; bytes]);
+    parts.iter_mut().for_each(|part| fastrand::fill(part));
+    let write = |(at, part): (usize, &Vec<u8>)| write(&bench.folders.runs, &at.to_string(), part);
+    let assembly =
+        copies("joined", &parts.iter().enumerate().map(write).collect::<Vec<_>>(), 64, 4 << 20);
+    assert_eq!(assembly.len(), 3);
+    for op in assembly.into_iter().rev() {
+        verify(&bench.run(op).unwrap(), &bench.staging.open("joined").unwrap()).unwrap();
+    }
+    assert!(fs::read(bench.staging.path().join("joined")).unwrap() == parts.concat());
+}
+
+#[test]
+fn an_empty_joined_file_is_still_made() {
+    let bench = Bench::new();
+    copies("joined", &[], 4, STRIPE_BYTES).into_iter().for_each(|op| drop(bench.run(op).unwrap()));
+    assert!(fs::read(bench.staging.path().join("joined")).unwrap().is_empty());
+}
+
+#[test]
+fn a_damaged_part_gets_into_no_output() {
+    let bench = Bench::new();
+    let Folders { runs, out } = &bench.folders;
+    let [to_copy, to_link] = [runs, out].map(|folder| {
+        let part = write(folder, "part", b"sound");
+        fs::write(folder.path().join("part"), b"s0und").unwrap();
+        vec![part]
+    });
+    assert!(is_damage(bench.run(copies("joined", &to_copy, 1, STRIPE_BYTES).remove(0))));
+    assert!(is_damage(bench.run(links(to_link.clone(), UNIX_EPOCH).remove(0))));
+    fs::write(out.path().join("part"), b"sound and more").unwrap();
+    assert!(is_damage(bench.run(links(to_link, UNIX_EPOCH).remove(0))));
+}
+
+#[test]
+fn part_names_sort_in_key_order_however_many_there_are() {
+    let parts = vec![Content { file: String::new(), extents: vec![] }; 100_001];
+    let names = links(parts, UNIX_EPOCH)
+        .into_iter()
+        .map(|(AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. })| name);
+    assert!(names.is_sorted());
+}

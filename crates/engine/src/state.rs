@@ -1,0 +1,4 @@
+//! The state folder: the commit log, and the files that it names.
+
+pub mod commit_log;
+pub mod files;

@@ -1,0 +1,94 @@
+//! Reading and writing the commit log as records.
+
+use std::{ops::Range, path::Path, thread, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use logstep_protocol::message::record::Record;
+use logstep_store::log::{Appended, Log};
+
+use crate::parallel;
+
+/// The commit log of one job.
+#[derive(Clone)]
+pub struct CommitLog(Log);
+
+impl CommitLog {
+    /// Touches nothing until it is used. No two processes that append may give the same `writer`.
+    pub fn open(state: &Path, writer: &str) -> Result<Self> {
+        let log = Log::open(state, writer);
+        log.map(Self).with_context(|| format!("cannot use the state folder {}", state.display()))
+    }
+
+    /// The number of records.
+    pub fn count(&self) -> Result<u64> {
+        Ok(self.0.len(0)?)
+    }
+
+    /// Reads a record that is known to have been written.
+    pub fn read(&self, position: u64) -> Result<Record> {
+        let path = || self.0.path(position);
+        // A client may go on saying "not found" for a while after another host has made the name.
+        for pause_ms in [10, 100, 1000, 3000, 0] {
+            if let Some(bytes) = self.0.read(position)? {
+                return postcard::from_bytes(&bytes).with_context(|| {
+                    format!(
+                        "{} was written by another version of logstep: use that one",
+                        path().display()
+                    )
+                });
+            }
+            thread::sleep(Duration::from_millis(pause_ms));
+        }
+        bail!(
+            "{} is missing: check this host's mount, restore the file, or start again with another --state",
+            path().display()
+        )
+    }
+
+    /// Hands over some records in order.
+    pub fn replay(&self, positions: Range<u64>, mut each: impl FnMut(Record)) -> Result<()> {
+        for first in positions.clone().step_by(32) {
+            let batch: Vec<_> = (first..positions.end.min(first + 32)).collect();
+            for record in parallel::map(&batch, |&position| self.read(position)) {
+                each(record?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a record durable, unless another has its position. Says whether it did.
+    pub fn append(&self, position: u64, record: &Record) -> Result<bool> {
+        Ok(matches!(self.0.append(position, &postcard::to_stdvec(record)?)?, Appended::Won))
+    }
+
+    /// The same, for a leader whose last append at `position` may have failed and yet taken effect.
+    /// Nobody else writes phases, so one that is in the way is its own, and no fence.
+    pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
+        Ok(self.append(position, record)?
+            || matches!(self.read(position)?, Record::Phase(_))
+                && self.append(position + 1, record)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_protocol::message::{
+        record::{Halt, SavedPhase},
+        saved::Change,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_halt_goes_past_the_leaders_own_phase_and_past_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let commit_log = CommitLog::open(dir.path(), "leader").unwrap();
+        let (change, (usage, progress, unix_ms)) = (Change::Discarded(vec![]), Default::default());
+        commit_log
+            .append(0, &Record::Phase(SavedPhase { change, usage, progress, unix_ms }))
+            .unwrap();
+        assert!(commit_log.append_last(0, &Record::Halt(Halt::Stopped)).unwrap());
+        assert!(!commit_log.append_last(1, &Record::Halt(Halt::Failed(String::new()))).unwrap());
+        assert_eq!(commit_log.count().unwrap(), 2);
+    }
+}

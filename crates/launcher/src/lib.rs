@@ -1,0 +1,164 @@
+//! Where this command stands among the job's hosts, and what it may use of its machine.
+//!
+//! The hosts are those of `--hosts`, or else those of srun or mpirun, or else this one alone.
+
+mod address;
+pub mod hostlist;
+mod local_ranks;
+pub mod options;
+mod rendezvous;
+pub mod resources;
+mod roster;
+mod task;
+pub mod ulimits;
+
+use std::{
+    collections::HashSet,
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use logstep_collective::view::View;
+
+use self::{local_ranks::LocalRanks, resources::Resources, task::LauncherRank};
+use crate::options::ClusterOptions;
+
+/// This host's part in a launch.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// Where each host listens. A host that is alone may have port 0, which leaves the choice to
+    /// the kernel.
+    pub roster: Vec<SocketAddr>,
+    /// Each host's name, as the user or the scheduler knows it.
+    pub names: Vec<String>,
+    /// This host's place in the roster.
+    pub index: usize,
+    /// Node processes to start.
+    pub nodes: u32,
+    /// Worker threads of each node.
+    pub threads: u16,
+    /// The memory budget of each node.
+    pub memory_bytes: u64,
+}
+
+/// Runs `host` in one process on each host, however many a launcher has started there. All of them
+/// return its status. Call this before starting any thread.
+pub fn once_a_host(options: &ClusterOptions, host: impl FnOnce() -> ExitCode) -> Result<ExitCode> {
+    match launched(options) {
+        None => Ok(host()),
+        Some(task) if task.local_rank > 0 => local_ranks::stand_by(&task),
+        Some(task) => {
+            let local_ranks = LocalRanks::muster(&task)?;
+            let status = host();
+            local_ranks.dismiss(status);
+            Ok(status)
+        }
+    }
+}
+
+/// Finds the other hosts, and divides what the shared files leave of this one among its nodes.
+pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
+    let task = launched(options);
+    let nodes = options.nodes.or(task.as_ref().map(|task| task.local_tasks)).unwrap_or(1);
+    let seat = match (&options.hosts, &task) {
+        (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port)?,
+        (None, Some(task)) => HostEntry::launched(task, nodes, options, state)?,
+        (None, None) => HostEntry::alone(machine_name(), options.port),
+    };
+    let resources = Resources::of_this_machine();
+    resources.memory.check_shared(shared_bytes)?;
+    let memory = resources.memory.divided(seat.hosts_on_this_machine());
+    let (memory_bytes, threads) =
+        Resources { memory, ..resources }.node_size(options, nodes, shared_bytes)?;
+    let HostEntry { roster, names, index } = seat;
+    Ok(Placement { roster, names, index, nodes, threads, memory_bytes })
+}
+
+impl Placement {
+    /// Where this host listens.
+    pub fn address(&self) -> SocketAddr {
+        self.roster[self.index]
+    }
+
+    /// This host's name.
+    pub fn host_name(&self) -> &str {
+        &self.names[self.index]
+    }
+
+    /// The name of the host that listens at an address.
+    pub fn name_of(&self, address: SocketAddr) -> String {
+        let index = self.roster.iter().position(|&known| known == address);
+        index.map_or_else(|| address.ip().to_string(), |index| self.names[index].clone())
+    }
+
+    /// The other hosts that a view lacks, as a Slurm hostlist.
+    pub fn missing_from(&self, view: &View) -> String {
+        let members = view.hosts.iter().map(|host| host.address);
+        let present: HashSet<_> = members.chain([self.address()]).collect();
+        let missing = self.roster.iter().zip(&self.names).filter(|(at, _)| !present.contains(at));
+        hostlist::compress(missing.map(|(_, name)| name.as_str()))
+    }
+}
+
+/// One host among all.
+#[derive(Debug)]
+struct HostEntry {
+    roster: Vec<SocketAddr>,
+    names: Vec<String>,
+    index: usize,
+}
+
+impl HostEntry {
+    fn alone(name: String, port: Option<u16>) -> Self {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
+        Self { roster: vec![address], names: vec![name], index: 0 }
+    }
+
+    fn launched(
+        task: &LauncherRank,
+        nodes: u32,
+        options: &ClusterOptions,
+        state: &Path,
+    ) -> Result<Self> {
+        // Even with no use for it, so that a wrong --interface shows on the smallest trial.
+        let address = address::choose(options, task.job, nodes)?;
+        if task.tasks == task.local_tasks {
+            return Ok(Self::alone(task.host_name(), options.port));
+        }
+        let mut seat = rendezvous::meet(state, task, address)?;
+        address::tell_twins_apart(&mut seat.roster);
+        Ok(seat)
+    }
+
+    fn hosts_on_this_machine(&self) -> usize {
+        let mine = self.roster[self.index].ip();
+        self.roster.iter().filter(|host| host.ip() == mine || host.ip().is_loopback()).count()
+    }
+}
+
+/// A list of hosts overrules any launcher.
+fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
+    LauncherRank::current().filter(|_| options.hosts.is_none())
+}
+
+/// Looks ever less often. A launcher starts all of its tasks or none, so the wait can be long.
+fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    const LIMIT: Duration = Duration::from_secs(300);
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look()? {
+            return Ok(found);
+        }
+        let waited = began.elapsed();
+        ensure!(waited < LIMIT, "waited {} in vain for {what}", humantime::format_duration(LIMIT));
+        thread::sleep((waited / 2).clamp(Duration::from_millis(10), Duration::from_secs(3)));
+    }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

@@ -1,0 +1,193 @@
+//! The options that say where and how a job runs. None of them changes its answer.
+
+use std::{path::PathBuf, time::Duration};
+
+use clap::{Args, Command, FromArgMatches, value_parser};
+use logstep_collective::topology::Radix;
+
+use crate::resources::LEAST_BUDGET_BYTES;
+
+/// Where and how a job runs. A job may be resumed with any other values.
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Cluster options", about = None, long_about = None)]
+pub struct ClusterOptions {
+    /// Node processes to start on this host [default: 1, or the launcher's tasks on this host]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=16_384))]
+    pub nodes: Option<u32>,
+
+    /// Every host, as a Slurm hostlist or comma-separated addresses
+    ///
+    /// Run the same command on each host, in any order. An entry may end in `:PORT`. Under srun or
+    /// mpirun no list is needed. With no list and no launcher, the job stays on this machine.
+    #[arg(long, value_name = "LIST")]
+    pub hosts: Option<String>,
+
+    /// This host's place in --hosts, from 0 [default: the entry with this machine's name]
+    #[arg(long, value_name = "I", requires = "hosts")]
+    pub host_index: Option<usize>,
+
+    /// The first port to listen on [default: 7450 with --hosts, otherwise chosen for you]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
+
+    /// The network interface to use under srun or mpirun, such as ib0
+    #[arg(long, value_name = "NAME", conflicts_with = "hosts")]
+    pub interface: Option<String>,
+
+    /// The reference run: one process, with no network, phases or recovery
+    #[arg(long)]
+    pub serial: bool,
+
+    /// The folder for checkpoints, spills and the report, on shared storage [default: OUT.state]
+    #[arg(long, value_name = "DIR")]
+    pub state: Option<PathBuf>,
+
+    /// What one node may hold, such as 512MiB [default: its share of the host's memory]
+    ///
+    /// All buffers are included. Shared files, your own commands and 48 MiB for the program itself
+    /// are apart. What does not fit spills to the state folder.
+    #[arg(long, value_name = "SIZE", value_parser = parse_budget)]
+    pub memory: Option<u64>,
+
+    /// Worker threads a node [default: the host's cores, shared among its nodes]
+    #[arg(long, value_name = "T", value_parser = value_parser!(u16).range(1..=4096))]
+    pub threads: Option<u16>,
+
+    /// The shuffle's rounds: auto, one radix for all, a list such as 8x32x32, gateways, or direct
+    #[arg(long, value_name = "RADIX", default_value = "auto")]
+    pub radix: Radix,
+
+    /// How much finished work may stay unsaved
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    pub save_every: Duration,
+
+    /// The silence after which the others go on without a node
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_silence)]
+    pub suspect_after: Duration,
+
+    /// How long to wait for every host before starting; a later one joins the running job
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
+    pub start_wait: Duration,
+
+    /// Check the inputs and the file system, print the plan, and run nothing
+    #[arg(long)]
+    pub dry_run: bool,
+
+    /// Print errors only
+    #[arg(long, short)]
+    pub quiet: bool,
+}
+
+impl Default for ClusterOptions {
+    /// What an empty command line gives.
+    fn default() -> Self {
+        let matches = Self::augment_args(Command::new("")).get_matches_from([""]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
+    }
+}
+
+/// Reads a size such as `64MiB`, `1.5GB`, `512M` or `4096`.
+///
+/// `KB`, `MB`, `GB` and `TB` are powers of 1,000. A bare `K`, `M`, `G` or `T` is a power of 1,024,
+/// as it is in Slurm.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let malformed = || format!("`{text}` is not a size such as 4096, 64MiB or 1.5GB");
+    let digits = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
+    let (number, unit) = text.split_at(digits);
+    let unit: u64 = match unit.trim().to_ascii_lowercase().as_str() {
+        "" | "b" => 1,
+        "k" | "kib" => 1 << 10,
+        "m" | "mib" => 1 << 20,
+        "g" | "gib" => 1 << 30,
+        "t" | "tib" => 1 << 40,
+        "kb" => 1_000,
+        "mb" => 1_000_000,
+        "gb" => 1_000_000_000,
+        "tb" => 1_000_000_000_000,
+        _ => return Err(malformed()),
+    };
+    let bytes = number.parse::<f64>().map_err(|_| malformed())? * unit as f64;
+    // Up to here a float counts every byte.
+    if bytes > (1u64 << 53) as f64 {
+        return Err(format!("`{text}` is too large"));
+    }
+    Ok(bytes.round() as u64)
+}
+
+/// Writes a size for people, in a form that [`parse_size`] reads.
+pub fn format_size(bytes: u64) -> String {
+    const UNITS: [&str; 6] = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+    let power = (bytes.max(1).ilog2() as usize / 10).min(UNITS.len() - 1);
+    let number = format!("{:.1}", bytes as f64 / (1u64 << (10 * power)) as f64);
+    format!("{} {}", number.trim_end_matches(".0"), UNITS[power])
+}
+
+fn parse_budget(text: &str) -> Result<u64, String> {
+    match parse_size(text)? {
+        bytes @ LEAST_BUDGET_BYTES.. => Ok(bytes),
+        bytes => Err(format!(
+            "a node needs at least {} for its buffers, and this is {}",
+            format_size(LEAST_BUDGET_BYTES),
+            format_size(bytes)
+        )),
+    }
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    /// Keeps every deadline within the clock's range.
+    const LONGEST: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+    humantime::parse_duration(text)
+        .map(|duration| duration.min(LONGEST))
+        .map_err(|_| format!("`{text}` is not a duration such as 500ms, 10s or 5m"))
+}
+
+fn parse_silence(text: &str) -> Result<Duration, String> {
+    match parse_duration(text)? {
+        silence if silence >= Duration::from_millis(100) => Ok(silence),
+        _ => Err("healthy nodes would be dropped: allow at least 100ms".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(line: &str) -> Result<ClusterOptions, clap::Error> {
+        let command = ClusterOptions::augment_args(Command::new("").no_binary_name(true));
+        ClusterOptions::from_arg_matches(&command.try_get_matches_from(line.split(' '))?)
+    }
+
+    #[test]
+    fn sizes_have_binary_and_decimal_units() {
+        assert_eq!(parse_size("16"), Ok(16));
+        assert_eq!(parse_size("16B"), Ok(16));
+        assert_eq!(parse_size("64MiB"), Ok(64 << 20));
+        assert_eq!(parse_size("2g"), Ok(2 << 30));
+        assert_eq!(parse_size("1.5GB"), Ok(1_500_000_000));
+        for bad in ["", "MiB", "-1", "1.2.3", "5 parsecs", "99999999TiB"] {
+            assert!(parse_size(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn sizes_are_written_as_they_are_read() {
+        for text in ["0 B", "100 B", "1 KiB", "32 MiB", "1.5 GiB"] {
+            assert_eq!(format_size(parse_size(text).unwrap()), text);
+        }
+    }
+
+    #[test]
+    fn a_budget_too_small_is_refused_with_the_need() {
+        assert_eq!(parse("--memory 32MiB").unwrap().memory, Some(32 << 20));
+        let refusal = parse("--memory 1MiB").unwrap_err().to_string();
+        assert!(refusal.contains("at least 16 MiB") && refusal.contains("is 1 MiB"), "{refusal}");
+    }
+
+    #[test]
+    fn values_that_cannot_work_are_refused() {
+        for bad in ["--nodes 0", "--threads 0", "--suspect-after 0s", "--host-index 1"] {
+            assert!(parse(bad).is_err(), "{bad}");
+        }
+        assert_eq!(ClusterOptions::default().suspect_after, Duration::from_secs(10));
+    }
+}

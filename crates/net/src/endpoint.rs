@@ -1,0 +1,213 @@
+//! One port for each process, and the links that are opened to and from it.
+
+mod handshake;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    fmt, io,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use logstep_collective::view::Epoch;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Notify, oneshot},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use self::handshake::Credentials;
+use crate::{Channel, Label, Link, LinkError};
+
+/// How long a connection may stay silent before its hello.
+const HELLO_LIMIT: Duration = Duration::from_secs(10);
+/// How many may do so at once. A newcomer displaces the oldest, so idlers lock nobody out.
+const MAX_SILENT: usize = 256;
+/// How long a peer may take over a step of the handshake. It is long, because a peer whose
+/// machine acknowledges our bytes is most likely waiting for a core.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
+/// How often to dial again after being displaced or timed out as a silent connection.
+const REDIALS: u32 = 6;
+
+/// What every process of one job knows, and nobody else. It cannot be printed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Secret([u8; 32]);
+
+/// Dials and answers for one process. The port closes when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    address: SocketAddr,
+    credentials: Credentials,
+    lobby: Arc<Lobby>,
+    _answering: Arc<JoinSet<()>>,
+}
+
+impl Endpoint {
+    /// Listens on `address` under the identity `me`, in a task of the current runtime.
+    pub fn bind(address: SocketAddr, me: u64, secret: Secret) -> io::Result<Self> {
+        let listener = socket::listen(address)?;
+        let address = listener.local_addr()?;
+        let credentials = Credentials { me, secret };
+        let lobby = Arc::<Lobby>::default();
+        let mut answering = JoinSet::new();
+        answering.spawn(answer_all(listener, credentials, Arc::clone(&lobby)));
+        Ok(Self { address, credentials, lobby, _answering: Arc::new(answering) })
+    }
+
+    /// The port that it listens on.
+    pub fn port(&self) -> u16 {
+        self.address.port()
+    }
+
+    /// Opens a link to the process at `address`, which must have the `expected` identity if one is
+    /// given.
+    ///
+    /// Either end gives the link up, now or later, when its bytes go unacknowledged for
+    /// `patience`. A process that is merely busy or paused still acknowledges, and its answer is
+    /// awaited for two minutes: a caller that cannot wait so long sets a timeout of its own.
+    pub async fn dial(
+        &self,
+        address: SocketAddr,
+        expected: Option<u64>,
+        label: Label,
+        patience: Duration,
+    ) -> Result<Link, LinkError> {
+        let mut redials = 0;
+        loop {
+            let mut stream = socket::connect(self.address.ip(), address, patience).await?;
+            socket::tune(&stream, label.channel, patience)?;
+            let call = handshake::call(&mut stream, self.credentials, expected, label, patience);
+            match timeout(HANDSHAKE_LIMIT, call).await.map_err(io::Error::from)? {
+                Ok(peer) => return Ok(Link { stream, peer }),
+                Err(LinkError::Closed) if redials < REDIALS => redials += 1,
+                Err(error) => return Err(error),
+            }
+            sleep(Duration::from_millis(1 << redials)).await;
+        }
+    }
+
+    /// Waits for a link with this label, which may have come already. Cancelling loses nothing.
+    pub async fn accept(&self, label: Label) -> Link {
+        self.accept_if(|found| *found == label).await.1
+    }
+
+    /// Waits for any link of a channel. Cancelling loses nothing.
+    pub async fn accept_any(&self, channel: Channel) -> (Label, Link) {
+        self.accept_if(|found| found.channel == channel).await
+    }
+
+    /// Waits for a link whose label is `wanted`. Cancelling loses nothing.
+    pub async fn accept_if(&self, wanted: impl Fn(&Label) -> bool) -> (Label, Link) {
+        loop {
+            let arrival = self.lobby.arrival.notified();
+            if let Some(found) = self.lobby.take(&wanted) {
+                return found;
+            }
+            arrival.await;
+        }
+    }
+
+    /// Closes the unclaimed links of older epochs, and any that come later. Epoch 0 is exempt.
+    pub fn retire_before(&self, epoch: Epoch) {
+        let mut parked = self.lobby.parked();
+        let oldest = parked.oldest.max(epoch);
+        parked.oldest = oldest;
+        parked.links.retain(|(label, _)| is_current(label, oldest));
+    }
+}
+
+impl Secret {
+    /// Takes random bytes.
+    pub const fn new(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Where authenticated links wait to be claimed.
+#[derive(Debug, Default)]
+struct Lobby {
+    parked: Mutex<Parked>,
+    arrival: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Parked {
+    links: VecDeque<(Label, Link)>,
+    oldest: Epoch,
+}
+
+impl Lobby {
+    fn park(&self, label: Label, link: Link) {
+        let mut parked = self.parked();
+        if is_current(&label, parked.oldest) {
+            parked.links.push_back((label, link));
+            self.arrival.notify_waiters();
+        }
+    }
+
+    fn take(&self, wanted: impl Fn(&Label) -> bool) -> Option<(Label, Link)> {
+        let links = &mut self.parked().links;
+        links.remove(links.iter().position(|(label, _)| wanted(label))?)
+    }
+
+    fn parked(&self) -> MutexGuard<'_, Parked> {
+        self.parked.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn is_current(label: &Label, oldest: Epoch) -> bool {
+    label.epoch == Epoch(0) || label.epoch >= oldest
+}
+
+async fn answer_all(listener: TcpListener, credentials: Credentials, lobby: Arc<Lobby>) {
+    let mut calls = JoinSet::new();
+    // Dropping one of these hangs up on its caller, unless the hello has come.
+    let mut silent = VecDeque::<oneshot::Sender<()>>::new();
+    loop {
+        let accepted = listener.accept().await;
+        while calls.try_join_next().is_some() {}
+        silent.retain(|call| !call.is_closed());
+        if accepted.is_err() || silent.len() == MAX_SILENT {
+            silent.pop_front();
+        }
+        let Ok((stream, _)) = accepted else {
+            // Out of descriptors, most likely. The caller waits in the backlog.
+            sleep(Duration::from_millis(10)).await;
+            continue;
+        };
+        let (place, displaced) = oneshot::channel();
+        silent.push_back(place);
+        calls.spawn(answer(stream, credentials, displaced, Arc::clone(&lobby)));
+    }
+}
+
+/// Whatever goes wrong closes this connection, and is the caller's to report.
+async fn answer(
+    mut stream: TcpStream,
+    credentials: Credentials,
+    displaced: oneshot::Receiver<()>,
+    lobby: Arc<Lobby>,
+) -> Option<()> {
+    let hello = tokio::select! {
+        biased;
+        hello = timeout(HELLO_LIMIT, handshake::hear(&mut stream, credentials)) => hello.ok()?.ok()?,
+        _ = displaced => return None,
+    };
+    socket::tune(&stream, hello.label.channel, hello.patience()).ok()?;
+    let challenge = handshake::challenge(&mut stream, credentials, &hello);
+    timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?;
+    lobby.park(hello.label, Link { stream, peer: hello.caller });
+    Some(())
+}

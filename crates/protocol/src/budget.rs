@@ -1,0 +1,51 @@
+//! How a node divides its memory.
+
+use logstep_store::run::MergeLimits;
+
+/// The shares of one node's `--memory`, in bytes. They are fixed, so no user of memory ever waits
+/// for another: whichever fills its share spills. With the eighth that jobs have for scratch space,
+/// they add up to the whole.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Worker threads.
+    pub threads: usize,
+    /// Sorted pairs that wait for a wave or a save, and copies of saved ones.
+    pub map_output: usize,
+    /// Pairs that have arrived for this node's reducers.
+    pub inbox: usize,
+    /// The shuffle's buffers, on all links.
+    pub router: usize,
+    /// Each thread's unsorted pairs, or its part of the output.
+    pub sorter: usize,
+    /// Buffers for reading stored runs, over all threads.
+    pub merge: usize,
+    /// Sketches, and the indexes of stored runs.
+    pub plans: usize,
+}
+
+impl Budget {
+    /// Divides `memory_bytes`. The working buffers have caps, beyond which they would gain nothing.
+    pub fn new(memory_bytes: u64, threads: u16) -> Self {
+        let (sixteenth, threads) = (memory_bytes as usize / 16, usize::from(threads.max(1)));
+        Self {
+            threads,
+            map_output: 5 * sixteenth,
+            inbox: 4 * sixteenth,
+            router: (2 * sixteenth).min(32 << 20),
+            sorter: (sixteenth / threads).min(16 << 20),
+            merge: sixteenth.min(64 << 20),
+            plans: sixteenth.min(16 << 20),
+        }
+    }
+
+    /// What a wave plans to bring the node. Ranges come out uneven, and a full inbox costs a trip
+    /// through storage.
+    pub fn wave_bytes(&self) -> usize {
+        self.inbox / 10 * 7
+    }
+
+    /// For one of `merges` that run at once.
+    pub fn merge_limits(&self, merges: usize) -> MergeLimits {
+        MergeLimits { bytes: self.merge / merges.max(1) }
+    }
+}

@@ -1,0 +1,519 @@
+//! What the leader decides, as a state machine without I/O.
+//!
+//! Once a tick, its caller gives it the sum of all nodes' reports ([`handle_report`]) and sends its
+//! orders down the tree ([`poll_orders`]). What it wants done on storage it asks for one thing at a
+//! time ([`poll_effect`]), and it acts on nothing before it hears that that is durable
+//! ([`handle_outcome`]). It lives for one epoch, and all that it knows comes from the commit log
+//! and the reports, so any node can take over.
+//!
+//! [`handle_report`]: Coordinator::handle_report
+//! [`poll_orders`]: Coordinator::poll_orders
+//! [`poll_effect`]: Coordinator::poll_effect
+//! [`handle_outcome`]: Coordinator::handle_outcome
+
+mod ages;
+mod damage;
+mod members;
+mod scheduler;
+mod splitters;
+pub mod task_queue;
+#[cfg(test)]
+mod tests;
+mod throttle;
+mod wave;
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use logstep_api::Stage;
+use logstep_collective::view::Exclusion;
+use logstep_store::ranges::RangeSet;
+pub use members::Members;
+use scheduler::Scheduler;
+pub use throttle::CONGESTED;
+use throttle::Throttle;
+use wave::{Next, Wave};
+
+use crate::{
+    ledger::Ledger,
+    message::{
+        orders::{AssemblyOp, Command, Orders, Step, WriteId},
+        progress::Progress,
+        record::Halt,
+        report::{Answer, Damage, Demand, Report},
+        saved::{Change, Content, SavedPart},
+    },
+};
+
+/// After this many rounds of damage in one epoch, storage is not worth trusting with another.
+const MAX_REPAIRS: u32 = 20;
+
+/// How long a stop waits for a task that does not heed its cancellation.
+const DRAIN: Duration = Duration::from_secs(2);
+
+/// A node this full of unsaved pairs, in percent, calls for a wave.
+const CROWDED: u8 = 40;
+
+/// Every node hears of this many stretches of consumed units. Its copies of later ones only wait
+/// a little longer, and give way to whatever needs the room.
+const CONSUMED_STRETCHES: usize = 16;
+
+/// The leader of one epoch.
+pub struct Coordinator {
+    members: Members,
+    save_every: Duration,
+    /// Includes the change being committed, if any, which is why nothing new starts meanwhile.
+    ledger: Ledger,
+    /// What is durable.
+    announced: Progress,
+    scheduler: Scheduler,
+    throttle: Throttle,
+    /// The tasks being saved, and the answers so far.
+    save: Option<(RangeSet, Answer)>,
+    /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
+    /// wave may have read the new pairs, so the old ones must not come to count.
+    save_is_void: bool,
+    work: Activity,
+    changes: VecDeque<Change>,
+    effect: Option<Effect>,
+    awaiting_outcome: bool,
+    commands: Vec<Command>,
+    exclusions: Vec<Exclusion>,
+    write_id: WriteId,
+    /// When this epoch's last wave started.
+    last_wave: Option<Duration>,
+    repairs: u32,
+    fullest: u8,
+    loading: u32,
+    ending: Option<Halt>,
+    /// While the job ends, until when cancelled batches may hand in the tasks that they finished.
+    drain_until: Option<Duration>,
+}
+
+/// Something to do on shared storage.
+#[derive(Debug)]
+pub enum Effect {
+    /// Append a phase to the log, then delete the files that it supersedes.
+    Commit {
+        /// The phase.
+        change: Change,
+        /// Where the job stands with it.
+        progress: Progress,
+        /// The files.
+        superseded: Vec<String>,
+    },
+    /// Make the folder that will become the output, and divide the work of filling it.
+    PrepareOutput {
+        /// Names the folder.
+        write_id: WriteId,
+        /// All parts, in key order.
+        parts: Vec<SavedPart>,
+    },
+    /// Append the record that decides the output, and put it in place. This ends the job, unless
+    /// the last check finds damage.
+    Seal {
+        /// What the nodes put in the folder.
+        files: Vec<Content>,
+        /// Where the job stands.
+        progress: Progress,
+    },
+    /// Append the record that ends the launch.
+    Halt(Halt),
+}
+
+/// What came of an [`Effect`] after which the epoch goes on.
+#[derive(Debug)]
+pub enum Outcome {
+    /// The phase is durable.
+    Committed,
+    /// The folder is ready for these operations.
+    Staged(Vec<AssemblyOp>),
+    /// The sealed folder of this name was damaged in this way, and is not to be the output.
+    Withdrawn(String, String),
+}
+
+/// What the nodes' steps are for.
+enum Activity {
+    Nothing,
+    Wave(Box<Wave>),
+    /// A wave has reduced part of a group. The rest must see the same pairs, whatever fails, so it
+    /// is not committed before these tasks are.
+    AwaitingSave(Change, RangeSet),
+    Staging(WriteId),
+    Assembling(Box<Answer>),
+    /// Other hosts are looking for reported damage.
+    Verifying(Box<Answer>),
+    /// A host is being excluded, and the next epoch will go on without it.
+    AwaitingEpoch,
+    Over,
+}
+
+impl Coordinator {
+    /// Starts an epoch from what the log holds. Times are counted from now.
+    pub fn new(members: Members, ledger: Ledger, save_every: Duration) -> Self {
+        let scheduler = Scheduler::new(ledger.shape().tasks(), ledger.saved_tasks(), &members);
+        let mut coordinator = Self {
+            members,
+            save_every,
+            ledger,
+            announced: Progress::default(),
+            scheduler,
+            throttle: Throttle::new(0),
+            save: None,
+            save_is_void: false,
+            work: Activity::Nothing,
+            changes: VecDeque::new(),
+            effect: None,
+            awaiting_outcome: false,
+            commands: Vec::new(),
+            exclusions: Vec::new(),
+            write_id: WriteId::default(),
+            last_wave: None,
+            repairs: 0,
+            fullest: 0,
+            loading: 0,
+            ending: None,
+            drain_until: None,
+        };
+        coordinator.settle();
+        coordinator
+    }
+
+    /// Starts gently, since each task reads about this much from storage.
+    #[must_use]
+    pub fn reading(self, task_bytes: u64) -> Self {
+        Self { throttle: Throttle::new(task_bytes), ..self }
+    }
+
+    /// Takes the time that storage took over an empty request, or has taken so far.
+    pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
+        self.throttle.handle_delay(delay, now);
+    }
+
+    /// Takes the sum of all nodes' reports.
+    pub fn handle_report(&mut self, mut report: Report, now: Duration) {
+        // What nodes have lost may be in a save that is still being committed, ahead of the repair.
+        if self.changes.iter().any(|change| matches!(change, Change::Discarded(_))) {
+            report.claims.demand = Demand::default();
+        }
+        report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
+        (self.fullest, self.loading) = (report.fullest, report.loading);
+        self.members.set_slow(&report.claims.slow);
+        let at_work = report.claims.outstanding > 0;
+        self.scheduler.handle_claims(report.claims, now);
+        if report.stop {
+            // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
+            self.ending.get_or_insert(Halt::Stopped);
+        }
+        if let Some(failure) = report.failure {
+            self.ending.get_or_insert(Halt::Failed(failure));
+        }
+        self.handle_save(report.save);
+        self.handle_step(report.step, now);
+        self.drain_until =
+            (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
+    }
+
+    /// Gives the orders that answer the last report.
+    pub fn poll_orders(&mut self, now: Duration) -> Orders {
+        // What nodes forget comes back in the next report, and nothing is planned without it.
+        let forgetting = self.commands.iter().any(|command| matches!(command, Command::Forget(_)));
+        if self.is_settled() && !forgetting {
+            self.start_work(now);
+            self.start_save(now);
+        }
+        let relief_due = matches!(&self.work, Activity::Wave(wave) if wave.frees_memory());
+        let mut assignment = self.scheduler.poll_assignment(self.ending.is_some());
+        (assignment.pace.relief_due, assignment.pace.slow_excused) =
+            (relief_due, self.members.has_slow());
+        Orders { assignment, commands: mem::take(&mut self.commands) }
+    }
+
+    /// Gives the next thing to do on storage, unless the last one is still under way.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        if self.awaiting_outcome {
+            return None;
+        }
+        let effect = match self.changes.pop_front() {
+            Some(change) => {
+                let superseded = self.ledger.apply(change.clone());
+                Effect::Commit { change, progress: self.standing(), superseded }
+            }
+            None => match self.effect.take()? {
+                // A save that was under way may have been committed since the seal was decided.
+                Effect::Seal { files, .. } => Effect::Seal { files, progress: self.standing() },
+                effect => effect,
+            },
+        };
+        self.awaiting_outcome = true;
+        Some(effect)
+    }
+
+    /// Gives the hosts that the next epoch is to do without.
+    pub fn poll_exclusions(&mut self) -> Vec<Exclusion> {
+        mem::take(&mut self.exclusions)
+    }
+
+    /// Takes what came of the last effect.
+    pub fn handle_outcome(&mut self, outcome: Outcome) {
+        self.awaiting_outcome = false;
+        match (outcome, &self.work) {
+            (Outcome::Committed, _) => self.settle(),
+            (Outcome::Staged(assembly), &Activity::Staging(write_id)) => {
+                let assembly = self.members.assign(assembly);
+                self.commands.push(Command::Step(Step::Assemble { write_id, assembly }));
+                self.work = Activity::Assembling(Box::default());
+            }
+            (Outcome::Staged(_), _) => {}
+            (Outcome::Withdrawn(folder, problem), _) => {
+                self.work = Activity::Nothing;
+                self.repairs += 1;
+                if self.repairs > MAX_REPAIRS {
+                    self.give_up_on_storage(&problem);
+                } else {
+                    self.discard(vec![folder]);
+                }
+            }
+        }
+    }
+
+    /// Where the job stands. Only what is durable counts as saved.
+    pub fn progress(&self) -> Progress {
+        let activity = match &self.work {
+            _ if self.ending.is_some() => "saving before it stops".to_owned(),
+            _ if self.loading == 1 => "1 node waits for the shared files".to_owned(),
+            _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
+            Activity::Wave(wave) => wave.activity(self.members.nodes()),
+            Activity::Verifying(_) => "checking files that seem damaged".to_owned(),
+            Activity::AwaitingEpoch => "excluding a host".to_owned(),
+            Activity::Staging(_) | Activity::Assembling(_) | Activity::Over => {
+                "writing the output".to_owned()
+            }
+            _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
+            _ if self.throttle.is_below(self.members.threads()) => {
+                "mapping, as fast as storage reads".to_owned()
+            }
+            _ => "mapping".to_owned(),
+        };
+        Progress { done_tasks: self.scheduler.done().len(), activity, ..self.announced.clone() }
+    }
+
+    /// Whether a new epoch would throw away more than a save.
+    pub fn is_busy(&self) -> bool {
+        !matches!(self.work, Activity::Nothing) || !self.is_settled()
+    }
+
+    /// Whether the ledger is just what is durable.
+    fn is_settled(&self) -> bool {
+        !self.awaiting_outcome && self.changes.is_empty()
+    }
+
+    fn standing(&self) -> Progress {
+        Progress {
+            saved_phases: self.ledger.phases(),
+            saved_tasks: self.ledger.saved_tasks().len(),
+            total_tasks: self.ledger.shape().tasks().len(),
+            ..self.progress()
+        }
+    }
+
+    /// Tells everyone what has become durable.
+    fn settle(&mut self) {
+        let saved = self.ledger.saved_tasks();
+        self.scheduler.handle_saved(&saved);
+        self.announced = self.standing();
+        let lowest = |stage| {
+            self.ledger.consumed(stage).ranges().iter().take(CONSUMED_STRETCHES).cloned().collect()
+        };
+        let consumed = self.ledger.shape().stages().map(lowest).collect();
+        self.commands.push(Command::Settle { saved, consumed });
+    }
+
+    fn start_save(&mut self, now: Duration) {
+        let draining = self.drain_until.is_some_and(|until| now < until);
+        if self.save.is_some() || draining || matches!(self.work, Activity::Over) {
+            return;
+        }
+        let held = self.scheduler.held();
+        let needed = match &self.work {
+            Activity::Wave(wave) => wave.is_partial() && held.meets(wave.unsaved()),
+            Activity::AwaitingSave(..) => true,
+            _ => false,
+        };
+        // A wave that has just started will save most of it at a fraction of the size.
+        let spared = matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
+            && !self.ledger.shape().is_last(Stage::FIRST)
+            && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);
+        let due =
+            !spared && self.scheduler.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
+        if !held.is_empty() && (needed || due || self.ending.is_some()) {
+            (self.save, self.save_is_void) = (Some((held.clone(), Answer::default())), false);
+            self.commands.push(Command::Save(self.write_id.advance()));
+        } else if let Some(halt) = self.ending.clone() {
+            self.halt(halt);
+        }
+    }
+
+    fn handle_save(&mut self, answer: Answer) {
+        let Some((_, answers)) = &mut self.save else { return };
+        answers.add(answer, 0);
+        let nodes = self.members.nodes();
+        let Some((tasks, answers)) = self.save.take_if(|(_, answers)| answers.nodes >= nodes)
+        else {
+            return;
+        };
+        if let Some(failure) = answers.failure {
+            let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
+            self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
+        } else if !answers.used_exactly(&tasks) {
+            self.halt(audit_failed("the tasks of a save"));
+        } else if !self.save_is_void {
+            self.changes.push_back(Change::Mapped { tasks, saved_runs: answers.saved_runs });
+        }
+    }
+
+    fn start_work(&mut self, now: Duration) {
+        match mem::replace(&mut self.work, Activity::Nothing) {
+            Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
+                self.changes.push_back(change);
+            }
+            Activity::Nothing if self.ledger.is_finished() => {
+                let (write_id, parts) = (self.write_id.advance(), self.ledger.parts().to_vec());
+                self.effect = Some(Effect::PrepareOutput { write_id, parts });
+                self.work = Activity::Staging(write_id);
+            }
+            Activity::Nothing if self.ending.is_none() => {
+                if let Some((stage, groups)) = self.ripe_groups(now) {
+                    let (wave, step) = Wave::start(
+                        stage,
+                        groups,
+                        &self.ledger,
+                        self.scheduler.held(),
+                        &self.members,
+                        now,
+                    );
+                    self.commands.push(Command::Step(step));
+                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
+                }
+            }
+            unchanged => self.work = unchanged,
+        }
+    }
+
+    /// The groups to reduce now, if any.
+    fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
+        let (shape, done) = (self.ledger.shape(), self.scheduler.done());
+        let since_a_wave = match self.last_wave {
+            Some(start) => now - start,
+            None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
+        };
+        // Waves cost little but their files, and a group reduced in time need never be saved.
+        let time_for_one = done.covers(&shape.tasks())
+            || self.fullest >= CROWDED
+            || since_a_wave >= self.save_every / 4;
+        shape.stages().find_map(|stage| {
+            if let Some((group, _)) = self.ledger.open(stage) {
+                return Some((stage, group.into()));
+            }
+            let ready =
+                if stage == Stage::FIRST { done.clone() } else { self.ledger.covered(stage) };
+            let groups = shape.groups_within(stage, &ready).minus(&self.ledger.reduced(stage));
+            (time_for_one && !groups.is_empty()).then_some((stage, groups))
+        })
+    }
+
+    fn handle_step(&mut self, answer: Answer, now: Duration) {
+        if let Some(failure) = answer.failure {
+            // The step then never ends. What is finished is saved, and the launch halts.
+            self.ending.get_or_insert(Halt::Failed(failure));
+            return;
+        }
+        let answers = match &mut self.work {
+            Activity::Wave(wave) => &mut wave.answers,
+            Activity::Assembling(answers) | Activity::Verifying(answers) => &mut **answers,
+            _ => return,
+        };
+        answers.add(answer, now.as_nanos() as u64);
+        if answers.nodes < self.members.nodes() {
+            return;
+        }
+        let answers = mem::take(answers);
+        match mem::replace(&mut self.work, Activity::Nothing) {
+            Activity::Verifying(_) => self.conclude_verification(&answers),
+            _ if !answers.damaged.is_empty() => self.handle_damage(&answers.damaged),
+            Activity::Wave(mut wave) => {
+                match wave.advance(answers, &self.ledger, &self.members, &mut self.write_id, now) {
+                    Next::Step(step) => {
+                        self.commands.push(Command::Step(step));
+                        self.work = Activity::Wave(wave);
+                    }
+                    Next::Commit(reduced) => {
+                        let change = Change::Reduced(reduced);
+                        if wave.is_partial() {
+                            self.work = Activity::AwaitingSave(change, wave.unsaved().clone());
+                        } else {
+                            self.changes.push_back(change);
+                        }
+                    }
+                    Next::AuditFailed(what) => self.halt(audit_failed(what)),
+                }
+            }
+            _ => {
+                self.effect =
+                    Some(Effect::Seal { files: answers.assembled, progress: self.standing() });
+                self.work = Activity::Over;
+            }
+        }
+    }
+
+    /// Asks other hosts for a second opinion, if there are any.
+    fn handle_damage(&mut self, reported: &[Damage]) {
+        self.repairs += 1;
+        if self.repairs > MAX_REPAIRS {
+            self.give_up_on_storage(&reported[0].to_string());
+        } else if self.members.hosts().len() == 1 {
+            self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
+        } else {
+            self.commands
+                .push(Command::Step(Step::Verify(damage::witnesses(reported, &self.members))));
+            self.work = Activity::Verifying(Box::default());
+        }
+    }
+
+    fn conclude_verification(&mut self, answers: &Answer) {
+        let damage::Findings { confirmed, unfit } = damage::weigh(answers, &self.members);
+        if !unfit.is_empty() {
+            (self.exclusions, self.work) = (unfit, Activity::AwaitingEpoch);
+        }
+        if !confirmed.is_empty() {
+            self.discard(confirmed.into_iter().map(|damage| damage.file).collect());
+        }
+    }
+
+    fn give_up_on_storage(&mut self, problem: &str) {
+        self.halt(Halt::Failed(format!(
+            "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
+        )));
+    }
+
+    /// Has whatever lay in damaged files made again.
+    fn discard(&mut self, mut files: Vec<String>) {
+        files.sort();
+        files.dedup();
+        self.save_is_void = true;
+        self.commands.push(Command::Forget(files.clone()));
+        self.changes.push_back(Change::Discarded(files));
+    }
+
+    fn halt(&mut self, halt: Halt) {
+        if !matches!(self.work, Activity::Over) {
+            self.ending = Some(halt.clone());
+            (self.effect, self.work) = (Some(Effect::Halt(halt)), Activity::Over);
+        }
+    }
+}
+
+fn audit_failed(what: &str) -> Halt {
+    Halt::Failed(format!(
+        "the audit of {what} failed, so nothing of it was saved; run the same command again, and report this"
+    ))
+}

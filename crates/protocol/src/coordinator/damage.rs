@@ -1,0 +1,81 @@
+//! Second opinions on damaged files.
+//!
+//! A host with a bad mount finds sound files missing. So before saved work is given up, other hosts
+//! look for the same flaw. If they do not find it, the host that reported it is excluded instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use logstep_collective::view::{Exclusion, HostId, Rank};
+use logstep_store::run::Flaw;
+
+use super::Members;
+use crate::message::report::{Answer, Damage};
+
+/// How many hosts look at a file, beside its reporter and its writer.
+const WITNESSES: usize = 3;
+
+/// What the second opinions add up to.
+#[derive(Default)]
+pub struct Findings {
+    /// Files that are to be made again.
+    pub confirmed: Vec<Damage>,
+    /// Hosts that see other files than the rest do.
+    pub unfit: Vec<Exclusion>,
+}
+
+/// Who is to look at each reported file. Its reporter looks again, in case a cache misled it.
+pub fn witnesses(reported: &[Damage], members: &Members) -> Vec<(Rank, Damage)> {
+    let reporters: BTreeSet<_> = reported.iter().map(|damage| damage.seen_by).collect();
+    let mut hosts: Vec<_> = members.hosts().iter().collect();
+    // Hosts that have complained of nothing make the best witnesses.
+    hosts.sort_by_key(|host| reporters.contains(&host.id));
+    let mut checks = Vec::new();
+    for damage in by_file(reported).into_values().map(|reports| reports[0]) {
+        let is_involved = |host: HostId| host == damage.seen_by || wrote(host, &damage.file);
+        let involved = hosts.iter().filter(|host| is_involved(host.id));
+        let others = hosts.iter().filter(|host| !is_involved(host.id)).take(WITNESSES);
+        checks.extend(involved.chain(others).map(|host| (Rank(host.ranks.start), damage.clone())));
+    }
+    checks
+}
+
+/// Weighs the witnesses' answers.
+pub fn weigh(answers: &Answer, members: &Members) -> Findings {
+    let (mut findings, mut reasons) = (Findings::default(), BTreeMap::new());
+    for (file, reports) in by_file(&answers.damaged) {
+        let readers = answers.sound.iter().filter(|(_, sound)| sound == file);
+        let readers: Vec<_> = readers.map(|&(host, _)| host).collect();
+        let (flaw, path) = (reports[0].flaw, reports[0].folder.join(file));
+        // A writer may be reading its own cache, so two other hosts outweigh it.
+        let only_writer_reads = readers.iter().all(|&host| wrote(host, file));
+        if readers.is_empty() || only_writer_reads && reports.len() > 1 {
+            findings.confirmed.push(reports[0].clone());
+            let reason = format!("no other host can see {}, which it wrote", path.display());
+            let hidden = readers.into_iter().filter(|_| flaw == Flaw::Missing);
+            reasons.extend(hidden.map(|writer| (writer, reason.clone())));
+        } else {
+            let reason = format!("it cannot read {} ({flaw}), and other hosts can", path.display());
+            reasons.extend(reports.iter().map(|report| (report.seen_by, reason.clone())));
+        }
+    }
+    for host in members.hosts() {
+        let exclusion = |reason| Exclusion { address: host.address, reason, is_slow: false };
+        findings.unfit.extend(reasons.remove(&host.id).map(exclusion));
+    }
+    // Where hosts contradict each other all round, the most senior stays.
+    if findings.unfit.len() == members.hosts().len() {
+        findings.unfit.remove(0);
+    }
+    findings
+}
+
+fn by_file(reports: &[Damage]) -> BTreeMap<&String, Vec<&Damage>> {
+    let mut files = BTreeMap::<_, Vec<_>>::new();
+    reports.iter().for_each(|damage| files.entry(&damage.file).or_default().push(damage));
+    files
+}
+
+/// Every file's name holds that of the host which wrote it.
+fn wrote(host: HostId, file: &str) -> bool {
+    file.contains(&host.to_string())
+}

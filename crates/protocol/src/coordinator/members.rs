@@ -1,0 +1,133 @@
+//! The nodes of an epoch, as the leader shares work among them.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::SocketAddr,
+    ops::Range,
+};
+
+use logstep_collective::view::{HostId, NodeId, Rank, View};
+
+use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
+
+/// The nodes of an epoch.
+pub struct Members {
+    ranks: HashMap<NodeId, Rank>,
+    /// Worker threads, by rank.
+    threads: Vec<u16>,
+    /// The least that any node has room for in a wave, for each of its threads.
+    bytes_a_reducer: u64,
+    /// The least that any node has for sketches and plans.
+    plan_bytes: usize,
+    slow: BTreeSet<Rank>,
+    hosts: Vec<MemberHost>,
+}
+
+/// A host of the epoch.
+pub(super) struct MemberHost {
+    pub id: HostId,
+    pub address: SocketAddr,
+    pub ranks: Range<u32>,
+}
+
+impl Members {
+    /// The members of a view.
+    pub fn of(view: &View) -> Self {
+        let budgets = || view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
+        Self {
+            ranks: view.node_ids().zip((0..).map(Rank)).collect(),
+            threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
+            bytes_a_reducer: budgets()
+                .map(|budget| (budget.wave_bytes() / budget.threads) as u64)
+                .min()
+                .unwrap_or(0),
+            plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
+            slow: BTreeSet::new(),
+            hosts: view
+                .host_ranks()
+                .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
+                .collect(),
+        }
+    }
+
+    /// In the order of their ranks.
+    pub(super) fn hosts(&self) -> &[MemberHost] {
+        &self.hosts
+    }
+
+    pub(super) fn nodes(&self) -> u32 {
+        self.threads.len() as u32
+    }
+
+    pub(super) fn threads(&self) -> u64 {
+        self.threads.iter().copied().map(u64::from).sum()
+    }
+
+    pub(super) fn bytes_a_reducer(&self) -> u64 {
+        self.bytes_a_reducer
+    }
+
+    /// The least that a whole node can receive without spilling, about.
+    pub(super) fn inbox_bytes(&self) -> u64 {
+        self.bytes_a_reducer * self.threads.iter().copied().min().map_or(1, u64::from)
+    }
+
+    pub(super) fn plan_bytes(&self) -> usize {
+        self.plan_bytes
+    }
+
+    pub(super) fn rank_of(&self, node: NodeId) -> Option<Rank> {
+        self.ranks.get(&node).copied()
+    }
+
+    /// If many nodes seem slow, it is their tasks that differ.
+    pub(super) fn set_slow(&mut self, slow: &[Rank]) {
+        let few = slow.len() * 8 <= self.threads.len();
+        self.slow = slow.iter().copied().filter(|_| few).collect();
+    }
+
+    pub(super) fn has_slow(&self) -> bool {
+        !self.slow.is_empty()
+    }
+
+    /// A rank for each thread that is to reduce, ascending.
+    pub(super) fn reducers(&self) -> Vec<Rank> {
+        let threads = |rank: Rank| std::iter::repeat_n(rank, self.threads[rank.index()].into());
+        self.able().flat_map(threads).collect()
+    }
+
+    /// Gives each part to the node that wrote it, which can check it from its cache, and spreads the
+    /// other operations.
+    pub(super) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
+        let able = self.ranks.iter().filter(|(_, rank)| !self.slow.contains(rank));
+        let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
+        let (mut assigned, mut others) = (Vec::new(), Vec::new());
+        for op in assembly {
+            let writer = match &op {
+                AssemblyOp::Link { part, .. } => file_names::writer_of(&part.file),
+                AssemblyOp::Copy { .. } => None,
+            };
+            match writer.and_then(|writer| ranks.get(writer)) {
+                Some(&rank) => assigned.push((rank, op)),
+                None => others.push(op),
+            }
+        }
+        assigned.extend(self.spread(others));
+        assigned
+    }
+
+    /// Gives out work evenly, in runs of consecutive items.
+    pub(super) fn spread<T>(&self, items: Vec<T>) -> Vec<(Rank, T)> {
+        let (able, count): (Vec<_>, _) = (self.able().collect(), items.len());
+        items
+            .into_iter()
+            .enumerate()
+            .map(|(at, item)| (able[at * able.len() / count], item))
+            .collect()
+    }
+
+    /// Everyone waits for the last reducer, so a slow node is left to map.
+    fn able(&self) -> impl Iterator<Item = Rank> {
+        (0..self.nodes()).map(Rank).filter(|rank| !self.slow.contains(rank))
+    }
+}

@@ -1,0 +1,148 @@
+//! The leader's side of the map: dealing tasks, and choosing the attempt that counts.
+//!
+//! It knows sets of tasks, never who has which. That is known only along the tree, for one tick.
+
+use std::{mem, time::Duration};
+
+use logstep_store::ranges::RangeSet;
+
+use super::{Members, ages::Ages};
+use crate::message::{
+    orders::{Assignment, Pace, Supply},
+    report::{Claims, Demand},
+};
+
+/// Deals the tasks of one epoch.
+pub struct Scheduler {
+    saved: RangeSet,
+    /// Accepted, and in nodes' hands only.
+    held: RangeSet,
+    /// Of the held tasks.
+    ages: Ages,
+    /// To be dealt.
+    pending: RangeSet,
+    /// Tasks of which more than one attempt may be under way.
+    contested: RangeSet,
+    /// Overdue tasks that have been dealt again, and when they may be once more.
+    seconded: (RangeSet, Duration),
+    accepted: RangeSet,
+    demand: Demand,
+    /// Tasks, and their seconds, with the older ones fading.
+    timed: (f64, f64),
+    nodes: u32,
+    threads: u64,
+}
+
+impl Scheduler {
+    pub fn new(all: RangeSet, saved: RangeSet, members: &Members) -> Self {
+        Self {
+            pending: all.minus(&saved),
+            saved,
+            held: RangeSet::default(),
+            ages: Ages::default(),
+            contested: RangeSet::default(),
+            seconded: Default::default(),
+            accepted: RangeSet::default(),
+            demand: Demand::default(),
+            timed: (0.0, 0.0),
+            nodes: members.nodes(),
+            threads: members.threads(),
+        }
+    }
+
+    /// Tasks with an attempt that counts.
+    pub fn done(&self) -> RangeSet {
+        self.saved.plus(&self.held)
+    }
+
+    pub fn held(&self) -> &RangeSet {
+        &self.held
+    }
+
+    /// How long the oldest unsaved task has waited, in this epoch and earlier ones.
+    pub fn longest_wait(&self, now: Duration) -> Option<Duration> {
+        self.ages.oldest(now).map(|(_, waited)| waited)
+    }
+
+    pub fn handle_claims(&mut self, claims: Claims, now: Duration) {
+        self.let_go(&claims.lost);
+        self.accepted = claims.finished.minus(&self.done());
+        self.held.add(&self.accepted);
+        self.ages.add(&self.accepted, claims.waited, now);
+
+        self.contested.add(&claims.inherited);
+        self.pending.remove(&claims.inherited);
+        self.pending.add(&claims.returned.plus(&claims.lost));
+        self.demand = claims.demand;
+        if self.pending.len() < self.demand.now {
+            self.second(&claims.overdue, now);
+        }
+        self.pending = self.pending.minus(&self.done());
+
+        let (tasks, seconds) = (claims.timed.0 as f64, claims.timed.1.as_secs_f64());
+        let kept = 1.0 / (1.0 + tasks / (8 * self.threads) as f64);
+        self.timed = (self.timed.0 * kept + tasks, self.timed.1 * kept + seconds);
+    }
+
+    /// Takes the tasks that are durable now. After damage they may be fewer than before.
+    pub fn handle_saved(&mut self, saved: &RangeSet) {
+        self.pending = self.pending.plus(&self.saved).minus(saved);
+        self.saved = saved.clone();
+        self.let_go(saved);
+    }
+
+    pub fn poll_assignment(&mut self, closed: bool) -> Assignment {
+        let task_time = self.task_time();
+        let pause = self.pause();
+        let supply = match self.pending.len() {
+            _ if closed => Supply::Closed,
+            left if left < self.demand.now => Supply::Recall,
+            left if left < 4 * self.threads => Supply::Short,
+            _ => Supply::Plenty,
+        };
+        let demand = if closed { Demand::default() } else { self.demand };
+        let now = self.pending.take(demand.now);
+        // The last long tasks go to whichever threads come free first, at the price of a tick.
+        let reserve = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
+        let ahead = self.pending.take(demand.ahead.min(self.pending.len().saturating_sub(reserve)));
+
+        let decided = self.contested.within(&self.done());
+        self.contested.remove(&decided);
+        let pace = Pace { pause, task_time, supply, ..Pace::default() };
+        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, decided, pace }
+    }
+
+    fn task_time(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.timed.1 / self.timed.0).ok()
+    }
+
+    /// Short beside a task, but long beside what a tick costs the cluster.
+    fn pause(&self) -> Duration {
+        let cost = Duration::from_micros(25) * self.nodes;
+        let wanted = self.task_time().unwrap_or_default() / 16;
+        wanted.max(cost).clamp(Duration::from_millis(10), Duration::from_millis(200))
+    }
+
+    /// Deals overdue tasks again. If that attempt hangs too there will be another, ever later.
+    fn second(&mut self, overdue: &RangeSet, now: Duration) {
+        let (seconded, again_at) = &mut self.seconded;
+        if now >= *again_at {
+            *seconded = RangeSet::default();
+        }
+        let due = overdue.minus(seconded);
+        if due.is_empty() {
+            return;
+        }
+        if seconded.is_empty() {
+            *again_at = now + (now / 2).max(Duration::from_secs(10));
+        }
+        seconded.add(&due);
+        self.contested.add(&due);
+        self.pending.add(&due);
+    }
+
+    fn let_go(&mut self, tasks: &RangeSet) {
+        self.held.remove(tasks);
+        self.ages.prune(|tasks| tasks.meets(&self.held));
+    }
+}

@@ -1,0 +1,274 @@
+//! A node's side of the map: its queue, its running batches, and its claims. No I/O.
+//!
+//! A task queue outlives epochs, which is how survivors keep their work through a failure.
+
+#[cfg(test)]
+mod tests;
+
+use std::{mem, time::Duration};
+
+use logstep_collective::view::Rank;
+use logstep_store::ranges::RangeSet;
+
+use super::ages::Ages;
+use crate::message::{
+    orders::{Assignment, Pace, Supply},
+    report::{Claims, Demand},
+};
+
+/// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
+pub const BATCH_TIME: Duration = Duration::from_millis(40);
+
+/// No task is overdue sooner.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// One node's map tasks.
+pub struct TaskQueue {
+    threads: u64,
+    queue: RangeSet,
+    running: Vec<Running>,
+    next_batch: u64,
+    /// Finished, and not yet claimed.
+    finished: RangeSet,
+    /// Claimed in the last report.
+    claimed: RangeSet,
+    /// Accepted, and not yet saved.
+    held: RangeSet,
+    /// Of those three.
+    ages: Ages,
+    /// For the next report.
+    news: Claims,
+    /// Tasks, and their seconds, with the older ones fading.
+    timed: (f64, f64),
+    pace: Pace,
+    has_failed: bool,
+    last_assignment: Duration,
+    tick: Duration,
+}
+
+/// Tasks for one thread to run in a row.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// Names it on its task queue.
+    pub id: u64,
+    /// The tasks.
+    pub tasks: RangeSet,
+}
+
+struct Running {
+    batch: Batch,
+    since: Duration,
+    /// Its tasks that can no longer count. If there are any, it is to be cancelled.
+    revoked: RangeSet,
+}
+
+impl TaskQueue {
+    /// A task queue for `threads` workers.
+    pub fn new(threads: usize) -> Self {
+        Self {
+            threads: threads as u64,
+            queue: RangeSet::default(),
+            running: Vec::new(),
+            next_batch: 0,
+            finished: RangeSet::default(),
+            claimed: RangeSet::default(),
+            held: RangeSet::default(),
+            ages: Ages::default(),
+            news: Claims::default(),
+            timed: (0.0, 0.0),
+            pace: Pace::default(),
+            has_failed: false,
+            last_assignment: Duration::ZERO,
+            tick: Duration::ZERO,
+        }
+    }
+
+    /// Tasks that count, and whose pairs only this node has.
+    pub fn held(&self) -> &RangeSet {
+        &self.held
+    }
+
+    /// Whether it has no task, running or queued.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.running.is_empty()
+    }
+
+    /// Whether a task waits for a thread.
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// How the map is going elsewhere.
+    pub fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    /// Whether a running batch should stop.
+    pub fn is_revoked(&self, batch: u64) -> bool {
+        let revoked = |running: &Running| running.batch.id == batch && !running.revoked.is_empty();
+        self.pace.supply == Supply::Closed || self.running.iter().any(revoked)
+    }
+
+    /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
+    pub fn handle_epoch(&mut self) {
+        self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
+        self.queue = RangeSet::default();
+        let inherited =
+            self.running.iter().map(|running| running.batch.tasks.minus(&running.revoked));
+        self.news = Claims {
+            inherited: inherited.collect::<Vec<_>>().iter().collect(),
+            ..Claims::default()
+        };
+    }
+
+    /// This node's part of a report. Unless it is `hungry` it asks for nothing.
+    pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
+        self.claimed = mem::take(&mut self.finished);
+        self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
+        let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
+        let usual = self.pace.task_time;
+        let slow = usual.zip(self.task_time()).is_some_and(|(usual, own)| own > 4 * usual);
+        let excused = slow && self.pace.slow_excused;
+        let is_overdue = |running: &&Running| {
+            let limit = |usual: Duration| {
+                if excused { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
+            };
+            usual.is_some_and(|usual| now - running.since > limit(usual))
+        };
+        let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
+        Claims {
+            finished: self.claimed.clone(),
+            waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
+            overdue: self
+                .running
+                .iter()
+                .filter(is_overdue)
+                .map(|running| &running.batch.tasks)
+                .collect(),
+            outstanding: self.queue.len() + self.running.len() as u64,
+            demand: if wanted { self.demand() } else { Demand::default() },
+            slow: slow.then_some(me).into_iter().collect(),
+            ..mem::take(&mut self.news)
+        }
+    }
+
+    /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
+    pub fn handle_assignment(&mut self, assignment: &Assignment, now: Duration) -> RangeSet {
+        self.tick = (now - self.last_assignment).min(Duration::from_secs(1));
+        (self.pace, self.last_assignment) = (assignment.pace.bounded(), now);
+        let accepted = self.claimed.within(&assignment.accepted);
+        self.held.add(&accepted);
+        self.revoke(&assignment.decided);
+        match assignment.pace.supply {
+            Supply::Plenty | Supply::Short => {}
+            Supply::Recall => {
+                // What a free thread is about to take is not worth sending round.
+                let kept = self.queue.take(self.free_threads());
+                self.news.returned.add(&mem::replace(&mut self.queue, kept));
+            }
+            // Running batches are cancelled, but what they have finished still counts.
+            Supply::Closed => self.queue = RangeSet::default(),
+        }
+        self.queue.add(&assignment.now.plus(&assignment.ahead));
+        mem::take(&mut self.claimed).minus(&accepted)
+    }
+
+    /// Lets go of saved tasks, and gives those that it held.
+    pub fn handle_saved(&mut self, saved: &RangeSet) -> RangeSet {
+        let released = self.held.within(saved);
+        self.held.remove(saved);
+        self.revoke(saved);
+        released
+    }
+
+    /// Gives up finished tasks whose pairs are gone.
+    pub fn handle_lost(&mut self, tasks: &RangeSet) {
+        self.news.lost.add(&self.held.within(tasks));
+        self.news.returned.add(&self.finished.within(tasks));
+        self.held.remove(tasks);
+        self.finished.remove(tasks);
+    }
+
+    /// Starts nothing more, since the job is about to halt.
+    pub fn handle_failure(&mut self) {
+        self.has_failed = true;
+    }
+
+    /// Work for a free thread.
+    pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
+        if self.queue.is_empty() || self.has_failed {
+            return None;
+        }
+        let share = self.queue.len().div_ceil(self.free_threads().max(1));
+        let batch = Batch {
+            id: self.next_batch,
+            tasks: self.queue.take(self.tasks_in(BATCH_TIME).min(share)),
+        };
+        self.next_batch += 1;
+        self.running.push(Running {
+            batch: batch.clone(),
+            since: now,
+            revoked: RangeSet::default(),
+        });
+        Some(batch)
+    }
+
+    /// Ends a batch of which these tasks are done, and gives those whose pairs are to be kept. The
+    /// rest are queued again.
+    pub fn handle_batch_end(&mut self, batch: u64, done: &RangeSet, now: Duration) -> RangeSet {
+        let at = self.running.iter().position(|running| running.batch.id == batch);
+        let Some(Running { batch, since, revoked }) = at.map(|at| self.running.swap_remove(at))
+        else {
+            return RangeSet::default();
+        };
+        if !done.is_empty() {
+            let (tasks, time) = (done.len(), now - since);
+            self.news.timed = (self.news.timed.0 + tasks, self.news.timed.1 + time);
+            let kept = 1.0 / (1.0 + time.as_secs_f64() / 2.0);
+            self.timed =
+                (self.timed.0 * kept + tasks as f64, self.timed.1 * kept + time.as_secs_f64());
+        }
+        if self.pace.supply != Supply::Closed {
+            self.queue.add(&batch.tasks.minus(done).minus(&revoked));
+        }
+        // Two attempts at a task can meet on one node, and it must keep the pairs of only one.
+        let known = self.finished.plus(&self.claimed).plus(&self.held);
+        let kept = done.minus(&revoked).minus(&known);
+        self.finished.add(&kept);
+        self.ages.add(&kept, Duration::ZERO, now);
+        kept
+    }
+
+    fn revoke(&mut self, tasks: &RangeSet) {
+        self.queue.remove(tasks);
+        for running in &mut self.running {
+            running.revoked.add(&running.batch.tasks.within(tasks));
+        }
+    }
+
+    fn demand(&self) -> Demand {
+        let (free, queued) = (self.free_threads(), self.queue.len());
+        let ahead = self.threads * self.tasks_in(3 * self.tick.max(self.pace.pause));
+        Demand {
+            now: free.saturating_sub(queued),
+            ahead: ahead.saturating_sub(queued.saturating_sub(free)),
+        }
+    }
+
+    fn free_threads(&self) -> u64 {
+        self.threads.saturating_sub(self.running.len() as u64)
+    }
+
+    /// Its own, once it rests on more than a moment's bad luck.
+    fn task_time(&self) -> Option<Duration> {
+        let (tasks, seconds) = self.timed;
+        Duration::try_from_secs_f64(seconds / tasks).ok().filter(|_| seconds >= 0.5)
+    }
+
+    /// How many tasks a thread gets through in some time, at least one. A few quick tasks say little
+    /// about the next, so the guess grows only with what it rests on.
+    fn tasks_in(&self, time: Duration) -> u64 {
+        let (tasks, seconds) = self.timed;
+        ((time.as_secs_f64() * tasks / seconds).min(16.0 * tasks) as u64).max(1)
+    }
+}

@@ -1,0 +1,81 @@
+use std::ops::Range;
+
+use super::*;
+
+const NOW: Duration = Duration::ZERO;
+
+fn tick(task_queue: &mut TaskQueue, assignment: Assignment) -> (Claims, RangeSet) {
+    (task_queue.poll_claims(Rank(0), true, NOW), task_queue.handle_assignment(&assignment, NOW))
+}
+
+fn dealing(tasks: Range<u64>) -> Assignment {
+    Assignment { now: tasks.into(), ..Assignment::default() }
+}
+
+fn run_one(task_queue: &mut TaskQueue) -> RangeSet {
+    let batch = task_queue.poll_batch(NOW).unwrap();
+    task_queue.handle_batch_end(batch.id, &batch.tasks, NOW + Duration::from_secs(1))
+}
+
+#[test]
+fn only_accepted_tasks_are_held() {
+    let mut task_queue = TaskQueue::new(1);
+    tick(&mut task_queue, dealing(0..2));
+    assert_eq!(run_one(&mut task_queue).plus(&run_one(&mut task_queue)), (0..2).into());
+    let (claims, dropped) =
+        tick(&mut task_queue, Assignment { accepted: 1.into(), ..Assignment::default() });
+    assert_eq!((claims.finished, dropped, task_queue.held()), ((0..2).into(), 0.into(), &1.into()));
+}
+
+#[test]
+fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back() {
+    let mut task_queue = TaskQueue::new(1);
+    tick(&mut task_queue, dealing(0..4));
+    run_one(&mut task_queue);
+    tick(&mut task_queue, Assignment { accepted: 0.into(), ..Assignment::default() });
+    run_one(&mut task_queue);
+    task_queue.poll_claims(Rank(0), true, NOW);
+    task_queue.poll_batch(NOW);
+    task_queue.handle_epoch();
+    let claims = task_queue.poll_claims(Rank(0), true, NOW);
+    assert_eq!((claims.finished, claims.inherited), ((0..2).into(), 2.into()));
+    assert!(task_queue.held().is_empty() && !task_queue.has_queue());
+}
+
+#[test]
+fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
+    let (mut task_queue, seconds) = (TaskQueue::new(1), Duration::from_secs);
+    tick(&mut task_queue, dealing(0..2));
+    for finished in [seconds(1), seconds(5)] {
+        let batch = task_queue.poll_batch(NOW).unwrap();
+        task_queue.handle_batch_end(batch.id, &batch.tasks, finished);
+    }
+    tick(&mut task_queue, Assignment { accepted: (0..2).into(), ..Assignment::default() });
+    task_queue.handle_saved(&0.into());
+    for now in [20, 40] {
+        task_queue.handle_epoch();
+        assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(now)).waited, seconds(now - 5));
+    }
+}
+
+#[test]
+fn of_two_attempts_on_one_node_only_the_first_is_kept() {
+    let mut task_queue = TaskQueue::new(2);
+    tick(&mut task_queue, dealing(7..8));
+    let slow = task_queue.poll_batch(NOW).unwrap();
+    tick(&mut task_queue, dealing(7..8));
+    assert_eq!(run_one(&mut task_queue), 7.into());
+    assert!(task_queue.handle_batch_end(slow.id, &slow.tasks, NOW).is_empty());
+}
+
+#[test]
+fn a_task_decided_elsewhere_is_cancelled_whether_running_or_queued() {
+    let mut task_queue = TaskQueue::new(1);
+    tick(&mut task_queue, dealing(0..2));
+    let batch = task_queue.poll_batch(NOW).unwrap();
+    tick(&mut task_queue, Assignment { decided: (0..2).into(), ..Assignment::default() });
+    assert!(task_queue.is_revoked(batch.id));
+    assert!(
+        task_queue.handle_batch_end(batch.id, &batch.tasks, NOW).is_empty() && task_queue.is_idle()
+    );
+}

@@ -1,0 +1,267 @@
+use std::{ops::Range, time::UNIX_EPOCH};
+
+use logstep_collective::{
+    router::Audit,
+    view::{Epoch, Host, HostId, Node, NodeId, View},
+};
+
+use super::*;
+use crate::{
+    file_names::{Own, own_name},
+    ledger::fixtures::{saved_runs, shape},
+    message::{
+        orders::Supply,
+        report::{Claims, Demand},
+    },
+};
+
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+
+/// The coordinator of one small node, whose reports a test writes by hand.
+struct Bench {
+    coordinator: Coordinator,
+    now: Duration,
+}
+
+impl Bench {
+    fn new(stages: u8) -> Self {
+        let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
+        let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+        let members = Members::of(&View::new(Epoch(1), vec![host]));
+        let coordinator = Coordinator::new(members, Ledger::new(shape(stages)), SAVE_EVERY);
+        Self { coordinator, now: Duration::ZERO }
+    }
+
+    fn tick(&mut self, report: Report) -> Orders {
+        self.coordinator.handle_report(report, self.now);
+        self.coordinator.poll_orders(self.now)
+    }
+
+    fn claim(&mut self, claims: Claims) -> Orders {
+        self.tick(Report { claims, ..Report::default() })
+    }
+
+    fn finish(&mut self, tasks: Range<u64>) -> Orders {
+        self.claim(Claims { finished: tasks.into(), ..Claims::default() })
+    }
+
+    fn answer_step(&mut self, step: Answer) -> Orders {
+        self.tick(Report { step, ..Report::default() })
+    }
+
+    fn answer_save(&mut self, file: &str, tasks: Range<u64>) -> Orders {
+        let save =
+            Answer { saved_runs: saved_runs(file, tasks.clone()), ..Answer::using(tasks.into()) };
+        self.tick(Report { save, ..Report::default() })
+    }
+
+    fn await_save(&mut self) {
+        self.now += SAVE_EVERY;
+        assert!(orders_a_save(&self.tick(Report::default())));
+    }
+
+    /// Makes the next change durable, if there is one.
+    fn commit(&mut self) -> Option<Change> {
+        let Effect::Commit { change, .. } = self.coordinator.poll_effect()? else { return None };
+        self.coordinator.handle_outcome(Outcome::Committed);
+        Some(change)
+    }
+
+    fn failure(&mut self) -> String {
+        match self.coordinator.poll_effect() {
+            Some(Effect::Halt(Halt::Failed(why))) => why,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn orders_a_save(orders: &Orders) -> bool {
+    orders.commands.iter().any(|command| matches!(command, Command::Save(_)))
+}
+
+fn asking(now: u64) -> Claims {
+    Claims { demand: Demand { now, ahead: 0 }, ..Claims::default() }
+}
+
+fn missing(file: &str) -> Damage {
+    let flaw = logstep_store::run::Flaw::Missing;
+    Damage { file: file.into(), folder: "runs".into(), flaw, seen_by: HostId(1) }
+}
+
+fn nothing() -> Answer {
+    Answer::using(RangeSet::default())
+}
+
+#[test]
+fn a_task_is_accepted_once() {
+    let mut bench = Bench::new(1);
+    assert_eq!(bench.finish(0..5).assignment.accepted, (0..5).into());
+    assert_eq!(bench.finish(3..8).assignment.accepted, (5..8).into());
+}
+
+#[test]
+fn what_survivors_have_finished_or_are_running_is_not_dealt_again() {
+    let claims = Claims { finished: (0..5).into(), inherited: (5..7).into(), ..asking(100) };
+    assert_eq!(Bench::new(1).claim(claims).assignment.now, (7..30).into());
+}
+
+#[test]
+fn an_overdue_task_is_dealt_once_more_when_threads_idle_and_the_loser_is_told() {
+    let mut bench = Bench::new(1);
+    let overdue = || Claims { overdue: 0.into(), ..asking(1) };
+    assert_eq!(bench.claim(asking(29)).assignment.now, (0..29).into());
+    assert_eq!(bench.claim(overdue()).assignment.now, 29.into());
+    assert_eq!(bench.claim(overdue()).assignment.now, 0.into());
+    assert!(bench.claim(overdue()).assignment.now.is_empty());
+    assert_eq!(bench.finish(0..2).assignment.decided, 0.into());
+}
+
+#[test]
+fn a_save_is_announced_only_once_it_is_durable() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    bench.answer_save("pack", 0..5);
+    assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::Commit { .. })));
+    assert!(bench.tick(Report::default()).commands.is_empty());
+    assert_eq!(bench.coordinator.progress().saved_tasks, 0);
+    bench.coordinator.handle_outcome(Outcome::Committed);
+    assert_eq!(bench.coordinator.progress().saved_tasks, 5);
+}
+
+#[test]
+fn a_saved_task_is_neither_dealt_nor_accepted_again() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    bench.answer_save("pack", 0..5);
+    bench.commit();
+    let saved = RangeSet::from(0..5);
+    let (finished, returned, overdue) = (saved.clone(), saved.clone(), saved.clone());
+    let assignment = bench.claim(Claims { finished, returned, overdue, ..asking(100) }).assignment;
+    assert_eq!((assignment.now, assignment.accepted), ((5..30).into(), RangeSet::default()));
+}
+
+#[test]
+fn time_spent_unsaved_in_earlier_epochs_counts_towards_a_save() {
+    let mut bench = Bench::new(1);
+    let claims = Claims { finished: (0..5).into(), waited: SAVE_EVERY / 2, ..Claims::default() };
+    assert!(!orders_a_save(&bench.claim(claims)));
+    bench.now += SAVE_EVERY / 2;
+    assert!(orders_a_save(&bench.tick(Report::default())));
+}
+
+#[test]
+fn a_save_of_other_tasks_than_were_accepted_halts_the_job() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    bench.answer_save("pack", 0..4);
+    assert!(bench.failure().contains("the tasks of a save"));
+}
+
+#[test]
+fn a_shuffle_that_lost_a_block_halts_the_job() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.answer_step(Answer::using((0..30).into()));
+    bench.answer_step(nothing());
+    bench.answer_step(Answer { sent: Audit { blocks: 1, bytes: 1, checksum: 1 }, ..nothing() });
+    assert!(bench.failure().contains("a shuffle"));
+}
+
+#[test]
+fn a_stop_saves_what_is_finished_and_then_halts() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    let orders = bench.tick(Report { stop: true, claims: asking(1), ..Report::default() });
+    assert!(orders_a_save(&orders) && orders.assignment.now.is_empty());
+    assert_eq!(orders.assignment.pace.supply, Supply::Closed);
+    bench.answer_save("pack", 0..5);
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    bench.tick(Report::default());
+    assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::Halt(Halt::Stopped))));
+}
+
+#[test]
+fn part_of_a_group_is_committed_only_after_the_tasks_that_it_read() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    let sketch = (0..100u8).map(|key| ([key], 10_000)).collect();
+    assert!(orders_a_save(&bench.answer_step(Answer { sketch, ..Answer::using((0..30).into()) })));
+    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    assert_eq!(bench.commit(), None);
+    bench.answer_save("pack", 0..30);
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    bench.tick(Report::default());
+    assert!(matches!(bench.commit(), Some(Change::Reduced(wave)) if wave.until.is_some()));
+}
+
+/// Committed, it would put the old attempts in the place of new ones that a wave may have read.
+#[test]
+fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
+    assert!(matches!(bench.commit(), Some(Change::Discarded(_))));
+    assert_eq!(
+        bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).assignment.now,
+        (0..3).into()
+    );
+    let orders = bench.answer_save("spill", 0..30);
+    assert_eq!(bench.commit(), None);
+    assert!(orders_a_save(&orders));
+    bench.answer_save("pack", 3..30);
+    assert!(
+        matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (3..30).into())
+    );
+}
+
+#[test]
+fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_save("spill", 0..30);
+    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
+    assert!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).assignment.now.is_empty());
+    while bench.commit().is_some() {}
+    assert_eq!(bench.claim(asking(3)).assignment.now, (0..3).into());
+}
+
+#[test]
+fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
+    let nodes = (0..3).map(|serial| Node { serial, port: 2 }).collect();
+    let address = ([127, 0, 0, 1], 1).into();
+    let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+    let members = Members::of(&View::new(Epoch(2), vec![host]));
+    let links = [2, 2, 9].map(|serial| {
+        let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
+        AssemblyOp::Link {
+            part: Content { file, extents: vec![] },
+            name: String::new(),
+            date: UNIX_EPOCH,
+        }
+    });
+    let ranks: Vec<_> = members.assign(links.into()).into_iter().map(|(rank, _)| rank.0).collect();
+    assert_eq!(ranks, [2, 2, 0]);
+}
+
+#[test]
+fn the_seal_counts_a_save_that_ended_together_with_the_output() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_step(Answer::using((0..30).into()));
+    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    assert!(matches!(bench.commit(), Some(Change::Reduced(_))));
+    bench.tick(Report::default());
+    assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::PrepareOutput { .. })));
+    bench.coordinator.handle_outcome(Outcome::Staged(Vec::new()));
+    bench.answer_save("pack", 0..30);
+    bench.answer_step(nothing());
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    let seal = bench.coordinator.poll_effect();
+    assert!(matches!(seal, Some(Effect::Seal { progress, .. }) if progress.saved_phases == 2));
+}

@@ -1,0 +1,219 @@
+//! One wave: as many keys as the cluster's memory holds, taken from survey to reduced.
+
+use std::{mem, time::Duration};
+
+use logstep_api::Stage;
+use logstep_store::{ranges::RangeSet, run::Resolution};
+
+use super::{Members, splitters};
+use crate::{
+    ledger::Ledger,
+    message::{
+        orders::{Scope, Step, WriteId},
+        report::Answer,
+        saved::{Reduced, SavedPiece, WaveMeasures},
+        splitters::Splitters,
+    },
+};
+
+/// Samples in the leader's sketch, about. Ranges are even to within one over the root of the
+/// samples that each gets.
+const SAMPLES: u64 = 1 << 18;
+
+/// A key is parked only if each sender has about this much of it to write. A lighter one that
+/// overflows its reducer is spilled there, in fewer and larger files.
+const PARKED_BYTES: u64 = 2 << 20;
+
+/// Loads kept for the report.
+const LOADS: usize = 129;
+
+pub struct Wave {
+    /// To the step under way.
+    pub answers: Answer,
+    step: Kind,
+    scope: Scope,
+    /// Whether it covers only part of a group, to its end or not.
+    partial: bool,
+    /// Where the next wave goes on in that group.
+    until: Option<Vec<u8>>,
+    unsaved: RangeSet,
+    since: Duration,
+    measures: WaveMeasures,
+}
+
+/// What follows a step that every node has answered.
+pub enum Next {
+    Step(Step),
+    Commit(Box<Reduced>),
+    AuditFailed(&'static str),
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Survey,
+    Sample,
+    Shuffle,
+    Reduce,
+}
+
+impl Wave {
+    /// Starts on some complete groups, of which it may take only the first few or a part.
+    pub fn start(
+        stage: Stage,
+        groups: RangeSet,
+        ledger: &Ledger,
+        held: &RangeSet,
+        members: &Members,
+        now: Duration,
+    ) -> (Self, Step) {
+        let units = ledger.shape().units_of(stage, &groups);
+        let mut keys = ledger.shape().keys_of(stage, &groups);
+        if let Some((_, key)) = ledger.open(stage) {
+            keys.from = key.to_vec();
+        }
+        let scope = Scope { stage, groups, keys };
+        let unsaved = if stage == Stage::FIRST { held.within(&units) } else { RangeSet::default() };
+
+        let (mut saved, mut orphans) = (Vec::new(), Vec::new());
+        for piece in
+            ledger.saved_runs(stage).pieces.iter().filter(|piece| piece.units.meets(&units))
+        {
+            let piece = SavedPiece { units: piece.units.within(&units), ..piece.clone() };
+            match members.rank_of(piece.writer) {
+                Some(rank) => saved.push((rank, piece)),
+                None => orphans.push(piece),
+            }
+        }
+        saved.extend(members.spread(orphans));
+
+        let step =
+            Step::Survey { stage, keys: scope.keys.clone(), unsaved: unsaved.clone(), saved };
+        let measures = WaveMeasures { nodes: members.nodes(), ..WaveMeasures::default() };
+        let answers = Answer::default();
+        (
+            Self {
+                answers,
+                step: Kind::Survey,
+                scope,
+                partial: false,
+                until: None,
+                unsaved,
+                since: now,
+                measures,
+            },
+            step,
+        )
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.partial
+    }
+
+    /// The tasks that it reads from nodes' hands.
+    pub fn unsaved(&self) -> &RangeSet {
+        &self.unsaved
+    }
+
+    pub fn frees_memory(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    pub fn activity(&self, nodes: u32) -> String {
+        let doing = match self.step {
+            Kind::Survey | Kind::Sample => "planning",
+            Kind::Shuffle => "shuffling",
+            Kind::Reduce => "reducing",
+        };
+        let (stage, waiting) =
+            (self.scope.stage.next().0, nodes.saturating_sub(self.answers.nodes));
+        format!("{doing} stage {stage} on {waiting} of {nodes} nodes")
+    }
+
+    pub fn advance(
+        &mut self,
+        answers: Answer,
+        ledger: &Ledger,
+        members: &Members,
+        write_id: &mut WriteId,
+        now: Duration,
+    ) -> Next {
+        let took = now - mem::replace(&mut self.since, now);
+        match self.step {
+            Kind::Survey if !answers.used_exactly(&self.unsaved) => {
+                Next::AuditFailed("the tasks of a wave")
+            }
+            Kind::Survey => {
+                (self.step, self.measures.planning) = (Kind::Sample, took);
+                Next::Step(self.narrow(&answers, ledger, members))
+            }
+            Kind::Sample => {
+                self.step = Kind::Shuffle;
+                self.measures.planning += took;
+                let starts =
+                    splitters::ranges(&answers.sketch, &self.scope.keys.from, &members.reducers());
+                let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
+                let bytes_per_pair = answers.sketch.weight() / u64::from(members.nodes()).pow(2);
+                let giant = members.inbox_bytes().max(PARKED_BYTES * u64::from(members.nodes()));
+                let giants = splitters::heavier_than(&answers.sketch, giant);
+                Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
+            }
+            Kind::Shuffle if answers.sent != answers.received => Next::AuditFailed("a shuffle"),
+            Kind::Shuffle => {
+                (self.step, self.measures.shuffling) = (Kind::Reduce, took);
+                self.measure(answers.loads);
+                // `wc -l` has something to say about nothing.
+                let even_if_empty =
+                    self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
+                Next::Step(Step::Reduce { write_id: write_id.advance(), even_if_empty })
+            }
+            Kind::Reduce => {
+                let Answer { saved_runs, mut parts, .. } = answers;
+                parts.sort_by_key(|part| part.place);
+                let measures = WaveMeasures { reducing: took, ..mem::take(&mut self.measures) };
+                let (stage, groups, until) =
+                    (self.scope.stage, self.scope.groups.clone(), self.until.take());
+                Next::Commit(Box::new(Reduced {
+                    stage,
+                    groups,
+                    until,
+                    saved_runs,
+                    parts,
+                    measures,
+                }))
+            }
+        }
+    }
+
+    /// Keeps to the keys that fit, and to whole groups if any does.
+    fn narrow(&mut self, survey: &Answer, ledger: &Ledger, members: &Members) -> Step {
+        let (shape, stage) = (ledger.shape(), self.scope.stage);
+        let reducers = members.reducers().len() as u64;
+        let share = members.bytes_a_reducer();
+        if let Some(end) = splitters::wave_end(&survey.sketch, reducers * share, share) {
+            let cut_group = shape.group_of_key(stage, &end);
+            let whole = self.scope.groups.within(&(0..cut_group).into());
+            if whole.is_empty() {
+                (self.scope.groups, self.partial) = (cut_group.into(), true);
+                (self.scope.keys.to, self.until) = (Some(end.clone()), Some(end));
+            } else {
+                self.scope.keys.to = shape.keys_of(stage, &whole).to;
+                self.scope.groups = whole;
+            }
+            self.unsaved = self.unsaved.within(&shape.units_of(stage, &self.scope.groups));
+        }
+        let bytes = survey.sketch.filter(|key| self.scope.keys.contains(key)).weight();
+        let stride = bytes / (reducers * (SAMPLES / reducers).clamp(32, 512));
+        Step::Sample(
+            self.scope.clone(),
+            Resolution { stride, max_bytes: (members.plan_bytes() / 2) as u32 },
+        )
+    }
+
+    fn measure(&mut self, mut loads: Vec<u64>) {
+        loads.sort_unstable();
+        self.measures.bytes = loads.iter().fold(0, |sum, &load| sum.saturating_add(load));
+        let kept = loads.len().min(LOADS);
+        self.measures.loads =
+            (0..kept).map(|at| loads[at * (loads.len() - 1) / (kept - 1).max(1)]).collect();
+    }
+}

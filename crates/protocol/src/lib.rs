@@ -1,0 +1,14 @@
+//! The engine's messages and records, and the state machines that decide what happens next.
+//!
+//! The [`coordinator`] runs on the leader, and schedules tasks, saves and waves. The [`ledger`] is
+//! what the commit log adds up to. The [`aggregator`] merges reports on their way up the tree, and
+//! splits orders on their way down. The state machines do no I/O, and are told the time.
+
+pub mod aggregator;
+pub mod budget;
+pub mod coordinator;
+pub mod file_names;
+pub mod ledger;
+pub mod message;
+pub mod run_set;
+pub mod shape;

@@ -1,0 +1,92 @@
+//! The file that the leader's host rewrites each second.
+//!
+//! It is only a hint, and no saved work rests on it. It tells a starting host where the log
+//! ends, an outsider whether the job is alive, and `logstep status` what the job is doing.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use logstep_collective::view::Epoch;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::progress::Progress;
+
+/// A sign of life from the leader's host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Counts its writer's heartbeats.
+    pub beat: u64,
+    /// The id of the launch.
+    pub launch: u64,
+    /// The epoch that its writer leads.
+    pub epoch: Epoch,
+    /// The position of that epoch's record.
+    pub opening_position: u64,
+    /// The log has at least so many records, and none of those opens a later epoch.
+    pub log_len: u64,
+    /// Where the job stands, once the leader has said.
+    pub progress: Option<Progress>,
+    /// What holds up the hosts, as opposed to the nodes.
+    pub waiting_for: Option<String>,
+    /// The launch's `--suspect-after`. The heartbeat can pause for that long while a leader is replaced.
+    pub suspect_after: Duration,
+    /// When it was written, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}
+
+impl Heartbeat {
+    /// How often it is written.
+    pub const PERIOD: Duration = Duration::from_secs(1);
+
+    /// Where it lies.
+    pub fn path(state: &Path) -> PathBuf {
+        state.join("heartbeat")
+    }
+
+    /// The latest heartbeat, unless there is none or it is damaged.
+    pub fn read(state: &Path) -> io::Result<Option<Self>> {
+        // A read that meets a write may be torn.
+        for _ in 0..3 {
+            match fs::read(Self::path(state)).map(|bytes| Self::decode(&bytes)) {
+                Ok(None) => std::thread::sleep(Duration::from_millis(5)),
+                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes an epoch's first heartbeat, to a new file. If the last leader died in the middle of a
+    /// write, the server may keep the old one locked for minutes.
+    pub fn start(&self, state: &Path) -> io::Result<()> {
+        let draft = Self::path(state).with_extension(self.epoch.to_string());
+        self.write_to(&draft)?;
+        fs::rename(draft, Self::path(state))
+    }
+
+    /// Writes over the last heartbeat. A rename would be atomic, but an NFS client can go on seeing
+    /// the old file for a minute, whereas opening a file always shows its latest content.
+    pub fn write(&self, state: &Path) -> io::Result<()> {
+        self.write_to(&Self::path(state))
+    }
+
+    fn write_to(&self, path: &Path) -> io::Result<()> {
+        let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let file = File::options().write(true).create(true).truncate(false).open(path);
+        file?.write_all_at(&bytes, 0)
+    }
+
+    /// What follows the checksum is left over from a longer heartbeat.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (heartbeat, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]);
+        rest.starts_with(&checksum.to_le_bytes()).then_some(heartbeat)
+    }
+}

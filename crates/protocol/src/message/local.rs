@@ -1,0 +1,162 @@
+//! What a host's command and its node processes tell each other, over a pair of pipes.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use logstep_collective::view::{Epoch, Exclusion, NodeId};
+use logstep_net::Secret;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    progress::Progress,
+    record::{EpochRecord, Halt},
+};
+
+/// The first message to a node: what its command line cannot tell it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeConfig {
+    /// Its name.
+    pub id: NodeId,
+    /// Where to listen. Port 0 leaves the choice to the kernel.
+    pub address: std::net::SocketAddr,
+    /// The machine's name, for error messages.
+    pub host_name: String,
+    /// The job's secret.
+    pub secret: Secret,
+    /// Worker threads.
+    pub threads: u16,
+    /// Its memory budget.
+    pub memory_bytes: u64,
+}
+
+/// From a host to one of its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToNode {
+    /// An epoch with this node in it has opened. A node that is left out of one is killed instead,
+    /// so none ever comes back with old state.
+    Epoch {
+        /// The record.
+        opening: Arc<EpochRecord>,
+        /// Its number in the log.
+        position: u64,
+    },
+    /// The launch's shared files are in this host's memory.
+    Loaded(Loaded),
+    /// The user wants the job to save and stop.
+    Stop,
+    /// Answers [`ToHost::Ask`].
+    Answer {
+        /// The question's.
+        request_id: RequestId,
+        /// The offset, if one was asked for, or the system's number for what went wrong.
+        answer: Result<u64, i32>,
+    },
+}
+
+/// A host's copy of the shared files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loaded {
+    /// A folder with each file under its name.
+    pub dir: PathBuf,
+    /// How long loading took.
+    pub took: Duration,
+    /// What this host read from storage. Only one of its nodes is told; the others get 0.
+    pub storage_read_bytes: u64,
+    /// All that this host took in, for benchmarks.
+    pub tally: logstep_net::allgather::Tally,
+}
+
+/// From a node to its host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToHost {
+    /// The node accepts links on this port.
+    Listening(u16),
+    /// The node's event loop is turning.
+    Alive,
+    /// A link failed, so this epoch cannot go on.
+    LinkBroken {
+        /// The epoch.
+        epoch: Epoch,
+        /// The node at the other end.
+        peer: NodeId,
+        /// Whether the link fell silent, as in a cut, rather than closed, as in a crash.
+        timed_out: bool,
+    },
+    /// The leader has found a host unfit to go on.
+    Exclude(Exclusion),
+    /// The leader found a record in the log that it did not write.
+    Fenced,
+    /// Asks for help with a file that all nodes of this host write.
+    Ask {
+        /// Comes back with the answer.
+        request_id: RequestId,
+        /// The file.
+        path: PathBuf,
+        /// What to do.
+        request: WriteRequest,
+    },
+    /// From the leader, a few times a second and after each commit.
+    Progress {
+        /// Where the job stands.
+        progress: Progress,
+        /// The number of records in the log.
+        log_len: u64,
+        /// Whether a new epoch would now throw away a shuffle, so that newcomers had better wait.
+        busy: bool,
+    },
+    /// The launch is over, and every host is to exit. Normally the leader says so, after it has
+    /// written the record.
+    Ended(Ending),
+}
+
+/// Tells one node's questions apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// What a host does to a file for its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WriteRequest {
+    /// Set aside room for so many bytes, and say where.
+    Reserve(u64),
+    /// Write into such room, and answer once it is durable.
+    Write(Vec<Segment>),
+}
+
+/// Bytes for a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// Where they go.
+    pub offset: u64,
+    /// What they are.
+    pub bytes: Vec<u8>,
+}
+
+/// How a launch ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The output is in place.
+    Complete,
+    /// A benchmark is done, with this line for host 0 to print.
+    Measured(String),
+    /// The job is unfinished.
+    Halted(Halt),
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_collective::view::HostId;
+
+    use super::*;
+
+    #[test]
+    fn a_node_config_does_not_show_the_secret() {
+        let node_config = NodeConfig {
+            id: NodeId { host: HostId(1), serial: 0 },
+            address: ([127, 0, 0, 1], 0).into(),
+            host_name: String::new(),
+            secret: Secret::new([213; 32]),
+            threads: 1,
+            memory_bytes: 0,
+        };
+        assert!(!format!("{node_config:?}").contains("213"));
+    }
+}

@@ -1,0 +1,211 @@
+//! The second half of a tick: orders, split up on their way from the leader.
+//!
+//! Every set and list in them holds only what concerns the nodes that they are for.
+
+use std::{
+    fmt,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
+
+use logstep_api::Stage;
+use logstep_collective::view::Rank;
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Extent, KeyRange, Resolution},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    report::Damage,
+    saved::{Content, SavedPiece},
+    splitters::Splitters,
+};
+
+/// What some nodes are to do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    /// About map tasks.
+    pub assignment: Assignment,
+    /// For every node, in this order.
+    pub commands: Vec<Command>,
+}
+
+/// The answer to some nodes' claims.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The finished tasks that count. The rest were done elsewhere first.
+    pub accepted: RangeSet,
+    /// Tasks for idle threads.
+    pub now: RangeSet,
+    /// Tasks to queue.
+    pub ahead: RangeSet,
+    /// Accepted tasks of which another attempt may be under way.
+    pub decided: RangeSet,
+    /// The same for every node.
+    pub pace: Pace,
+}
+
+/// How the map is going over the whole cluster.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    /// How long a busy node waits before it reports again.
+    pub pause: Duration,
+    /// How long a task has taken lately, once that is known.
+    pub task_time: Option<Duration>,
+    /// How many tasks are left.
+    pub supply: Supply,
+    /// Whether a wave is under way that will free memory, so that a full node had better wait for
+    /// it than spill.
+    pub relief_due: bool,
+    /// Whether slow nodes are few enough to leave the last tasks to the others.
+    pub slow_excused: bool,
+}
+
+/// How many tasks are left to deal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supply {
+    /// More than enough.
+    #[default]
+    Plenty,
+    /// The last few.
+    Short,
+    /// Too few for the idle threads: queued tasks are to be given back.
+    Recall,
+    /// The job is stopping: running tasks are cancelled too.
+    Closed,
+}
+
+/// Numbers the commands of an epoch that write files, so that no two write the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId(pub u32);
+
+/// Something for every node to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Let go of what is durable.
+    Settle {
+        /// Tasks that are saved.
+        saved: RangeSet,
+        /// For each stage, the lowest units whose pairs will not be read again.
+        consumed: Vec<RangeSet>,
+    },
+    /// Let go of unsaved tasks whose pairs lie in these damaged files.
+    Forget(Vec<String>),
+    /// Write the pairs of all accepted, unsaved tasks to storage, and answer.
+    Save(WriteId),
+    /// Take the next step, and answer. Steps do not overlap.
+    Step(Step),
+    /// Report what the job counted in the tasks that this is about to save.
+    Count(Saver),
+}
+
+/// What saves tasks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Saver {
+    /// The last save.
+    Save,
+    /// The last wave.
+    Wave,
+}
+
+/// A step of a wave, or of the output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Gather the pairs of a new wave, and sketch their keys roughly.
+    Survey {
+        /// Their stage.
+        stage: Stage,
+        /// The keys that it may cover.
+        keys: KeyRange,
+        /// Its tasks whose pairs are in nodes' hands only.
+        unsaved: RangeSet,
+        /// The pairs on storage, each with the node that is to send them.
+        saved: Vec<(Rank, SavedPiece)>,
+    },
+    /// Sketch finely the keys that the wave does cover.
+    Sample(Scope, Resolution),
+    /// Send each pair to its reducer.
+    Shuffle {
+        /// Who reduces which keys.
+        splitters: Splitters,
+        /// About how much each node sends each other.
+        bytes_per_pair: u64,
+        /// Keys too heavy for any inbox, ascending. Senders leave their values on storage.
+        giants: Vec<Vec<u8>>,
+    },
+    /// Reduce what arrived, and make the result durable.
+    Reduce {
+        /// Names the files.
+        write_id: WriteId,
+        /// Whether to call the reducer though there are no pairs.
+        even_if_empty: bool,
+    },
+    /// Fill the folder that will become the output.
+    Assemble {
+        /// Names the folder.
+        write_id: WriteId,
+        /// The work, each with its node.
+        assembly: Vec<(Rank, AssemblyOp)>,
+    },
+    /// Look for damage that has been reported, each with the node that is to look.
+    Verify(Vec<(Rank, Damage)>),
+}
+
+/// Some keys of a stage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The stage.
+    pub stage: Stage,
+    /// Only keys of these groups,
+    pub groups: RangeSet,
+    /// and within this range.
+    pub keys: KeyRange,
+}
+
+/// One node's share in assembling the output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AssemblyOp {
+    /// Check a part's file, and give it a second name in the output.
+    Link {
+        /// The part.
+        part: Content,
+        /// Its name there.
+        name: String,
+        /// To date it with before the check, so that any later write shows.
+        date: SystemTime,
+    },
+    /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
+    /// one page.
+    Copy {
+        /// The file's name in the output.
+        name: String,
+        /// Where the stretch starts.
+        offset: u64,
+        /// What goes there: a file, an extent of it, and the bytes wanted from that.
+        sources: Vec<(String, Extent, Range<u64>)>,
+    },
+}
+
+impl Pace {
+    /// With times that are safe to calculate with, whatever a peer sent.
+    #[must_use]
+    pub fn bounded(self) -> Self {
+        let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));
+        Self { pause: self.pause.min(Duration::from_secs(1)), task_time, ..self }
+    }
+}
+
+impl WriteId {
+    /// Gives the next number, and counts it as used.
+    pub fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
+impl fmt::Display for WriteId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,123 @@
+//! The records of the commit log.
+
+use std::path::PathBuf;
+
+use logstep_api::{FileStamp, Setting, Table};
+use logstep_collective::view::View;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    progress::Progress,
+    saved::{Change, Content},
+    usage::Usage,
+};
+
+/// One entry of the log. Each is created only if its number is free, so whoever appends one has
+/// seen all that came before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// Opens an epoch, and so fences every earlier one. Written by a host.
+    Epoch(EpochRecord),
+    /// Saves work. Written by the epoch's leader.
+    Phase(SavedPhase),
+    /// Ends a launch with the job unfinished.
+    Halt(Halt),
+    /// Decides the output. Nothing follows it, unless its folder is found damaged and withdrawn.
+    Sealed(Sealed),
+}
+
+/// The start of an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its members.
+    pub view: View,
+    /// What they work on. It is carried from epoch to epoch for as long as any host survives.
+    pub launch: Launch,
+    /// The hosts that were named at the start and are not members, as a Slurm hostlist.
+    pub missing: String,
+    /// The view's exclusions, with the hosts named as the user knows them.
+    pub excluded: Vec<ExcludedHost>,
+    /// When it was opened, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}
+
+/// A host that is left out because something is wrong with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcludedHost {
+    /// As in `--hosts`.
+    pub host: String,
+    /// What is wrong.
+    pub reason: String,
+}
+
+/// A job as it was planned when its command was last started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Drawn at random.
+    pub id: u64,
+    /// When its command was started, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+    /// Every host compares these with its own before it does anything else.
+    pub settings: Vec<Setting>,
+    /// A digest of the settings that only the last reduce depends on. Saved parts count only while
+    /// it stays the same.
+    pub reducer: u64,
+    /// The number of map tasks.
+    pub tasks: u64,
+    /// What every host loads before its nodes work: the job's shared files, and the plan itself.
+    pub shared: Vec<SharedFile>,
+}
+
+/// A file that every host holds in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedFile {
+    /// Its name in the folder of shared files.
+    pub name: String,
+    /// Where it lies on shared storage.
+    pub path: PathBuf,
+    /// The version that the job was planned with.
+    pub stamp: FileStamp,
+}
+
+/// Work that is durable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPhase {
+    /// What is saved.
+    pub change: Change,
+    /// What the nodes have used since the last record.
+    pub usage: Usage,
+    /// Where the job stands with this phase, so that one record tells its status.
+    pub progress: Progress,
+    /// When it was saved, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}
+
+/// Why a launch ended early.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// On request, with its work saved.
+    Stopped,
+    /// With this message for the user.
+    Failed(String),
+}
+
+/// A complete, durable output that waits for one rename.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The folder that holds it until then.
+    pub staging: PathBuf,
+    /// The folder that it becomes.
+    pub output: PathBuf,
+    /// Every byte in it.
+    pub files: Vec<Content>,
+    /// The job's last progress.
+    pub progress: Progress,
+    /// What the nodes have used since the last record.
+    pub usage: Usage,
+    /// What the job has to say in the report.
+    pub tables: Vec<Table>,
+    /// What the job finds doubtful.
+    pub warnings: Vec<String>,
+    /// When it was sealed, in milliseconds since 1970. For people only.
+    pub unix_ms: u64,
+}

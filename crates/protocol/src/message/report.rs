@@ -1,0 +1,199 @@
+//! The first half of a tick: reports, added up on their way to the leader.
+
+use std::{fmt, path::PathBuf, time::Duration};
+
+use logstep_collective::{
+    router::Audit,
+    view::{HostId, Rank},
+};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Flaw, Resolution, Sketch},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    saved::{Content, SavedPart, SavedRuns},
+    usage::Usage,
+};
+
+/// What some nodes have to say since the last tick.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// About map tasks.
+    pub claims: Claims,
+    /// From nodes that have finished the current save.
+    pub save: Answer,
+    /// From nodes that have finished the current step of a wave or of the output.
+    pub step: Answer,
+    /// How full of unsaved pairs the fullest node is, in percent.
+    pub fullest: u8,
+    /// Nodes whose host is still loading the shared files.
+    pub loading: u32,
+    /// Whether the user wants the job to stop.
+    pub stop: bool,
+    /// Why the job cannot go on.
+    pub failure: Option<String>,
+    /// For the report.
+    pub usage: Usage,
+}
+
+/// What some nodes have done with their map tasks, and what they want.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    /// Finished tasks, whose pairs count only if the leader accepts them.
+    pub finished: RangeSet,
+    /// How long ago the oldest of them was finished, which may be several epochs.
+    pub waited: Duration,
+    /// Tasks still running from an earlier epoch. Only an epoch's first report has any.
+    pub inherited: RangeSet,
+    /// Tasks that were dealt, and are given back.
+    pub returned: RangeSet,
+    /// Accepted tasks whose pairs were in a damaged spill.
+    pub lost: RangeSet,
+    /// Tasks that have been running for much longer than most.
+    pub overdue: RangeSet,
+    /// How many tasks they have, running or queued.
+    pub outstanding: u64,
+    /// The tasks that they ask for.
+    pub demand: Demand,
+    /// Tasks run to their end, and the time that they took.
+    pub timed: (u64, Duration),
+    /// Nodes that take far longer over a task than the others do.
+    pub slow: Vec<Rank>,
+}
+
+/// A number of tasks asked for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Demand {
+    /// For threads that have nothing to do.
+    pub now: u64,
+    /// To keep the others busy until a later tick.
+    pub ahead: u64,
+}
+
+/// What some nodes have made of a command. Each command fills only its own few fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    /// How many nodes this speaks for.
+    pub nodes: u32,
+    /// The unsaved tasks whose pairs they used.
+    pub tasks: RangeSet,
+    /// The same, counted by each node and added up, which would show a task used twice.
+    pub task_count: u64,
+    /// The groups that they have pairs of. Only the answer to a survey has any.
+    pub groups: RangeSet,
+    /// Their keys.
+    pub sketch: Sketch,
+    /// How fine that is to be. Without one it keeps to about a thousand samples.
+    pub resolution: Option<Resolution>,
+    /// What they sent in a shuffle.
+    pub sent: Audit,
+    /// What they received.
+    pub received: Audit,
+    /// The bytes that each received.
+    pub loads: Vec<u64>,
+    /// The pairs that they made durable.
+    pub saved_runs: SavedRuns,
+    /// The parts that they made durable.
+    pub parts: Vec<SavedPart>,
+    /// What they put in the output folder.
+    pub assembled: Vec<Content>,
+    /// Files that they found damaged. The answer is then worthless.
+    pub damaged: Vec<Damage>,
+    /// Files that they were asked to verify and found sound, each with the host that did.
+    pub sound: Vec<(HostId, String)>,
+    /// Why one of them could not do it.
+    pub failure: Option<String>,
+}
+
+/// One host's word that a file is damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    /// The file, as records name it.
+    pub file: String,
+    /// The folder that this name is relative to.
+    pub folder: PathBuf,
+    /// What is wrong with it.
+    pub flaw: Flaw,
+    /// The host that says so.
+    pub seen_by: HostId,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is damaged: {}", self.folder.join(&self.file).display(), self.flaw)
+    }
+}
+
+impl Report {
+    /// Takes in the report of other nodes.
+    pub fn add(&mut self, other: Self, seed: u64) {
+        self.claims.add(other.claims);
+        self.save.add(other.save, seed);
+        self.step.add(other.step, seed);
+        self.fullest = self.fullest.max(other.fullest);
+        self.loading = self.loading.saturating_add(other.loading);
+        self.stop |= other.stop;
+        self.failure = self.failure.take().or(other.failure);
+        self.usage.add(other.usage);
+    }
+}
+
+impl Claims {
+    fn add(&mut self, other: Self) {
+        self.finished.add(&other.finished);
+        self.waited = self.waited.max(other.waited);
+        self.inherited.add(&other.inherited);
+        self.returned.add(&other.returned);
+        self.lost.add(&other.lost);
+        self.overdue.add(&other.overdue);
+        self.outstanding = self.outstanding.saturating_add(other.outstanding);
+        self.demand.now = self.demand.now.saturating_add(other.demand.now);
+        self.demand.ahead = self.demand.ahead.saturating_add(other.demand.ahead);
+        self.timed.0 = self.timed.0.saturating_add(other.timed.0);
+        self.timed.1 = self.timed.1.saturating_add(other.timed.1);
+        self.slow.extend(other.slow);
+    }
+}
+
+impl Answer {
+    /// One node's answer, from the unsaved pairs of these tasks.
+    pub fn using(tasks: RangeSet) -> Self {
+        Self { nodes: 1, task_count: tasks.len(), tasks, ..Self::default() }
+    }
+
+    /// Whether the nodes used each of these tasks once, and no other.
+    pub fn used_exactly(&self, tasks: &RangeSet) -> bool {
+        self.tasks == *tasks && self.task_count == tasks.len()
+    }
+
+    /// Takes in the answer of other nodes.
+    pub fn add(&mut self, other: Self, seed: u64) {
+        if other.nodes == 0 {
+            return;
+        }
+        self.nodes = self.nodes.saturating_add(other.nodes);
+        self.tasks.add(&other.tasks);
+        self.task_count = self.task_count.saturating_add(other.task_count);
+        self.groups.add(&other.groups);
+        self.resolution = self.resolution.or(other.resolution);
+        self.sketch = add_sketches(&self.sketch, &other.sketch, self.resolution, seed);
+        self.sent += other.sent;
+        self.received += other.received;
+        self.loads.extend(other.loads);
+        self.saved_runs.append(other.saved_runs);
+        self.parts.extend(other.parts);
+        self.assembled.extend(other.assembled);
+        self.damaged.extend(other.damaged);
+        self.sound.extend(other.sound);
+        self.failure = self.failure.take().or(other.failure);
+    }
+}
+
+/// The sum of two sketches: at `resolution`, or else just fine enough to see where a wave may end.
+pub fn add_sketches(a: &Sketch, b: &Sketch, resolution: Option<Resolution>, seed: u64) -> Sketch {
+    let rough =
+        || Resolution { stride: a.weight().saturating_add(b.weight()) >> 10, max_bytes: 64 << 10 };
+    a.plus(b, resolution.unwrap_or_else(rough), seed)
+}

@@ -1,0 +1,118 @@
+//! What a phase leaves on shared storage.
+
+use std::time::Duration;
+
+use logstep_api::Stage;
+use logstep_collective::view::NodeId;
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Extent, StoredRun},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::run_set::{HasUnits, RunSet};
+
+/// What one phase does to the saved work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// The pairs of these tasks are on storage.
+    Mapped {
+        /// The tasks, including any that emitted nothing.
+        tasks: RangeSet,
+        /// Their pairs.
+        saved_runs: SavedRuns,
+    },
+    /// A range of keys is reduced.
+    Reduced(Box<Reduced>),
+    /// These files are damaged, and what was in them is to be made again.
+    Discarded(Vec<String>),
+}
+
+/// The result of one wave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reduced {
+    /// The stage whose keys were reduced.
+    pub stage: Stage,
+    /// Their groups.
+    pub groups: RangeSet,
+    /// The key at which the next wave goes on, if this one covered only part of a single group.
+    pub until: Option<Vec<u8>>,
+    /// The pairs for the next stage.
+    pub saved_runs: SavedRuns,
+    /// Or, from the last stage, the parts of the output in key order.
+    pub parts: Vec<SavedPart>,
+    /// How it went.
+    pub measures: WaveMeasures,
+}
+
+/// Pairs on storage.
+pub type SavedRuns = RunSet<SavedPiece, String>;
+
+/// The records of a stored run that count.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPiece {
+    /// The run.
+    pub run: StoredRun,
+    /// The units that count.
+    pub units: RangeSet,
+    /// While this node lives, it may still have the records in memory.
+    pub writer: NodeId,
+}
+
+/// What one call of the last reducer wrote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedPart {
+    /// Its place among the parts of its wave.
+    pub place: u32,
+    /// Its bytes.
+    pub content: Content,
+    /// See [`Part::note`](logstep_api::Part::note).
+    pub note: Vec<u8>,
+}
+
+/// Checksummed bytes in one file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    /// The file's name.
+    pub file: String,
+    /// The bytes, in order.
+    pub extents: Vec<Extent>,
+}
+
+/// How a wave went, for the report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WaveMeasures {
+    /// Weighing keys and cutting ranges.
+    pub planning: Duration,
+    /// Moving the pairs.
+    pub shuffling: Duration,
+    /// Reducing them and writing the result.
+    pub reducing: Duration,
+    /// The bytes of all pairs.
+    pub bytes: u64,
+    /// The nodes that there were.
+    pub nodes: u32,
+    /// The bytes that nodes received, ascending: every node's, or an even choice with both ends.
+    pub loads: Vec<u64>,
+}
+
+impl SavedRuns {
+    /// Each file, perhaps more than once, with units that depend on it.
+    pub fn files(&self) -> impl Iterator<Item = (&String, &RangeSet)> {
+        let runs = self.pieces.iter().map(|piece| (&piece.run.file, &piece.units));
+        runs.chain(self.large.iter().map(|(file, units)| (file, units)))
+    }
+}
+
+impl HasUnits for SavedPiece {
+    fn units_mut(&mut self) -> &mut RangeSet {
+        &mut self.units
+    }
+}
+
+impl Content {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.bytes))
+    }
+}

@@ -1,0 +1,121 @@
+//! How a job's stages, groups and units fit together.
+//!
+//! A *unit* is what feeds a stage: a map task for the first, and a group of the stage before for
+//! each later one. A stage's *groups* are sets of units whose keys are their own. Only the first
+//! stage can have more than one, and only if it is not the last, whose keys must come out in order.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use logstep_api::{Plan, Stage};
+use logstep_store::{ranges::RangeSet, run::KeyRange};
+use serde::{Deserialize, Serialize};
+
+/// The numbering of a job's work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    tasks: u64,
+    /// The first task of each group of the first stage.
+    group_starts: Vec<u64>,
+    stages: u8,
+}
+
+/// What goes before a job's key where there are several groups, so that each group's keys lie
+/// together.
+pub type GroupPrefix = [u8; 4];
+
+impl Shape {
+    /// Checks a job's plan.
+    pub fn of(plan: &Plan) -> Result<Self> {
+        let Plan { tasks, ref groups, stages, .. } = *plan;
+        ensure!(stages > 0, "the job's plan has no stage");
+        ensure!(
+            groups.is_sorted()
+                && groups.first().is_none_or(|&first| first == 0)
+                && groups.last().is_none_or(|&last| last <= tasks)
+                && groups.len() < u32::MAX as usize,
+            "the groups of the job's plan do not ascend from task 0 to at most {tasks}"
+        );
+        let group_starts = if stages == 1 || groups.is_empty() { vec![0] } else { groups.clone() };
+        Ok(Self { tasks, group_starts, stages })
+    }
+
+    /// Every stage, in order.
+    pub fn stages(&self) -> impl DoubleEndedIterator<Item = Stage> + use<> {
+        (0..self.stages).map(Stage)
+    }
+
+    /// Whether a stage's reducers write the output.
+    pub fn is_last(&self, stage: Stage) -> bool {
+        stage.next().0 >= self.stages
+    }
+
+    /// Every map task.
+    pub fn tasks(&self) -> RangeSet {
+        (0..self.tasks).into()
+    }
+
+    /// Every group of a stage.
+    pub fn groups(&self, stage: Stage) -> RangeSet {
+        (0..if stage == Stage::FIRST { self.group_starts.len() as u64 } else { 1 }).into()
+    }
+
+    /// The units that feed some groups of a stage.
+    pub fn units_of(&self, stage: Stage, groups: &RangeSet) -> RangeSet {
+        match stage.previous() {
+            None => groups.ranges().iter().map(|groups| self.tasks_of(groups.clone())).collect(),
+            Some(_) if groups.is_empty() => RangeSet::default(),
+            Some(previous) => self.groups(previous),
+        }
+    }
+
+    /// The groups of a stage that are fed by none but these units.
+    pub fn groups_within(&self, stage: Stage, units: &RangeSet) -> RangeSet {
+        let all = self.groups(stage);
+        let missing = self.units_of(stage, &all).minus(units);
+        all.minus(&self.groups_fed_by(stage, &missing))
+    }
+
+    /// The groups of a stage that any of these units feed, with any empty groups between.
+    pub fn groups_fed_by(&self, stage: Stage, units: &RangeSet) -> RangeSet {
+        let group = |unit| if stage == Stage::FIRST { self.group_of(unit) } else { 0 };
+        units.ranges().iter().map(|units| group(units.start)..group(units.end - 1) + 1).collect()
+    }
+
+    /// The group of a map task.
+    pub fn group_of(&self, task: u64) -> u64 {
+        self.group_starts.partition_point(|&start| start <= task).saturating_sub(1) as u64
+    }
+
+    /// The tasks of some groups of the first stage.
+    pub fn tasks_of(&self, groups: Range<u64>) -> Range<u64> {
+        let start = |group| self.group_starts.get(group as usize).copied().unwrap_or(self.tasks);
+        start(groups.start)..start(groups.end)
+    }
+
+    /// Whether a stage's keys start with a [`GroupPrefix`].
+    pub fn has_prefix(&self, stage: Stage) -> bool {
+        stage == Stage::FIRST && self.group_starts.len() > 1
+    }
+
+    /// The group that a key of a stage belongs to.
+    pub fn group_of_key(&self, stage: Stage, key: &[u8]) -> u64 {
+        let prefix = key.first_chunk().filter(|_| self.has_prefix(stage));
+        prefix.map_or(0, |prefix| u32::from_be_bytes(*prefix).into())
+    }
+
+    /// The narrowest range that holds all keys of some groups.
+    pub fn keys_of(&self, stage: Stage, groups: &RangeSet) -> KeyRange {
+        match (groups.first(), groups.last()) {
+            (Some(first), Some(last)) if self.has_prefix(stage) => {
+                KeyRange { from: prefix(first).into(), to: Some(prefix(last + 1).into()) }
+            }
+            _ => KeyRange::ALL,
+        }
+    }
+}
+
+/// The prefix of a group's keys.
+pub fn prefix(group: u64) -> GroupPrefix {
+    (group as u32).to_be_bytes()
+}

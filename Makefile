@@ -4,6 +4,7 @@ BUILD_PACKAGES := build-essential libclang-dev zlib1g-dev
 DEMO_PACKAGES := bcftools
 # Other people's genomics tools check our answers. The rest makes up rig/.
 TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix time \
+	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	munge openmpi-bin slurm-wlm util-linux
 

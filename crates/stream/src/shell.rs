@@ -4,8 +4,9 @@
 //! cancellation is seen even while the command is silent.
 
 use std::{
+    fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
-    process::{Child, Command, ExitStatus},
+    process::{Child, Command},
     time::Duration,
 };
 
@@ -18,7 +19,10 @@ use rustix::{
     pipe::fcntl_setpipe_size,
 };
 
-use crate::{Sink, buffer_bytes};
+use crate::{
+    Sink, buffer_bytes,
+    stages::{self, Stages},
+};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
 const PIPE_BYTES: usize = 256 << 10;
@@ -45,11 +49,12 @@ impl<'a> Shell<'a> {
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
-    /// has exited with 0 and its output has ended, whether or not it has read its input.
+    /// has exited with 0, no stage of a pipeline has failed, and its output has ended, whether or not
+    /// it has read its input.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
         let option = self.option;
         let mut running =
-            self.spawn(sink).with_context(|| format!("cannot start `sh` for {option}"))?;
+            self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
         source(&mut |bytes| running.feed(bytes))?;
         running.finish()
     }
@@ -65,8 +70,11 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdin, PIPE_BYTES);
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
-        let mut command = Command::new("sh");
-        command.arg("-c").arg(self.script).env("LOGSTEP_SHARED", self.cx.shared_dir());
+        let mut command = Command::new("bash");
+        command
+            .arg("-c")
+            .arg([&stages::PROLOGUE, self.script].concat())
+            .env("LOGSTEP_SHARED", self.cx.shared_dir());
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
             None => command.env_remove("LOGSTEP_TASK"),
@@ -78,6 +86,7 @@ impl<'a> Shell<'a> {
             stdout: Some(stdout),
             stderr: Some(stderr),
             stderr_end: Vec::new(),
+            failed_stages: None,
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: Duration::from_micros(50),
             shell: self,
@@ -96,6 +105,7 @@ struct Running<'a> {
     stdout: Option<PipeReader>,
     stderr: Option<PipeReader>,
     stderr_end: Vec<u8>,
+    failed_stages: Option<Stages>,
     buffer: Vec<u8>,
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
@@ -124,7 +134,8 @@ impl Running<'_> {
         while !self.is_done() {
             self.turn()?;
         }
-        Ok(())
+        self.drain_stderr()?;
+        self.check_stages()
     }
 
     fn is_done(&self) -> bool {
@@ -137,13 +148,16 @@ impl Running<'_> {
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
+        self.check_stages()?;
         if !self.exited
             && let Some(status) = self.child.try_wait()?
         {
             self.exited = true;
             if !status.success() {
                 // Don't wait for the pipes to end: a child of the command may hold them open.
-                return self.fail(status);
+                self.drain_stderr()?;
+                self.check_stages()?;
+                return self.fail(&status, status.code());
             }
         }
         Ok(())
@@ -167,12 +181,14 @@ impl Running<'_> {
     /// Returns how many bytes came.
     fn read_stderr(&mut self) -> Result<usize> {
         let bytes = read(&mut self.stderr, &mut self.buffer)?;
-        self.stderr_end.extend_from_slice(&bytes[bytes.len().saturating_sub(STDERR_KEPT_BYTES)..]);
+        self.stderr_end.extend_from_slice(bytes);
+        let reported = Stages::extract(&mut self.stderr_end);
+        self.failed_stages = self.failed_stages.take().or(reported);
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())
     }
 
-    fn fail(&mut self, status: ExitStatus) -> Result<()> {
+    fn drain_stderr(&mut self) -> Result<()> {
         // All that the command wrote is in the pipe by now, but a child of its may never stop.
         let mut left = PIPE_BYTES;
         while let bytes @ 1.. = self.read_stderr()?
@@ -180,11 +196,22 @@ impl Running<'_> {
         {
             left -= bytes;
         }
+        Ok(())
+    }
+
+    fn check_stages(&self) -> Result<()> {
+        let failed = self.failed_stages.as_ref();
+        failed.map_or(Ok(()), |stages| self.fail(stages, Some(stages.status().into())))
+    }
+
+    fn fail(&self, how: &dyn Display, status: Option<i32>) -> Result<()> {
         let Shell { option, script, .. } = self.shell;
-        let failed = format!("the {option} command `{script}` failed ({status})");
-        match String::from_utf8_lossy(&self.stderr_end).trim_end() {
-            "" => bail!("{failed}, with nothing on its stderr"),
-            stderr => bail!("{failed}. The end of its stderr:\n{stderr}"),
+        let failed = format!("the {option} command `{script}` failed ({how})");
+        let stderr = String::from_utf8_lossy(&self.stderr_end);
+        let hint = stages::hint(script, status, &stderr);
+        match stderr.trim_end() {
+            "" => bail!("{failed}, with nothing on its stderr{hint}"),
+            stderr => bail!("{failed}. The end of its stderr:\n{stderr}{hint}"),
         }
     }
 }

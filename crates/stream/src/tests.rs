@@ -39,10 +39,9 @@ impl Fixture {
         let inputs: Vec<_> = (0..files.len()).map(|i| dir.path().join(i.to_string())).collect();
         inputs.iter().zip(files).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let map = map.map(|script| format!("cd {}; {script}", dir.path().display()));
-        let job = Stream { inputs, task_size, map, ..Stream::default() };
+        let job = Stream::new(Options { inputs, task_size, map, ..Options::default() });
         let plan = job.plan().unwrap();
-        let cx =
-            Context::new(NodeContext::new(plan.data.clone(), dir.path().into(), 1, MEMORY_BYTES));
+        let cx = context(&plan, &dir);
         Self { job, plan, cx, dir }
     }
 
@@ -60,11 +59,30 @@ impl Fixture {
     }
 
     fn task_bytes(&self, task: u64) -> Vec<u8> {
-        let cuts = Cuts::new(&self.job.inputs, &self.plan.data).unwrap();
+        let cx = context(&self.plan, &self.dir);
+        let (_, tasks) = self.job.planned(&cx).unwrap();
         let mut all = Vec::new();
-        read::task(&cuts, TaskId(task), &mut |bytes| Ok(all.write_all(bytes)?), &self.cx).unwrap();
+        let sink = &mut |bytes: &[u8]| Ok(all.write_all(bytes)?);
+        read::task(&tasks, TaskId(task), &self.job.parked, sink, &cx).unwrap();
         all
     }
+}
+
+fn context(plan: &Plan, dir: &TempDir) -> Context {
+    Context::new(NodeContext::new(plan.data.clone(), dir.path().into(), 1, MEMORY_BYTES))
+}
+
+/// `text` as it is, or in gzip members or zstd frames of `member_bytes`.
+fn encode(text: &[u8], format: u8, member_bytes: usize) -> Vec<u8> {
+    let member = |text: &[u8]| match format {
+        0 => text.to_vec(),
+        1 => zstd::encode_all(text, 1).unwrap(),
+        _ => {
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+            encoder.write_all(text).and_then(|()| encoder.finish()).unwrap()
+        }
+    };
+    text.chunks(member_bytes).chain([&[][..]]).flat_map(member).collect()
 }
 
 fn pairs(pairs: &[(&str, &str)]) -> Vec<(Vec<u8>, Vec<u8>)> {
@@ -81,6 +99,22 @@ fn task_size() -> impl Strategy<Value = TaskSize> {
 }
 
 proptest! {
+    #[test]
+    fn compressed_files_give_the_tasks_of_their_text_in_any_order(
+        files in prop::collection::vec((file(), 0..3u8, 1..12usize), 1..5),
+        size in task_size(),
+        order in prop::collection::vec(any::<prop::sample::Index>(), 20),
+    ) {
+        let texts: Vec<_> = files.iter().map(|(text, ..)| text.clone()).collect();
+        let encoded: Vec<_> = files.iter().map(|file| encode(&file.0, file.1, file.2)).collect();
+        let (plain, packed) = (Fixture::new(&texts, size, None), Fixture::new(&encoded, size, None));
+        let tasks = plain.plan.tasks;
+        prop_assert_eq!(packed.plan.tasks, tasks);
+        for task in (0..tasks).chain(order.iter().map(|at| at.index(tasks as usize) as u64)) {
+            prop_assert_eq!(packed.task_bytes(task), plain.task_bytes(task));
+        }
+    }
+
     #[test]
     fn tasks_are_the_input_cut_at_line_ends(
         files in prop::collection::vec(file(), 1..5),
@@ -108,7 +142,7 @@ proptest! {
         let old_plan = fixture.plan.clone();
         let old_bytes: Vec<_> = (0..old_plan.tasks).map(|task| fixture.task_bytes(task)).collect();
         let victim = victim.index(files.len());
-        fs::write(&fixture.job.inputs[victim], new_bytes).unwrap();
+        fs::write(&fixture.job.options.inputs[victim], new_bytes).unwrap();
         fixture.plan = fixture.job.plan().unwrap();
         // The clock may not have ticked.
         fixture.plan.inputs[victim].version.push('!');
@@ -130,7 +164,7 @@ fn ending_a_files_last_line_changes_the_next_file_if_tasks_count_lines() {
     let mut fixture = Fixture::new(&[b"a".to_vec(), b"1\n2\n3\n4\n5\n".to_vec()], size, None);
     let old = fixture.plan.inputs[1].clone();
     assert_eq!(fixture.task_bytes(2), b"4\n5\n");
-    fs::write(&fixture.job.inputs[0], "").unwrap();
+    fs::write(&fixture.job.options.inputs[0], "").unwrap();
     fixture.plan = fixture.job.plan().unwrap();
     assert_eq!(fixture.task_bytes(2), b"5\n");
     assert_ne!(fixture.plan.inputs[1].version, old.version);
@@ -208,7 +242,7 @@ fn a_line_may_take_a_quarter_of_the_memory_and_no_more() {
 #[test]
 fn a_file_that_changes_after_planning_is_not_read() {
     let fixture = Fixture::one_task(b"old\n", None);
-    fs::write(&fixture.job.inputs[0], "newer\n").unwrap();
+    fs::write(&fixture.job.options.inputs[0], "newer\n").unwrap();
     assert!(fixture.error().contains("changed while the job ran"));
 }
 
@@ -217,5 +251,77 @@ fn wait_until(condition: impl Fn() -> bool) {
     while !condition() {
         assert!(start.elapsed() < Duration::from_secs(60), "waited in vain");
         thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn the_tasks_of_a_large_compressed_file_do_not_each_read_it_from_its_start() {
+    let text: Vec<u8> = (0..400_000u64).flat_map(|n| format!("{}\n", n * n).into_bytes()).collect();
+    let count = |count| NonZeroU64::new(count).unwrap();
+    for size in [TaskSize::Bytes(count(300_000)), TaskSize::Lines(count(25_000))] {
+        let plain = Fixture::new(std::slice::from_ref(&text), size, None);
+        // One zstd frame has to be read in order.
+        for (format, member_bytes, backwards) in
+            [(1, text.len(), false), (1, 100_000, true), (2, text.len(), true)]
+        {
+            let bytes = encode(&text, format, member_bytes);
+            let packed = Fixture::new(std::slice::from_ref(&bytes), size, None);
+            let node = NodeContext::new(packed.plan.data.clone(), PathBuf::new(), 1, MEMORY_BYTES);
+            for task in 0..plain.plan.tasks {
+                let task = if backwards { plain.plan.tasks - 1 - task } else { task };
+                let mut out = Collected::default();
+                packed.job.map(TaskId(task), &mut out, &Context::new(node.clone())).unwrap();
+                assert!(out.0 == plain.map(task).unwrap());
+            }
+            assert!(node.take_read_bytes() < 3 * bytes.len() as u64);
+        }
+    }
+}
+
+#[test]
+fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
+    for script in [
+        "false | cat",
+        "cat | false; echo",
+        "false | cat; true",
+        "false | cat && echo",
+        "false | cat || true",
+        "{ false | cat; } | cat; echo",
+        "echo $(false | cat)",
+        "f() { false | cat; }; f; echo",
+        "for i in 1; do false | cat; done",
+        "cat <(false | cat)",
+        "trap 'echo bye' EXIT; false | cat",
+        "exec 2>/dev/null; false | cat; exit 0",
+        "echo $(false | cat; true); head -c 1000000 /dev/zero >&2",
+        "sh -c 'kill -9 $$'; echo",
+    ] {
+        let error = Fixture::one_task(b"line\n", Some(script)).map(0).expect_err(script);
+        assert!(error.to_string().contains("exit status: 1"), "{error}");
+    }
+    let error = Fixture::one_task(b"", Some("cat | sh -c 'kill -9 $$' | sort")).error();
+    assert!(error.contains("stage 2 of a pipeline of 3") && error.contains("signal 9"), "{error}");
+}
+
+#[test]
+fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
+    for script in [
+        "yes | head -n 1",
+        "(yes | cat) | head -n 1",
+        "set -eu; yes | head -n 1 >/dev/null && echo y",
+        "if yes | grep -q y; then echo y; fi",
+        "cat | grep absent || echo y",
+        "{ grep absent || test $? = 1; } | cat; echo y",
+        "false; test $? = 1 && echo y",
+    ] {
+        let mapped = Fixture::one_task(b"line\n", Some(script)).map(0);
+        assert_eq!(mapped.expect(script), pairs(&[("y", "")]));
+    }
+}
+
+#[test]
+fn a_grep_that_finds_nothing_gets_advice() {
+    for script in ["grep absent", "grep absent | sort"] {
+        assert!(Fixture::one_task(b"line\n", Some(script)).error().contains("|| test $? = 1"));
     }
 }

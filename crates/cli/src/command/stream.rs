@@ -4,18 +4,28 @@ use std::{num::NonZeroU64, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use logstep_engine::options::{ClusterOptions, parse_size};
-use logstep_stream::{Stream, TaskSize};
+use logstep_stream::{Options, Stream, TaskSize};
 
 /// Run shell commands as mapper, combiner and reducer
 ///
 /// The mapper writes `key<TAB>value` lines; with no tab, the line is the key. The reducer gets
 /// them with the keys in byte order and, if there is no combiner, each key's values in input order.
-/// A command that is left out is the identity. One that exits with anything but 0 has failed, and
-/// only then is its stderr shown.
+/// A command that is left out is the identity.
+///
+/// The mapper runs once for each task, and the reducer once for each range of keys. So you get the
+/// answer of one long pipeline only if the mapper treats each line alone, and the reducer each key
+/// alone. `--reduce 'wc -l'` gives a count for each part, not a total. A CSV header is a line like
+/// any other: only the first task of its file sees it, and `--map 'tail -n +2'` drops a line of every
+/// task. Drop it by its content, as in `--map "sed '/^id,name$/d'"`.
+///
+/// Commands are run by bash. An attempt fails if its command exits with anything but 0, or if any
+/// stage of a pipeline in it does, other than by SIGPIPE. Only then is its stderr shown. grep exits
+/// with 1 when it finds nothing: write `{ grep PATTERN || test $? = 1; }`. A job refuses to go on if
+/// a script that a command runs has been edited. Give any other file that they read with --share.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
-    /// The files to read, as one stream, the way cat joins them
+    /// The files to read, as one stream, the way cat joins them. gzip and zstd are decompressed
     #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
     input: Vec<PathBuf>,
 
@@ -39,7 +49,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", num_args = 1..)]
     share: Vec<PathBuf>,
 
-    /// Input for each task, cut at line ends [default: 256KiB to 8MiB, by the input's size]
+    /// Text for each task, cut at line ends [default: 256KiB to 8MiB, by the input's size]
     #[arg(long, value_name = "SIZE", value_parser = task_bytes)]
     task_size: Option<NonZeroU64>,
 
@@ -61,14 +71,14 @@ counts/part-*, joined in name order, then equal
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let task_size = self.task_size.map(TaskSize::Bytes);
-        let job = Stream {
+        let job = Stream::new(Options {
             inputs: self.input,
             task_size: task_size.or(self.task_lines.map(TaskSize::Lines)).unwrap_or_default(),
             map: self.map,
             combine: self.combine,
             reduce: self.reduce,
             shared: self.share,
-        };
+        });
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
 }

@@ -135,7 +135,7 @@ fn a_mapper_that_keeps_failing_is_named_and_the_saved_work_is_kept() {
 fn a_failing_combiner_or_reducer_is_named() {
     for option in ["--combine", "--reduce"] {
         let job = small().args([option, "cat; no-such-program"]);
-        assert_refused(&job, &[option, "exit status: 127", "no-such-program: not found"]);
+        assert_refused(&job, &[option, "exit status: 127", "no-such-program: command not found"]);
     }
 }
 

@@ -25,3 +25,4 @@ mod schedules;
 mod sealing;
 mod strangers;
 mod strays;
+mod streaming;

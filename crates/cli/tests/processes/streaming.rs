@@ -1,0 +1,90 @@
+//! `stream` with the things that users really give it: pipelines, compressed files and scripts.
+
+use crate::harness::{Job, MIB, Pipeline, data};
+
+#[test]
+fn a_killed_stage_of_a_pipeline_loses_no_lines() {
+    let map = r#"sh -c '[ $LOGSTEP_TASK = 6 ] && mkdir once && kill -9 $$; cat' | sort"#;
+    let lines: String = (1..=12).map(|line| format!("{line}\n")).collect();
+    let job = Job::grouping(lines.as_bytes()).args(["--task-lines", "1", "--map", map]);
+    job.check("--nodes 2");
+    assert!(job.path("once").exists());
+}
+
+#[test]
+fn compressed_inputs_give_the_answer_of_their_text() {
+    let job = Job::grouping(&data::skewed(4 * MIB)).args(["--task-size", "300KiB", "--map", "cat"]);
+    job.sh("mv in0 text");
+    for pack in ["gzip <text", "zstd <text", "bgzip <text", "split -b 1M --filter gzip text"] {
+        job.sh(&format!("{pack} >in0"));
+        job.finish([job.start("--nodes 3 --memory 32MiB")]);
+        assert_eq!(job.count("total_tasks"), (4 * MIB).div_ceil(300 << 10));
+        job.reset();
+    }
+}
+
+#[test]
+fn a_damaged_or_binary_input_is_refused_by_name() {
+    let job = Job::grouping(&data::skewed(MIB)).args(["--input", "odd.gz"]);
+    for (make, why) in [
+        ("gzip <in0 | head -c -1", "truncated"),
+        ("bgzip <in0 | head -c -28", "truncated"),
+        ("zstd <in0 | head -c -1", "truncated"),
+        ("gzip <in0 | head -c -8; printf 12345678", "corrupt"),
+        ("zstd <in0 | head -c -4; printf 1234", "corrupt"),
+        ("gzip <in0 | tail -c +2", "corrupt"),
+        ("xz <in0", "xz"),
+        ("bzip2 <in0", "bzip2"),
+        ("zip -q - in0", "zip"),
+        ("tar cz in0", "tar"),
+        ("gzip <in0 | gzip", "gzip"),
+    ] {
+        job.sh(&format!("({make}) >odd.gz"));
+        job.run("--nodes 2").assert_refused(&["odd.gz", why]);
+        job.assert_no_output();
+    }
+}
+
+#[test]
+fn an_edited_script_gives_neither_a_mix_nor_a_stale_output() {
+    let mut job = Job::paced(&data::skewed(100_000), 10);
+    let wait = "until [ $LOGSTEP_TASK -lt 3 ] || [ -e go ]; do sleep 0.1; done";
+    job.set("--map", &format!("sleep 0.1; echo >>ran; {wait}; sh m.sh | tee -a log"));
+    job.write("m.sh", "cat");
+    let host = job.start("--nodes 2 --save-every 100ms");
+    job.await_saved_over(0);
+    job.sh("echo tac >m.sh; touch go");
+    host.wait().assert_refused(&["m.sh", "changed while the job ran"]);
+    job.run("--nodes 2").assert_refused(&["m.sh", "cannot resume"]);
+    job.assert_no_output();
+
+    job.write("m.sh", "cat");
+    job.finish([job.start("--nodes 2")]);
+    job.sh("echo more >>log; touch m.sh");
+    job.finish([job.start("--nodes 2")]);
+    job.write("m.sh", "tac");
+    job.run("--nodes 2").assert_refused(&["m.sh"]);
+}
+
+#[test]
+fn a_mended_reducer_script_keeps_the_maps_work() {
+    let job = Job::stream(&[&data::skewed(100_000)], Pipeline::default());
+    let job = job.args([
+        "--task-size",
+        "10000",
+        "--map",
+        "echo 0 >>ran; sleep 0.1; cat",
+        "--reduce",
+        "sh r.sh",
+    ]);
+    job.write("r.sh", "until [ -e go ]; do sleep 0.1; done; exit 3");
+    let host = job.start("--nodes 2 --save-every 1ms");
+    job.await_saved_over(0);
+    job.write("go", "");
+    host.wait().assert_refused(&["exit status: 3"]);
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    assert!(saved > 0);
+    job.write("r.sh", "cat");
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.attempts().len() - attempts, job.count("total_tasks") - saved);
+}

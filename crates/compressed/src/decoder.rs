@@ -1,0 +1,145 @@
+//! Turns a file's bytes into text, a piece of one block at a time.
+
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+use libdeflater::Decompressor;
+use zstd::stream::raw::{self, Operation};
+
+use crate::{
+    Format,
+    bookmark::{Block, State},
+    gzip::{self, Member},
+    input::Input,
+};
+
+/// The room that [`Decoder::decode`] needs: the text of one BGZF block.
+pub const LEAST_ROOM: usize = 64 << 10;
+
+pub struct Decoder {
+    pub input: Input,
+    /// The block that the latest text came from.
+    pub block: Block,
+    /// How much text lies before the next that is decoded.
+    pub text_offset: u64,
+    stage: Stage,
+    bgzf: Decompressor,
+}
+
+enum Stage {
+    Plain,
+    /// BGZF may end only after an empty member.
+    BetweenMembers {
+        may_end: bool,
+    },
+    InMember(Member),
+    BetweenFrames,
+    InFrame(raw::Decoder<'static>),
+}
+
+impl Decoder {
+    pub fn new(file: File, size: u64, mut block: Block) -> Result<Self> {
+        let mut input = Input::new(file, size, block.file_offset);
+        if block.state == State::Start {
+            block.state = match Format::of(input.peek(4)?) {
+                Format::Plain => State::Plain,
+                Format::Gzip => State::BetweenMembers { may_end: true },
+                Format::Zstd => State::BetweenFrames,
+            };
+        }
+        let stage = match block.state {
+            State::Start | State::Plain => Stage::Plain,
+            State::BetweenFrames => Stage::BetweenFrames,
+            State::BetweenMembers { may_end } => Stage::BetweenMembers { may_end },
+            State::InMember { spare_bits, ref window, sums } => {
+                Stage::InMember(Member::resume(spare_bits, window, sums)?)
+            }
+        };
+        Ok(Self { input, text_offset: block.text_offset, block, stage, bgzf: Decompressor::new() })
+    }
+
+    pub fn format(&self) -> Format {
+        match self.stage {
+            Stage::Plain => Format::Plain,
+            Stage::BetweenMembers { .. } | Stage::InMember(_) => Format::Gzip,
+            Stage::BetweenFrames | Stage::InFrame(_) => Format::Zstd,
+        }
+    }
+
+    /// Puts text of one block into `out`, and says how much: 0 only at the end of a whole file.
+    pub fn decode(&mut self, out: &mut [u8]) -> Result<usize> {
+        loop {
+            if let Some(state) = self.state() {
+                let (file_offset, text_offset) = (self.input.offset(), self.text_offset);
+                self.block = Block { file_offset, text_offset, state };
+            }
+            let Some(bytes) = self.step(out)? else { return Ok(0) };
+            self.text_offset += bytes as u64;
+            if bytes > 0 {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// What it takes to go on from here, if a block starts here.
+    fn state(&self) -> Option<State> {
+        match self.stage {
+            Stage::Plain => Some(State::Plain),
+            Stage::BetweenMembers { may_end } => Some(State::BetweenMembers { may_end }),
+            Stage::InMember(ref member) => member.state(),
+            Stage::BetweenFrames => Some(State::BetweenFrames),
+            Stage::InFrame(_) => None,
+        }
+    }
+
+    /// Makes some progress, and says how much text that gave. Gives nothing at the end.
+    fn step(&mut self, out: &mut [u8]) -> Result<Option<usize>> {
+        let at_end = self.input.peek(1)?.is_empty();
+        let bytes = match &mut self.stage {
+            Stage::Plain | Stage::BetweenFrames if at_end => return Ok(None),
+            Stage::BetweenMembers { may_end } if at_end => {
+                ensure!(*may_end, "it is truncated: the BGZF end-of-file block is missing");
+                return Ok(None);
+            }
+            Stage::Plain => {
+                let text = self.input.peek(1)?;
+                let bytes = text.len().min(out.len());
+                out[..bytes].copy_from_slice(&text[..bytes]);
+                self.input.consume(bytes);
+                bytes
+            }
+            Stage::BetweenMembers { may_end } => {
+                let block = gzip::inflate_bgzf(&mut self.input, &mut self.bgzf, out)?;
+                match block {
+                    Some(bytes) => *may_end = bytes == 0,
+                    None => self.stage = Stage::InMember(Member::start(&mut self.input)?),
+                }
+                block.unwrap_or(0)
+            }
+            Stage::InMember(member) => {
+                let bytes = member.inflate(&mut self.input, out)?;
+                if member.has_ended() {
+                    self.stage = Stage::BetweenMembers { may_end: true };
+                }
+                bytes
+            }
+            Stage::BetweenFrames => {
+                self.stage = Stage::InFrame(raw::Decoder::new()?);
+                0
+            }
+            Stage::InFrame(frame) => {
+                let status = frame.run_on_buffers(self.input.peek(1)?, out);
+                let status = status.context("the zstd data is corrupt or cannot be decoded")?;
+                self.input.consume(status.bytes_read);
+                if status.remaining == 0 {
+                    self.stage = Stage::BetweenFrames;
+                } else {
+                    let stuck = at_end && status.bytes_written == 0;
+                    ensure!(!stuck, "it is truncated: the zstd data ends too soon");
+                }
+                status.bytes_written
+            }
+        };
+        Ok(Some(bytes))
+    }
+}

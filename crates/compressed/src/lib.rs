@@ -1,0 +1,20 @@
+//! Reads the text of a plain, gzip, BGZF or zstd file, from its start or from a [`Bookmark`].
+//!
+//! Decoding can start afresh only at the start of a *block*: a deflate block of gzip, a frame of
+//! zstd, or any byte of a plain file. A bookmark holds what the decoder needs there, the running
+//! checksum included. So whoever reads the end of a gzip member verifies all of it, even if other
+//! processes read the rest.
+
+mod bookmark;
+mod decoder;
+mod format;
+mod gzip;
+mod input;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod zlib;
+
+pub use bookmark::Bookmark;
+pub use format::{Format, binary_format};
+pub use reader::Reader;

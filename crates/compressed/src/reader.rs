@@ -1,0 +1,120 @@
+//! The text of a file, through a buffer.
+
+use std::{fs::File, mem, ops::Range};
+
+use anyhow::{Result, ensure};
+
+use crate::{
+    Bookmark, Format,
+    decoder::{Decoder, LEAST_ROOM},
+};
+
+/// Reads a file's text. It holds about 300 KiB, and a zstd frame's window.
+///
+/// Damage is reported when it is reached, which for a gzip checksum is at the end of its member. So
+/// the text can be trusted only once some reader has got to the end of the file.
+pub struct Reader {
+    decoder: Decoder,
+    buffer: Box<[u8]>,
+    /// All of it is from the decoder's current block.
+    unread: Range<usize>,
+}
+
+impl Reader {
+    /// Reads a file of `size` bytes from its start.
+    pub fn new(file: File, size: u64) -> Result<Self> {
+        Self::at(file, size, &Bookmark::default())
+    }
+
+    /// Reads a file of `size` bytes from a bookmark that was made in it.
+    pub fn at(file: File, size: u64, bookmark: &Bookmark) -> Result<Self> {
+        let decoder = Decoder::new(file, size, bookmark.unpack()?)?;
+        let mut reader = Self { decoder, buffer: vec![0; 2 * LEAST_ROOM].into(), unread: 0..0 };
+        reader.skip_to(bookmark.text_offset)?;
+        Ok(reader)
+    }
+
+    /// The file's format.
+    pub fn format(&self) -> Format {
+        self.decoder.format()
+    }
+
+    /// The file.
+    pub fn file(&self) -> &File {
+        self.decoder.input.file()
+    }
+
+    /// How much text lies before the next byte.
+    pub fn text_offset(&self) -> u64 {
+        self.decoder.text_offset - self.unread.len() as u64
+    }
+
+    /// How far into the file the decoder has got.
+    pub fn file_offset(&self) -> u64 {
+        self.decoder.input.offset()
+    }
+
+    /// The bytes that have been read from the file since this was last asked.
+    pub fn take_read_bytes(&mut self) -> u64 {
+        mem::take(&mut self.decoder.input.read_bytes)
+    }
+
+    /// Some of the next text, which stays unread. It is empty only at the end.
+    pub fn fill(&mut self) -> Result<&[u8]> {
+        if self.unread.is_empty() {
+            self.unread = 0..self.decoder.decode(&mut self.buffer)?;
+        }
+        Ok(&self.buffer[self.unread.clone()])
+    }
+
+    /// Like [`fill`](Self::fill), but ends before the first block that starts at or after
+    /// `file_offset`. Where that is depends on the file alone, not on how it has been read.
+    pub fn fill_before(&mut self, file_offset: u64) -> Result<&[u8]> {
+        self.fill()?;
+        let room = file_offset.saturating_sub(self.decoder.block.file_offset);
+        let end = match self.format() {
+            Format::Plain => room.min(self.unread.end as u64) as usize,
+            _ if room == 0 => 0,
+            _ => self.unread.end,
+        };
+        Ok(self.buffer.get(self.unread.start..end).unwrap_or_default())
+    }
+
+    /// Marks text that [`fill`](Self::fill) gave as read.
+    pub fn consume(&mut self, bytes: usize) {
+        self.unread.start += bytes;
+    }
+
+    /// Puts some of the next text into `out`, and says how much: 0 only at the end.
+    pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
+        if self.unread.is_empty() && out.len() >= LEAST_ROOM {
+            return self.decoder.decode(out);
+        }
+        let text = self.fill()?;
+        let bytes = text.len().min(out.len());
+        out[..bytes].copy_from_slice(&text[..bytes]);
+        self.consume(bytes);
+        Ok(bytes)
+    }
+
+    /// Moves forward to `text_offset`, unless it is there or beyond.
+    pub fn skip_to(&mut self, text_offset: u64) -> Result<()> {
+        while let left @ 1.. = text_offset.saturating_sub(self.text_offset()) {
+            let bytes = self.fill()?.len();
+            ensure!(bytes > 0, "its text ends before byte {text_offset}");
+            self.consume(left.min(bytes as u64) as usize);
+        }
+        Ok(())
+    }
+
+    /// The place of the next byte.
+    pub fn bookmark(&mut self) -> Result<Bookmark> {
+        // The next byte may lie in a later block than the last.
+        self.fill()?;
+        let mut block = self.decoder.block.clone();
+        if self.format() == Format::Plain {
+            (block.file_offset, block.text_offset) = (self.text_offset(), self.text_offset());
+        }
+        Ok(Bookmark::new(block, self.text_offset()))
+    }
+}

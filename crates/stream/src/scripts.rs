@@ -1,0 +1,88 @@
+//! Makes sure that all of a job's work is done by one version of each script.
+//!
+//! The plan holds a version of each script that a command names. The engine compares those between
+//! launches, and each attempt compares them with the files, before and after it runs.
+
+mod search;
+#[cfg(test)]
+mod tests;
+mod words;
+
+use std::{fs::File, io, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use logstep_api::{FileStamp, Setting};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+/// The scripts of one command.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Scripts(Vec<Script>);
+
+/// A script as it was planned.
+#[derive(Debug, Serialize, Deserialize)]
+struct Script {
+    path: PathBuf,
+    /// Saves reading it again.
+    stamp: FileStamp,
+    version: String,
+}
+
+impl Scripts {
+    pub fn of(command: &str) -> Result<Self> {
+        let plan = |path: PathBuf| {
+            let mut script = Script { stamp: FileStamp::of(&path)?, path, version: String::new() };
+            script.version = script.read(version_of)?;
+            Ok(script)
+        };
+        search::scripts_of(command).into_iter().map(plan).collect::<Result<_>>().map(Self)
+    }
+
+    /// A setting for each script of the command that was given to `option`.
+    pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
+        self.0.iter().map(move |Script { path, version, .. }| {
+            Setting::new(&format!("the script {} of {option}", path.display()), version)
+        })
+    }
+
+    /// Runs a command, and fails unless its scripts were the planned ones all along.
+    pub fn guard(&self, run: impl FnOnce() -> Result<()>) -> Result<()> {
+        let before = self.0.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
+        let ran = run();
+        // An edit explains a failure better than the command's own error does.
+        for (script, before) in self.0.iter().zip(before) {
+            let path = script.path.display();
+            ensure!(script.check()? == before, "the script {path} was written while it ran");
+        }
+        ran
+    }
+}
+
+impl Script {
+    /// Fails if its content has changed. Gives its stamp, which shows an edit that was undone.
+    fn check(&self) -> Result<FileStamp> {
+        let (stamp, version) = self.read(|file| {
+            let stamp = FileStamp::from(&file.metadata()?);
+            Ok((stamp, if stamp == self.stamp { self.version.clone() } else { version_of(file)? }))
+        })?;
+        ensure!(
+            version == self.version,
+            "the script {} changed while the job ran: it was {}, and is {version}",
+            self.path.display(),
+            self.version
+        );
+        Ok(stamp)
+    }
+
+    /// Opening the file anew makes a network file system drop what it has cached.
+    fn read<T>(&self, read: impl FnOnce(File) -> io::Result<T>) -> Result<T> {
+        let result = File::open(&self.path).and_then(read);
+        result.with_context(|| format!("cannot read the script {}", self.path.display()))
+    }
+}
+
+fn version_of(mut file: File) -> io::Result<String> {
+    let mut hash = Xxh3::new();
+    let bytes = io::copy(&mut file, &mut hash)?;
+    Ok(format!("{bytes} bytes with checksum {:016x}", hash.digest()))
+}

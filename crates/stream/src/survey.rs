@@ -1,0 +1,168 @@
+//! What planning has to learn about one input file.
+//!
+//! A plain file that is cut by size is only glanced at. Any other is read to its end, which also
+//! finds damage before a command has run.
+
+use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path};
+
+use anyhow::{Context, Result, bail};
+use logstep_api::FileStamp;
+use logstep_compressed::{Bookmark, Format, Reader, binary_format};
+use memchr::memchr_iter;
+
+/// As much as it takes to recognise a format.
+const HEAD_BYTES: usize = 512;
+
+/// An input file that has been recognised.
+pub struct InputFile<'a> {
+    pub path: &'a Path,
+    pub stamp: FileStamp,
+    pub format: Format,
+}
+
+/// Where one file's text is cut.
+#[derive(Clone, Copy)]
+pub enum Cut {
+    Bytes(NonZeroU64),
+    /// Lines are counted from the second, if the first belongs to an earlier file.
+    Lines {
+        lines: NonZeroU64,
+        opens_mid_line: bool,
+    },
+}
+
+/// A file's text.
+#[derive(Default)]
+pub struct Survey {
+    pub bytes: u64,
+    pub last_byte: Option<u8>,
+    /// Where each task starts, if they are cut by lines.
+    pub starts: Vec<u64>,
+    /// In a compressed file, the byte before the start of a task, now and then.
+    pub bookmarks: Vec<Bookmark>,
+}
+
+impl<'a> InputFile<'a> {
+    /// Refuses a file that plainly does not hold lines.
+    pub fn recognise(path: &'a Path) -> Result<Self> {
+        let stamp = FileStamp::of(path)?;
+        let format = format_of(path, stamp).with_context(|| unreadable(path))?;
+        Ok(Self { path, stamp, format })
+    }
+
+    /// Roughly how much text it holds.
+    pub fn estimate(&self) -> u64 {
+        self.stamp.bytes * if self.format == Format::Plain { 1 } else { 4 }
+    }
+
+    pub fn survey(&self, cut: Cut) -> Result<Survey> {
+        let file = File::open(self.path).with_context(|| unreadable(self.path))?;
+        let survey = match (self.format, cut) {
+            (Format::Plain, Cut::Bytes(_)) => self.glance(&file),
+            _ => self.read_through(&file, cut),
+        };
+        self.stamp.check(&file, self.path)?;
+        survey.with_context(|| unreadable(self.path))
+    }
+
+    fn glance(&self, file: &File) -> Result<Survey> {
+        let (bytes, mut last) = (self.stamp.bytes, [0]);
+        let read = bytes.checked_sub(1).map(|at| file.read_exact_at(&mut last, at)).transpose()?;
+        Ok(Survey { bytes, last_byte: read.map(|()| last[0]), ..Survey::default() })
+    }
+
+    fn read_through(&self, file: &File, cut: Cut) -> Result<Survey> {
+        // Skipping this much text takes less time than starting a command.
+        let spacing = (self.stamp.bytes / 1024).clamp(256 << 10, 1 << 20);
+        let mut reader = Reader::new(file.try_clone()?, self.stamp.bytes)?;
+        let (mut survey, mut next_bookmark) = (Survey::default(), spacing);
+        // Bytes or line ends up to the next task's start, counting the one just before it.
+        let mut left = match cut {
+            Cut::Bytes(bytes) => bytes.get(),
+            Cut::Lines { opens_mid_line: true, .. } => 1,
+            Cut::Lines { lines, .. } => {
+                survey.starts.push(0);
+                lines.get()
+            }
+        };
+        while let text @ [.., last] = reader.fill()? {
+            survey.last_byte = Some(*last);
+            let size = text.len();
+            let Some(before_start) = cut.find(text, &mut left) else {
+                reader.consume(size);
+                continue;
+            };
+            reader.consume(before_start);
+            if self.format != Format::Plain && reader.text_offset() + 1 >= next_bookmark {
+                next_bookmark = reader.text_offset() + 1 + spacing;
+                survey.bookmarks.push(reader.bookmark()?);
+            }
+            reader.consume(1);
+            if let Cut::Lines { .. } = cut {
+                survey.starts.push(reader.text_offset());
+            }
+        }
+        survey.bytes = reader.text_offset();
+        survey.starts.pop_if(|start| *start == survey.bytes);
+        Ok(survey)
+    }
+}
+
+impl Cut {
+    /// Finds the byte before the next task's start, which is `left` bytes or line ends away.
+    fn find(self, text: &[u8], left: &mut u64) -> Option<usize> {
+        let (found, step) = match self {
+            Self::Bytes(bytes) => {
+                let at = usize::try_from(*left - 1).ok().filter(|&at| at < text.len());
+                *left = left.saturating_sub(text.len() as u64);
+                (at, bytes)
+            }
+            Self::Lines { lines, .. } => {
+                let is_last = |_: &usize| {
+                    *left -= 1;
+                    *left == 0
+                };
+                (memchr_iter(b'\n', text).find(is_last), lines)
+            }
+        };
+        found.inspect(|_| *left = step.get())
+    }
+}
+
+pub fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+fn format_of(path: &Path, stamp: FileStamp) -> Result<Format> {
+    let file = File::open(path)?;
+    let mut head = vec![0; stamp.bytes.min(HEAD_BYTES as u64) as usize];
+    file.read_exact_at(&mut head, 0)?;
+    let format = Format::of(&head);
+    if format != Format::Plain {
+        let mut reader = Reader::new(file, stamp.bytes)?;
+        head.resize(HEAD_BYTES, 0);
+        let bytes = reader.read(&mut head)?;
+        head.truncate(bytes);
+    } else if is_named_compressed(path) && !is_text(&head) && binary_format(&head).is_none() {
+        bail!(
+            "it is corrupt or truncated: its name says that it is compressed, but its start does not"
+        );
+    }
+    match binary_format(&head) {
+        None => Ok(format),
+        Some(name) => bail!(
+            "it holds {name} data, not lines. Convert it to text, which may be plain or in one \
+             layer of gzip or zstd"
+        ),
+    }
+}
+
+fn is_named_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|ending| ["gz", "bgz", "zst", "zstd"].iter().any(|e| ending == *e))
+}
+
+fn is_text(head: &[u8]) -> bool {
+    // The head may end within a character. The lone `(` is all that is left of a zstd file.
+    let is_utf8 = str::from_utf8(head).err().is_none_or(|error| error.error_len().is_none());
+    is_utf8 && head != b"(" && !head.iter().any(|byte| matches!(byte, 0..=8 | 0x1f))
+}

@@ -9,12 +9,16 @@ use std::{
     },
 };
 
+use crate::{NamedOutputs, OutputFile};
+
 /// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
 /// influence what the call emits.
 #[derive(Clone)]
 pub struct Context {
     node: Arc<NodeContext>,
     call: Arc<Call>,
+    /// Only in a call to reduce the last stage.
+    outputs: Option<Arc<NamedOutputs>>,
 }
 
 /// Sums that a job keeps, by name.
@@ -50,7 +54,25 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, call: Arc::default() }
+        Self { node, call: Arc::default(), outputs: None }
+    }
+
+    /// The same call, allowed to make named outputs.
+    #[must_use]
+    pub fn with_outputs(&self, outputs: Arc<NamedOutputs>) -> Self {
+        Self { outputs: Some(outputs), ..self.clone() }
+    }
+
+    /// Starts a file of the output folder, such as `samples/a.cram`. It appears with the rest of the
+    /// output, and only if this attempt counts.
+    ///
+    /// Only [`Job::reduce`](crate::Job::reduce) may call this, and a name only once in the job. To
+    /// build a file from the work of many nodes, emit its pieces under one key, in order.
+    pub fn create_output(&self, name: &str) -> anyhow::Result<OutputFile> {
+        match &self.outputs {
+            Some(outputs) => outputs.create(name),
+            None => anyhow::bail!("only the last stage's reducer can create the output {name}"),
+        }
     }
 
     /// [`Plan::data`](super::Plan::data).
@@ -119,7 +141,7 @@ impl Context {
     #[doc(hidden)]
     pub fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
-        Self { node: self.node.clone(), call: Arc::new(call) }
+        Self { node: self.node.clone(), call: Arc::new(call), outputs: None }
     }
 
     /// Waits until no other reducer on this node has a large pair before it.

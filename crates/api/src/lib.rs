@@ -9,6 +9,7 @@
 //! failed, like one that returns an error.
 
 mod context;
+mod named_output;
 mod output;
 mod pairs;
 mod plan;
@@ -17,6 +18,7 @@ use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
 pub use context::{Context, Counters, LargePair, NodeContext};
+pub use named_output::{FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
@@ -63,7 +65,8 @@ pub trait Job: Send + Sync + 'static {
     /// Reduces a range of keys of the last stage to a part of the output.
     ///
     /// Where ranges are cut depends on the cluster, so what is written for one key must not depend
-    /// on its neighbours. A range is empty only if the whole stage is.
+    /// on its neighbours. A range is empty only if the whole stage is. A key can also be given
+    /// files of its own, with [`Context::create_output`].
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()>;
 
     /// What goes before the first part, under [`Layout::Joined`].

@@ -7,10 +7,11 @@
 
 pub mod assembly;
 mod inspection;
+pub mod named;
 mod publish;
 pub mod writer;
 
-use std::{fs, io::Write, time::SystemTime};
+use std::{fs, io::Write, path::PathBuf, time::SystemTime};
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
@@ -19,7 +20,10 @@ use logstep_protocol::message::{
     orders::AssemblyOp,
     saved::{Content, SavedPart},
 };
-use logstep_store::run::{Appender, Folder};
+use logstep_store::{
+    run::{Appender, Folder},
+    storage::sync_dir,
+};
 pub use publish::{Fate, finish_for_leader, is_withdrawn, locate, publish};
 use writer::ContentWriter;
 
@@ -34,7 +38,9 @@ pub struct Staged {
     /// What the job finds doubtful.
     pub warnings: Vec<String>,
     dates: Dates,
-    has_parts: bool,
+    has_links: bool,
+    /// The staging folder, and those below it.
+    folders: Vec<PathBuf>,
     /// The job's own files, and a joined one.
     unchecked: Vec<String>,
 }
@@ -56,9 +62,16 @@ impl Staged {
         files.for_each(|file| file.set_date(self.dates.unchecked));
     }
 
+    /// Makes the names of all its files durable.
+    pub fn sync(&self) -> Result<()> {
+        self.folders.iter().try_for_each(|folder| {
+            sync_dir(folder).with_context(|| format!("cannot sync {}", folder.display()))
+        })
+    }
+
     /// The date of the files that nodes have checked, if there can be any.
     pub fn checked(&self) -> Option<SystemTime> {
-        self.has_parts.then_some(self.dates.checked)
+        self.has_links.then_some(self.dates.checked)
     }
 
     /// How much of these files the last check will read.
@@ -83,6 +96,7 @@ pub fn stage(
     } else {
         panics::catch("header", || job.header(cx))?
     };
+    let (named, parts): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| part.name.is_some());
     let mut offset = header.len() as u64;
     let describe = |SavedPart { content, note, .. }| {
         let (start, bytes) = (offset, content.bytes());
@@ -100,9 +114,16 @@ pub fn stage(
         anyhow::Ok(content)
     };
     let extra = |(name, bytes): (String, Vec<u8>)| write(&folder.write_from(name, 0)?, &bytes);
+    let names = named.iter().filter_map(|part| part.name.as_deref());
+    let subfolders = named::subfolders(names.chain(finish.files.iter().map(|(name, _)| &**name)));
+    let mut folders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
+    for path in &folders {
+        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    folders.push(folder.path().to_owned());
     let files: Vec<_> = finish.files.into_iter().map(extra).collect::<Result<_>>()?;
     let mut unchecked: Vec<_> = files.iter().map(|content| content.file.clone()).collect();
-    let assembly = match layout {
+    let mut assembly = match layout {
         Layout::Parts => assembly::links(contents, dates.checked),
         Layout::Joined(name) => {
             unchecked.push(name.clone());
@@ -112,13 +133,21 @@ pub fn stage(
             assembly::copies(name, &contents, nodes, assembly::STRIPE_BYTES)
         }
     };
+    let link = |SavedPart { name, content, .. }| {
+        Some(AssemblyOp::Link { part: content, name: name?, date: dates.checked })
+    };
+    assembly.extend(named.into_iter().filter_map(link));
+    let linked: Vec<_> = assembly.iter().filter_map(assembly::linked_name).collect();
+    let has_links = !linked.is_empty();
+    named::check_distinct(linked.into_iter().chain(unchecked.iter().map(String::as_str)))?;
     Ok((
         Staged {
             files,
             tables: finish.tables,
             warnings: finish.warnings,
             dates,
-            has_parts: *layout == Layout::Parts,
+            has_links,
+            folders,
             unchecked,
         },
         assembly,

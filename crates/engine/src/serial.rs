@@ -5,6 +5,7 @@
 //! the pairs of a few groups at a time, and all pairs of the last stage.
 
 mod heap;
+mod named_outputs;
 
 use std::{
     fs::{self, File},
@@ -98,8 +99,12 @@ impl<'a> Serial<'a> {
             Layout::Joined(name) => (name.as_str(), self.job.header(&cx)?),
         };
         let unwritable = || format!("cannot write in {}", staging.display());
-        fs::create_dir(staging).with_context(unwritable)?;
         let (mut file, note) = attempt::retry(&cx, || {
+            // An earlier attempt may have left files.
+            let _ = fs::remove_dir_all(staging);
+            fs::create_dir(staging).with_context(unwritable)?;
+            let outputs = named_outputs::below(staging);
+            let cx = cx.with_outputs(outputs.clone());
             let mut file =
                 BufWriter::new(File::create(staging.join(name)).with_context(unwritable)?);
             file.write_all(&header).with_context(unwritable)?;
@@ -107,6 +112,7 @@ impl<'a> Serial<'a> {
             panics::catch("reduce", || {
                 self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)
             })?;
+            outputs.check_finished()?;
             let note = part.note;
             Ok((file, note))
         })
@@ -120,7 +126,7 @@ impl<'a> Serial<'a> {
             file.flush()?;
             file.get_ref().sync_all()?;
             finish.files.iter().try_for_each(|(name, bytes)| {
-                let mut file = File::create(staging.join(name))?;
+                let mut file = File::create_new(staging.join(name))?;
                 file.write_all(bytes)?;
                 file.sync_all()
             })

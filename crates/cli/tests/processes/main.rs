@@ -17,6 +17,7 @@ mod harness;
 mod launchers;
 mod loading;
 mod memory;
+mod named_outputs;
 mod reference;
 mod resume;
 mod saved_work;

@@ -20,7 +20,11 @@ use super::{
     pair_reader::PairReader,
     runtime::JobRuntime,
 };
-use crate::{attempt, output::writer::ContentWriter, panics, parallel};
+use crate::{
+    attempt,
+    output::{named, writer::ContentWriter},
+    panics, parallel,
+};
 
 /// What a shuffle has brought to one node.
 pub struct Delivery {
@@ -76,10 +80,11 @@ impl Reduction<'_> {
             answer.parts.extend(parts.into_iter().flatten());
         } else {
             let pack = runtime.pack(epoch, write_id);
-            let write = |place, pair_reader: &mut PairReader, cx: &Context| {
-                self.has_part(pair_reader)?
-                    .then(|| self.write_part(place, pair_reader, &pack, cx))
-                    .transpose()
+            let write = |place, pair_reader: &mut PairReader, cx: &Context| match self
+                .has_part(pair_reader)?
+            {
+                true => self.write_part(place, pair_reader, &pack, cx),
+                false => Ok(Vec::new()),
             };
             answer.parts.extend(self.on_each_range(&delivery, write)?.into_iter().flatten());
             pack.sync()?;
@@ -148,32 +153,38 @@ impl Reduction<'_> {
         place: u32,
         pair_reader: &mut PairReader,
         cx: &Context,
-    ) -> Result<Option<SavedPart>> {
+    ) -> Result<Vec<SavedPart>> {
         if !self.has_part(pair_reader)? {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let (file, owner) =
             self.runtime.folders.out.create(self.runtime.node_state.file_name(Own::Part))?;
-        let part = self.write_part(place, pair_reader, &file, cx)?;
+        let parts = self.write_part(place, pair_reader, &file, cx)?;
         file.sync()?;
         owner.keep();
-        Ok(Some(part))
+        Ok(parts)
     }
 
+    /// Gives the part, and any named outputs.
     fn write_part(
         &self,
         place: u32,
         pair_reader: &mut PairReader,
         file: &Appender,
         cx: &Context,
-    ) -> Result<SavedPart> {
-        let mut writer =
-            ContentWriter::new(file, self.runtime.node_state.budget.sorter.clamp(1 << 16, 1 << 20));
+    ) -> Result<Vec<SavedPart>> {
+        let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
+        let extent_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
+        let create = move || out.create(node_state.file_name(Own::Part));
+        let named = named::Attempt::new(create, extent_bytes);
+        let cx = &cx.with_outputs(named.outputs.clone());
+        let mut writer = ContentWriter::new(file, extent_bytes);
         let mut part = Part::new(&mut writer);
         let job = self.runtime.job();
         panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
         let note = part.note;
-        Ok(SavedPart { place, note, content: writer.finish()? })
+        let part = SavedPart { place, name: None, note, content: writer.finish()? };
+        Ok([part].into_iter().chain(named.keep(place)?).collect())
     }
 }
 

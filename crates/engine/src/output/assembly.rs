@@ -24,6 +24,11 @@ pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<AssemblyOp> {
     parts.into_iter().enumerate().map(link).collect()
 }
 
+/// The name that an operation gives a saved file, if it is a link.
+pub fn linked_name(op: &AssemblyOp) -> Option<&str> {
+    if let AssemblyOp::Link { name, .. } = op { Some(name) } else { None }
+}
+
 /// At most one stretch of the joined file for each node.
 pub fn copies(name: &str, contents: &[Content], nodes: usize, stripe: u64) -> Vec<AssemblyOp> {
     let total: u64 = contents.iter().map(Content::bytes).sum();
@@ -52,7 +57,7 @@ pub fn copies(name: &str, contents: &[Content], nodes: usize, stripe: u64) -> Ve
     stretches.into_iter().zip(0..).map(copy).collect()
 }
 
-/// Does a operation, and gives what it has put in the staging folder.
+/// Does an operation, and gives what it has put in the staging folder.
 pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
     match op {
         AssemblyOp::Link { part, name, date } => {

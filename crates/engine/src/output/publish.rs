@@ -19,7 +19,7 @@ use logstep_store::{
     storage::{is_local, refresh, sync_dir},
 };
 
-use super::inspection::inspect;
+use super::{inspection::inspect, named};
 use crate::{
     launch, report,
     state::{
@@ -109,9 +109,13 @@ fn put_in_place(
     let folder = Folder::new(staging, Arc::default());
     inspect(files, &folder, checked)?;
     let mut names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
-    for entry in fs::read_dir(staging).with_context(unreadable)?.flatten() {
-        let stray = !names.remove(&*entry.file_name().to_string_lossy());
-        ensure!(!stray, "{} is no part of the output: remove it", entry.path().display());
+    let subfolders = named::subfolders(names.iter().copied());
+    for below in subfolders.iter().copied().chain([Path::new("")]) {
+        for entry in fs::read_dir(staging.join(below)).with_context(unreadable)?.flatten() {
+            let name = below.join(entry.file_name());
+            let belongs = names.remove(&*name.to_string_lossy()) || subfolders.contains(&*name);
+            ensure!(belongs, "{} is no part of the output: remove it", entry.path().display());
+        }
     }
     if let Some(name) = names.into_iter().next() {
         return Err(folder.damaged(name, Flaw::Missing).into());

@@ -1,6 +1,9 @@
 //! Writing bytes so that each can be checked later.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Deref,
+};
 
 use logstep_protocol::message::saved::Content;
 use logstep_store::run::{Appender, Error, Extent};
@@ -9,15 +12,15 @@ use logstep_store::run::{Appender, Error, Extent};
 const WRITEBACK_BYTES: usize = 1 << 20;
 
 /// Buffers bytes, and appends them to a file in checksummed extents.
-pub struct ContentWriter<'a> {
-    file: &'a Appender,
+pub struct ContentWriter<F> {
+    file: F,
     buffer: Vec<u8>,
     extent_bytes: usize,
     extents: Vec<Extent>,
 }
 
-impl<'a> ContentWriter<'a> {
-    pub fn new(file: &'a Appender, extent_bytes: usize) -> Self {
+impl<F: Deref<Target = Appender>> ContentWriter<F> {
+    pub fn new(file: F, extent_bytes: usize) -> Self {
         Self { file, buffer: Vec::new(), extent_bytes, extents: Vec::new() }
     }
 
@@ -49,7 +52,7 @@ impl<'a> ContentWriter<'a> {
     }
 }
 
-impl Write for ContentWriter<'_> {
+impl<F: Deref<Target = Appender>> Write for ContentWriter<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
     }

@@ -33,7 +33,7 @@ pub fn reduced(stage: Stage, groups: Range<u64>, until: Option<&str>, file: &str
         groups: groups.clone().into(),
         until: until.map(Into::into),
         saved_runs: saved_runs(file, groups),
-        parts: vec![SavedPart { place: 0, content, note: vec![] }],
+        parts: vec![SavedPart { place: 0, name: None, content, note: vec![] }],
         measures: <_>::default(),
     }))
 }

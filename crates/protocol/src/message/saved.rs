@@ -59,11 +59,13 @@ pub struct SavedPiece {
     pub writer: NodeId,
 }
 
-/// What one call of the last reducer wrote.
+/// What one call of the last reducer wrote: its part, or one of its named outputs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedPart {
     /// Its place among the parts of its wave.
     pub place: u32,
+    /// For a named output, its path within the output folder.
+    pub name: Option<String>,
     /// Its bytes.
     pub content: Content,
     /// See [`Part::note`](logstep_api::Part::note).

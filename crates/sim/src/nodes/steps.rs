@@ -137,7 +137,7 @@ impl Actor<'_> {
                 for (file, (place, pairs)) in parts {
                     let extents = vec![map_output::write(&file, pairs, &mount).await?.index];
                     let content = Content { file, extents };
-                    answer.parts.push(SavedPart { place, content, note: Vec::new() });
+                    answer.parts.push(SavedPart { place, name: None, content, note: Vec::new() });
                 }
                 Ok(answer)
             });

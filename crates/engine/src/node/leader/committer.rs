@@ -16,7 +16,6 @@ use logstep_protocol::{
         usage::Usage,
     },
 };
-use logstep_store::storage::sync_dir;
 
 use crate::{
     host::unix_ms,
@@ -181,7 +180,7 @@ impl Committer {
         let folder = runtime.folders.out.child(&name);
         staged.date_the_rest(&folder);
         let staging = folder.path().to_owned();
-        sync_dir(&staging).with_context(|| format!("cannot sync {}", staging.display()))?;
+        staged.sync()?;
         runtime.folders.sync()?;
         files.extend_from_slice(&staged.files);
         // Counted ahead, since the seal is the last record.

@@ -1,0 +1,84 @@
+//! Files that a reducer adds to the output under names of its own, beside its part.
+
+use std::{
+    collections::HashMap,
+    io::{self, Write},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use anyhow::{Result, bail, ensure};
+
+/// A file from [`Context::create_output`](crate::Context::create_output). It is buffered.
+#[must_use = "an output file must be finished"]
+pub struct OutputFile {
+    name: String,
+    sink: Box<dyn FileSink>,
+    outputs: Arc<NamedOutputs>,
+    has_failed: bool,
+}
+
+/// The named outputs of one attempt at a reduce call. Jobs need this only for their own tests.
+pub struct NamedOutputs {
+    open: Box<OpenSink>,
+    /// Whether each name is finished.
+    names: Mutex<HashMap<String, bool>>,
+}
+
+/// Where the bytes of an [`OutputFile`] go. Jobs need this only for their own tests.
+pub trait FileSink: Write + Send {
+    /// Makes the file durable.
+    fn finish(self: Box<Self>) -> Result<()>;
+}
+
+type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
+
+impl OutputFile {
+    /// Completes the file. A reducer that returns without this has failed.
+    pub fn finish(self) -> Result<()> {
+        ensure!(!self.has_failed, "the job ignored an error while it wrote {}", self.name);
+        self.sink.finish()?;
+        self.outputs.names.lock().unwrap_or_else(PoisonError::into_inner).insert(self.name, true);
+        Ok(())
+    }
+}
+
+impl Write for OutputFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.sink.write_all(bytes).map(|()| bytes.len()).inspect_err(|_| self.has_failed = true)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        // The engine flushes once, when it makes the file durable.
+        Ok(())
+    }
+}
+
+impl NamedOutputs {
+    /// `open` starts the file of a name.
+    pub fn new(
+        open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { open: Box::new(open), names: Mutex::default() })
+    }
+
+    /// Fails if the call has left a file unfinished.
+    pub fn check_finished(&self) -> Result<()> {
+        let names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        match names.iter().filter(|(_, is_finished)| !**is_finished).min() {
+            Some((name, _)) => bail!("the job did not finish its output file {name}"),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn create(self: &Arc<Self>, name: &str) -> Result<OutputFile> {
+        ensure!(
+            name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255),
+            "{name:?} cannot name a file within the output folder"
+        );
+        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        ensure!(names.insert(name.into(), false).is_none(), "the job made two files named {name}");
+        drop(names);
+        let sink = (self.open)(name)?;
+        Ok(OutputFile { name: name.to_owned(), sink, outputs: self.clone(), has_failed: false })
+    }
+}

@@ -1,0 +1,54 @@
+//! Writes a named output for each of twenty keys, slowly enough for a fault to strike meanwhile.
+
+use std::{io::Write, path::PathBuf, process::ExitCode, thread, time::Duration};
+
+use clap::Parser;
+use logstep_engine::{ClusterOptions, job::*};
+
+#[derive(Clone, Parser)]
+struct FilePerKey {
+    #[arg(long)]
+    output: PathBuf,
+    /// With KEY for the key
+    #[arg(long, default_value = "keys/KEY/tasks")]
+    name: String,
+    #[arg(long)]
+    forget_to_finish: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Job for FilePerKey {
+    fn settings(&self) -> Vec<Setting> {
+        Vec::new()
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        Ok(Plan::new(100))
+    }
+
+    fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
+        out.emit(&[task as u8 % 20], format!("{task}\n").as_bytes())
+    }
+
+    fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+        while let Some(mut values) = pairs.next_key()? {
+            let key = values.key()[0];
+            writeln!(out, "{key}")?;
+            let mut file = cx.create_output(&self.name.replace("KEY", &key.to_string()))?;
+            while let Some(value) = values.next_value()? {
+                file.write_all(value)?;
+                thread::sleep(Duration::from_millis(20));
+            }
+            if !self.forget_to_finish {
+                file.finish()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn main() -> ExitCode {
+    let job = FilePerKey::parse();
+    logstep_engine::run(job.clone(), &job.output, &job.cluster)
+}

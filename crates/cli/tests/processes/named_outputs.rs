@@ -1,0 +1,49 @@
+//! Files that reducers add to the output under their own names.
+
+use crate::harness::*;
+
+const CHECK: &str = r#"test "$(find out/keys -type f | wc -l)" = 20 && seq 0 19 | cmp - <(cat out/part-*) &&
+    for key in $(seq 0 19); do seq $key 20 99 | cmp - out/keys/$key/tasks || exit; done"#;
+
+fn check(job: &Job) {
+    job.write("check", CHECK);
+    job.sh("bash check");
+}
+
+#[test]
+fn they_are_those_of_the_serial_run() {
+    for options in ["--serial", "--nodes 1", "--nodes 5 --threads 2"] {
+        let job = Job::new().args(["file_per_key"]);
+        job.run(options).assert_success();
+        check(&job);
+    }
+}
+
+#[test]
+fn a_killed_reducers_files_do_not_count() {
+    let job = Job::new().args(["file_per_key"]);
+    let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1");
+    job.sh(
+        "until [ $(find out.state -name '*.part' 2>/dev/null | wc -l) -gt 6 ]; do sleep 0.01; done",
+    );
+    hosts.remove(0).kill();
+    hosts.into_iter().for_each(|host| host.wait().assert_success());
+    check(&job);
+}
+
+#[test]
+fn a_name_used_twice_or_outside_the_output_is_refused() {
+    let mistakes = [
+        ("--name=same", "two files named same"),
+        ("--name=../KEY", "cannot name a file within the output"),
+        ("--forget-to-finish", "did not finish its output file"),
+    ];
+    for (mistake, refusal) in mistakes {
+        // With twenty reducers, each call has one key.
+        for options in ["--serial", "--nodes 2 --threads 10"] {
+            let job = Job::new().args(["file_per_key", mistake]);
+            job.run(options).assert_refused(&[refusal]);
+            job.assert_no_output();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A reducer's named outputs. Each is saved like a part, and linked into the output by its name.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+    path::Path,
+    sync::{Arc, mpsc},
+};
+
+use anyhow::{Result, ensure};
+use logstep_api::{FileSink, NamedOutputs};
+use logstep_protocol::message::saved::{Content, SavedPart};
+use logstep_store::run::{Appender, Error, OwnedFile};
+
+use super::writer::ContentWriter;
+
+/// A finished file: its name in the output, its bytes, and the handle that deletes it when dropped.
+type Finished = (String, Content, Arc<OwnedFile>);
+
+/// The named outputs of one attempt. Unless they are kept, they are deleted with it.
+pub struct Attempt {
+    pub outputs: Arc<NamedOutputs>,
+    finished: mpsc::Receiver<Finished>,
+}
+
+struct Sink {
+    name: String,
+    writer: ContentWriter<Arc<Appender>>,
+    file: Arc<Appender>,
+    owner: Arc<OwnedFile>,
+    finished: mpsc::Sender<Finished>,
+}
+
+impl Attempt {
+    /// `create` starts a file of the node's own, which is written in extents of `extent_bytes`.
+    pub fn new(
+        create: impl Fn() -> Result<(Appender, Arc<OwnedFile>), Error> + Send + Sync + 'static,
+        extent_bytes: usize,
+    ) -> Self {
+        let (sender, finished) = mpsc::channel();
+        let outputs = NamedOutputs::new(move |name| {
+            let (file, owner) = create()?;
+            let file = Arc::new(file);
+            let writer = ContentWriter::new(file.clone(), extent_bytes);
+            let finished = sender.clone();
+            Ok(Box::new(Sink { name: name.to_owned(), writer, file, owner, finished }))
+        });
+        Self { outputs, finished }
+    }
+
+    /// Leaves the files to the commit log, with the part at `place`.
+    pub fn keep(self, place: u32) -> Result<Vec<SavedPart>> {
+        self.outputs.check_finished()?;
+        let keep = |(name, content, owner): Finished| {
+            owner.keep();
+            SavedPart { place, name: Some(name), content, note: Vec::new() }
+        };
+        Ok(self.finished.try_iter().map(keep).collect())
+    }
+}
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
+}
+
+impl FileSink for Sink {
+    fn finish(self: Box<Self>) -> Result<()> {
+        let content = self.writer.finish()?;
+        self.file.sync()?;
+        // If the attempt is over, nobody wants the file, and dropping its owner deletes it.
+        let _ = self.finished.send((self.name, content, self.owner));
+        Ok(())
+    }
+}
+
+/// The folders below the output that these files lie in, each after its parent.
+pub fn subfolders<'a>(names: impl IntoIterator<Item = &'a str>) -> BTreeSet<&'a Path> {
+    let folders = names.into_iter().flat_map(|name| Path::new(name).ancestors().skip(1));
+    folders.filter(|folder| !folder.as_os_str().is_empty()).collect()
+}
+
+/// Refuses two files of one name, of which the output could hold only one.
+pub fn check_distinct<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        ensure!(seen.insert(name), "the job made two files named {name}");
+    }
+    Ok(())
+}

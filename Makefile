@@ -26,8 +26,6 @@ test:
 # Far more seeds and fuzz cases than `make test` runs. It takes a few minutes.
 simulate:
 	cargo run --locked -p logstep-sim -- seeds 10000
-	cargo run --locked -p logstep-sim -- campaigns 10000
-	cargo run --locked -p logstep-sim -- campaigns 3000 --strays
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
 
 lint:

@@ -115,7 +115,7 @@ impl Trial {
         let (arrival, loaded) = mpsc::unbounded_channel();
         let measuring = async {
             let patience = self.options.suspect_after;
-            let tree = Tree::open(&endpoint, &opening.view, me, patience).await?;
+            let tree = Tree::open(&endpoint, &opening.view, me, patience);
             let mut entrant = Entrant { opening, me, endpoint, tree, loaded };
             let results = measure(&mut entrant).await?;
             // The leader's word ends every host, so all others must first be past caring.

@@ -24,7 +24,7 @@ mod steps;
 
 use std::{
     future::{Future, pending},
-    pin::Pin,
+    pin::{Pin, pin},
     sync::Arc,
 };
 
@@ -39,11 +39,13 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
     let node_state = Arc::new(NodeState::new(spec, &node_config, to_host));
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
+    let mut silence = pin!(node_state.mapper.watch_for_silence());
     loop {
         let message = tokio::select! {
             biased;
             message = from_host.recv() => message,
             () = &mut epoch => None,
+            never = &mut silence => match never {},
         };
         match message {
             Some(ToNode::Epoch { opening, position }) => {

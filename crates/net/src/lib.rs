@@ -15,4 +15,4 @@ pub use endpoint::{Endpoint, Secret};
 pub use label::{Channel, Label, identity};
 pub use link::{BrokenLink, Link, LinkError, Receiver, Sender};
 pub use mesh::{Audit, Block, MAX_BLOCK_BYTES, Mesh, Tally};
-pub use tree::Tree;
+pub use tree::{Received, Tree};

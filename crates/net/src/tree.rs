@@ -1,93 +1,133 @@
 //! The links of one epoch's control tree.
 //!
-//! They are connections of their own, so that nothing on them queues behind a shuffle.
+//! They are connections of their own, so that nothing on them queues behind a shuffle. Each is
+//! served by a task of its own, so that a peer which is slow, silent or gone holds up no other.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, future::pending, ops::Range, time::Duration};
 
-use futures_util::future::try_join_all;
 use logstep_collective::{
     tree::Place,
     view::{Rank, View},
 };
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    task::JoinSet,
+};
 
-use crate::{BrokenLink, Channel, Endpoint, Label, Link, LinkError, Receiver, Sender, identity};
+use crate::{BrokenLink, Channel, Endpoint, Label, Link, LinkError, identity};
 
 /// Far above the largest message, which has a few dozen bytes for each node of the job.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
-/// One node's links to its parent and its children.
+/// One node's links to its parent and its children. Dropping it closes them.
 pub struct Tree {
-    parent: Option<Edge>,
-    children: Vec<Edge>,
-    stretches: Vec<Range<u32>>,
+    place: Place,
+    to_parent: Option<Outbox>,
+    to_children: Vec<Outbox>,
+    arrivals: UnboundedReceiver<Arrival>,
+    _links: JoinSet<()>,
 }
 
-struct Edge {
-    peer: Rank,
-    sender: Sender,
-    receiver: Receiver,
+/// A message from a neighbour in the tree.
+#[derive(Debug)]
+pub enum Received<Up, Down> {
+    /// From the child with this index.
+    FromChild(usize, Up),
+    /// From the parent.
+    FromParent(Down),
 }
+
+type Outbox = UnboundedSender<Vec<u8>>;
+type Arrival = (Rank, Result<Vec<u8>, LinkError>);
 
 impl Tree {
-    /// Dials the parent, and waits for the children. A child that cannot get through says so
-    /// itself, so that wait has no limit.
-    pub async fn open(
-        endpoint: &Endpoint,
-        view: &View,
-        me: Rank,
-        patience: Duration,
-    ) -> Result<Self, BrokenLink> {
+    /// Starts to dial the parent and to wait for the children. A child that cannot get through
+    /// says so itself, so that wait has no limit.
+    pub fn open(endpoint: &Endpoint, view: &View, me: Rank, patience: Duration) -> Self {
         let place = Place::of(me, view.node_count() as u32);
         let label =
             |from: Rank| Label { epoch: view.epoch, channel: Channel::Tree, from: from.0.into() };
-        let mut parent = None;
-        if let Some(peer) = place.parent
-            && let Some((id, address)) = view.node_at(peer)
-        {
-            let link = endpoint.dial(address, Some(identity(id)), label(me), patience).await;
-            parent = Some(Edge::new(peer, link.map_err(|error| BrokenLink { peer, error })?));
-        }
-        let mut children = Vec::new();
-        for peer in place.children.iter().map(|stretch| Rank(stretch.start)) {
-            children.push(Edge::new(peer, endpoint.accept(label(peer)).await));
-        }
-        Ok(Self { parent, children, stretches: place.children })
+        let ((arrive, arrivals), mut links) = (unbounded_channel(), JoinSet::new());
+        let to_parent = place.parent.and_then(|peer| {
+            let ((id, address), endpoint, label) =
+                (view.node_at(peer)?, endpoint.clone(), label(me));
+            let dial =
+                async move { endpoint.dial(address, Some(identity(id)), label, patience).await };
+            Some(start_link(&mut links, peer, dial, arrive.clone()))
+        });
+        let await_child = |ranks: &Range<u32>| {
+            let (peer, endpoint) = (Rank(ranks.start), endpoint.clone());
+            let label = label(peer);
+            let accept = async move { Ok(endpoint.accept(label).await) };
+            start_link(&mut links, peer, accept, arrive.clone())
+        };
+        let to_children = place.children.iter().map(await_child).collect();
+        Self { place, to_parent, to_children, arrivals, _links: links }
     }
 
     /// The ranks under each child, starting with the child's own.
     pub fn children(&self) -> &[Range<u32>] {
-        &self.stretches
+        &self.place.children
     }
 
     /// The nodes that this one sends to.
     pub fn peers(&self) -> impl Iterator<Item = Rank> {
-        self.parent.iter().chain(&self.children).map(|edge| edge.peer)
+        self.place.parent.into_iter().chain(self.children().iter().map(|ranks| Rank(ranks.start)))
     }
 
-    /// Takes one message from each child. All are read at once, since a sender that is kept
-    /// waiting takes the link for cut.
+    /// Queues a message for the parent, if there is one.
+    pub fn send_up(&self, message: &impl Serialize) {
+        self.to_parent.iter().for_each(|outbox| queue(outbox, message));
+    }
+
+    /// Queues a message for the child with this index.
+    pub fn send_down(&self, child: usize, message: &impl Serialize) {
+        queue(&self.to_children[child], message);
+    }
+
+    /// Waits for the next message, or for a link to break. The other links go on working after
+    /// that. Cancelling loses nothing.
+    pub async fn receive<Up: DeserializeOwned, Down: DeserializeOwned>(
+        &mut self,
+    ) -> Result<Received<Up, Down>, BrokenLink> {
+        let Some((peer, bytes)) = self.arrivals.recv().await else { return pending().await };
+        let child = self.children().iter().position(|ranks| ranks.start == peer.0);
+        let decode = |bytes: Vec<u8>| {
+            let message = match child {
+                Some(child) => {
+                    postcard::from_bytes(&bytes).map(|up| Received::FromChild(child, up))
+                }
+                None => postcard::from_bytes(&bytes).map(Received::FromParent),
+            };
+            message.map_err(|_| LinkError::Protocol("a malformed message on the control tree"))
+        };
+        bytes.and_then(decode).map_err(|error| BrokenLink { peer, error })
+    }
+
+    /// Waits for one message from each child, and gives them in the children's order.
     pub async fn gather<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, BrokenLink> {
-        try_join_all(self.children.iter_mut().map(Edge::receive)).await
+        let mut gathered = BTreeMap::new();
+        while gathered.len() < self.to_children.len() {
+            if let Received::<T, ()>::FromChild(child, message) = self.receive().await? {
+                gathered.insert(child, message);
+            }
+        }
+        Ok(gathered.into_values().collect())
     }
 
-    /// Sends a message to the parent, and gives its answer. The leader gets nothing.
+    /// Sends a message to the parent, and waits for its answer. The leader gets nothing.
     pub async fn ask_parent<T: DeserializeOwned>(
         &mut self,
         message: &impl Serialize,
     ) -> Result<Option<T>, BrokenLink> {
-        let Some(parent) = &mut self.parent else { return Ok(None) };
-        parent.send(message).await?;
-        parent.receive().await.map(Some)
-    }
-
-    /// Sends each child its message.
-    pub async fn scatter<T: Serialize>(
-        &mut self,
-        messages: impl IntoIterator<Item = T>,
-    ) -> Result<(), BrokenLink> {
-        let send = async |(child, message): (&mut Edge, T)| child.send(&message).await;
-        try_join_all(self.children.iter_mut().zip(messages).map(send)).await.map(drop)
+        self.send_up(message);
+        while self.to_parent.is_some() {
+            if let Received::<(), T>::FromParent(answer) = self.receive().await? {
+                return Ok(Some(answer));
+            }
+        }
+        Ok(None)
     }
 
     /// Gives every node the sum of all nodes' values. With `()` it is a barrier.
@@ -98,26 +138,54 @@ impl Tree {
     ) -> Result<T, BrokenLink> {
         let below = self.gather().await?.into_iter().fold(own, add);
         let sum = self.ask_parent(&below).await?.unwrap_or(below);
-        self.scatter(std::iter::repeat(&sum)).await?;
+        (0..self.to_children.len()).for_each(|child| self.send_down(child, &sum));
+        // The children should not wait for whatever the caller does next.
+        tokio::task::yield_now().await;
         Ok(sum)
     }
 }
 
-impl Edge {
-    fn new(peer: Rank, link: Link) -> Self {
-        let (sender, receiver) = link.split(MAX_MESSAGE_BYTES);
-        Self { peer, sender, receiver }
-    }
+fn queue(outbox: &Outbox, message: &impl Serialize) {
+    // A broken link takes no more, and has been reported.
+    let _ = outbox.send(postcard::to_stdvec(message).expect("a message can always be encoded"));
+}
 
-    async fn send(&mut self, message: &impl Serialize) -> Result<(), BrokenLink> {
-        let bytes = postcard::to_stdvec(message).expect("a message can always be encoded");
-        self.sender.send(&bytes).await.map_err(|error| BrokenLink { peer: self.peer, error })
-    }
-
-    async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, BrokenLink> {
-        let malformed = |_| LinkError::Protocol("a malformed message on the control tree");
-        let bytes = self.receiver.recv().await;
-        let message = bytes.and_then(|bytes| postcard::from_bytes(&bytes).map_err(malformed));
-        message.map_err(|error| BrokenLink { peer: self.peer, error })
-    }
+fn start_link(
+    links: &mut JoinSet<()>,
+    peer: Rank,
+    open: impl Future<Output = Result<Link, LinkError>> + Send + 'static,
+    arrive: UnboundedSender<Arrival>,
+) -> Outbox {
+    let (outbox, mut queued) = unbounded_channel::<Vec<u8>>();
+    links.spawn(async move {
+        let (mut sender, mut receiver) = match open.await {
+            Ok(link) => link.split(MAX_MESSAGE_BYTES),
+            Err(error) => return drop(arrive.send((peer, Err(error)))),
+        };
+        let sending = async {
+            loop {
+                let Some(bytes) = queued.recv().await else { return pending().await };
+                if let Err(error) = sender.send(&bytes).await {
+                    return error;
+                }
+            }
+        };
+        let receiving = async {
+            loop {
+                match receiver.recv().await {
+                    Ok(bytes) => drop(arrive.send((peer, Ok(bytes)))),
+                    Err(error) => return error,
+                }
+            }
+        };
+        let error = tokio::select! {
+            error = sending => error,
+            error = receiving => error,
+        };
+        drop(queued);
+        let _ = arrive.send((peer, Err(error)));
+        // Closing the socket would look like another failure to the peer.
+        pending().await
+    });
+    outbox
 }

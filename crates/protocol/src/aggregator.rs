@@ -1,151 +1,143 @@
 //! Where branches of the tree meet: reports are added up, and orders are split.
 //!
-//! A aggregator knows which tasks and groups each branch may have, from the traffic that passes it.
-//! So a branch hears only of those, and its orders grow with its own size, not with the cluster's.
+//! A node sends one report, and sends the next only when that has been answered. Its parent waits
+//! for it only briefly, and otherwise puts it in a later sum. So a node that is silent holds up
+//! nobody but those below it. Commands do not wait for a report: every node gets all of them, in
+//! order, and so sees the leader's decisions in the order in which they were made.
+//!
+//! A branch hears only of the tasks and groups that it may have, so its orders grow with its own
+//! size and not with the cluster's.
 
+mod branch;
 #[cfg(test)]
 mod tests;
 
-use std::{iter, mem, ops::Range};
+use std::{iter, mem, ops::Range, time::Duration};
 
-use logstep_collective::view::Rank;
+use branch::{Branch, Turn};
+use logstep_collective::{tree::FAN_OUT, view::Rank};
 use logstep_store::ranges::RangeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::{
-    orders::{Assignment, Command, Orders, Scope, Step},
-    report::{Demand, Report},
+    orders::{Assignment, Orders, ToChild},
+    report::Report,
 };
 
-/// What one node remembers of its branches, for one epoch.
+/// The least time for which each level of the tree waits for a report that is due.
+const LEAST_SLACK: Duration = Duration::from_millis(50);
+
+/// One node's part of the tree, for one epoch. Times are counted from the start of that.
 #[derive(Debug)]
 pub struct Aggregator {
-    /// The node itself, and then each child with all below it. A leaf needs none.
+    /// The node itself, and then each child.
     branches: Vec<Branch>,
-}
-
-#[derive(Debug, Default)]
-struct Branch {
-    ranks: Range<u32>,
-    /// From its last report.
-    finished: RangeSet,
-    /// From its last report.
-    demand: Demand,
-    /// All that it has been dealt or has claimed, and has not heard to be saved. So every task that
-    /// it queues, runs or holds is among them.
-    tasks: RangeSet,
-    /// The groups of the current wave that it has pairs of.
-    groups: RangeSet,
+    /// The levels below. Each waits longer than the one under it, so that a silent node does not
+    /// make all its ancestors late.
+    height: u32,
+    /// How long a branch may be late before it counts as silent.
+    patience: Duration,
+    /// When the next sum is due, unless the last has yet to be answered.
+    due: Option<Duration>,
+    pause: Duration,
 }
 
 impl Aggregator {
     /// For the node `me`, whose children head these ranks.
-    pub fn new(me: Rank, children: &[Range<u32>]) -> Self {
-        let own = (!children.is_empty()).then_some(me.0..me.0 + 1);
-        let ranks = own.into_iter().chain(children.iter().cloned());
-        Self { branches: ranks.map(|ranks| Branch { ranks, ..Branch::default() }).collect() }
+    pub fn new(me: Rank, children: &[Range<u32>], suspect_after: Duration) -> Self {
+        let ranks = iter::once(me.0..me.0 + 1).chain(children.iter().cloned());
+        let below: usize = children.iter().map(Range::len).sum();
+        Self {
+            branches: ranks.map(Branch::new).collect(),
+            height: below.checked_ilog(FAN_OUT as usize).map_or(0, |levels| levels + 1),
+            patience: (suspect_after / 8).clamp(Duration::from_millis(250), Duration::from_secs(2)),
+            due: Some(Duration::ZERO),
+            pause: Duration::ZERO,
+        }
     }
 
-    /// Adds up the node's own report and one from each child.
-    pub fn combine(
-        &mut self,
-        mut own: Report,
-        children: impl IntoIterator<Item = Report>,
-    ) -> Report {
-        if let [first, others @ ..] = &mut self.branches[..] {
-            first.note(&own);
-            for (branch, report) in iter::zip(others, children) {
-                branch.note(&report);
-                own.add(report, branch.ranks.start.into());
+    /// Takes the report of the child with this index.
+    pub fn handle_report(&mut self, child: usize, report: Report) {
+        self.branches[child + 1].turn = Turn::Reported(Box::new(report));
+    }
+
+    /// When to make the next sum, unless the last has yet to be answered.
+    ///
+    /// If the node itself `is_ready`, because nothing more can happen to it before its next orders,
+    /// that is as soon as every child has reported. So a tick takes its pause while anyone works,
+    /// and no longer than the work.
+    pub fn poll_deadline(&self, is_ready: bool) -> Option<Duration> {
+        let due = self.due?;
+        let wait_for = |branch: &Branch| match branch.turn {
+            // A leader that dealt without these claims would have their tasks run again.
+            Turn::Unheard => self.patience * self.height,
+            Turn::Expected => due + self.pause.max(LEAST_SLACK) * self.height,
+            Turn::Reported(_) => Duration::ZERO,
+            Turn::Late(_) | Turn::Silent | Turn::Summed { .. } => due,
+        };
+        let own = if is_ready { Duration::ZERO } else { due };
+        Some(self.branches[1..].iter().map(wait_for).fold(own, Duration::max))
+    }
+
+    /// Adds up the node's own report and those of its children that have come.
+    pub fn combine(&mut self, own: Report, now: Duration) -> Report {
+        self.due = None;
+        self.branches[0].turn = Turn::Reported(Box::new(own));
+        let mut sum = self.branches[0].take_report(now, self.patience);
+        for branch in &mut self.branches[1..] {
+            sum.add(branch.take_report(now, self.patience), branch.ranks.start.into());
+        }
+        sum
+    }
+
+    /// Splits a message from above into the node's own share and that of each child, if it has any.
+    /// A task that several finished is accepted from the first alone.
+    pub fn split(&mut self, message: ToChild, now: Duration) -> Vec<Option<ToChild>> {
+        let (sequence, assignments, commands) = match message {
+            ToChild::Orders(Orders { sequence, assignment, commands }) => {
+                self.pause = assignment.pace.bounded().pause;
+                self.due = Some(now + self.pause);
+                (sequence, self.split_assignment(assignment), commands)
             }
-        }
-        own
-    }
-
-    /// Splits the answer to the last sum into the node's own orders and those of each child. A task
-    /// that several finished is accepted from the first alone.
-    pub fn split(&mut self, orders: Orders) -> Vec<Orders> {
-        if self.branches.is_empty() {
-            return vec![orders];
-        }
-        let Assignment { mut accepted, now, ahead, decided, pace } = orders.assignment;
-        let now = share_out(now, &self.branches, |demand| demand.now);
-        let ahead = share_out(ahead, &self.branches, |demand| demand.ahead);
-        let orders_for = |(branch, (now, ahead)): (&mut Branch, (RangeSet, _))| {
-            let own = branch.finished.within(&accepted);
-            accepted.remove(&own);
-            branch.tasks.add(&now.plus(&ahead));
-            let decided = decided.within(&branch.tasks);
-            Orders {
-                assignment: Assignment { accepted: own, now, ahead, decided, pace },
-                commands: orders.commands.iter().map(|command| branch.pass(command)).collect(),
+            ToChild::Commands(sequence, commands) => {
+                (sequence, vec![None; self.branches.len()], commands)
             }
         };
-        self.branches.iter_mut().zip(iter::zip(now, ahead)).map(orders_for).collect()
-    }
-
-    /// All that it holds that can grow.
-    pub fn sets(&self) -> impl Iterator<Item = &RangeSet> {
-        self.branches.iter().flat_map(|branch| [&branch.finished, &branch.tasks, &branch.groups])
-    }
-}
-
-impl Branch {
-    fn note(&mut self, Report { claims, step, .. }: &Report) {
-        (self.finished, self.demand) = (claims.finished.clone(), claims.demand);
-        self.tasks.add(&claims.finished.plus(&claims.inherited).minus(&self.tasks));
-        self.groups.add(&step.groups);
-    }
-
-    /// Its part of a command.
-    fn pass(&mut self, command: &Command) -> Command {
-        match command {
-            Command::Settle { saved, consumed } => {
-                let saved = self.tasks.within(saved);
-                self.tasks.remove(&saved);
-                Command::Settle { saved, consumed: consumed.clone() }
+        let message_for = |(branch, assignment): (&mut Branch, _)| {
+            let commands: Vec<_> = commands.iter().map(|command| branch.pass(command)).collect();
+            match assignment {
+                Some(assignment) => {
+                    Some(ToChild::Orders(Orders { sequence, assignment, commands }))
+                }
+                None => (!commands.is_empty()).then_some(ToChild::Commands(sequence, commands)),
             }
-            Command::Step(step) => Command::Step(self.pass_step(step)),
-            Command::Forget(_) | Command::Save(_) | Command::Count(_) => command.clone(),
-        }
+        };
+        self.branches.iter_mut().zip(assignments).map(message_for).collect()
     }
 
-    fn pass_step(&mut self, step: &Step) -> Step {
-        match step {
-            Step::Survey { stage, keys, unsaved, saved } => {
-                self.groups = RangeSet::default();
-                let (unsaved, saved) = (self.tasks.within(unsaved), self.addressed(saved));
-                Step::Survey { stage: *stage, keys: keys.clone(), unsaved, saved }
-            }
-            Step::Sample(Scope { stage, groups, keys }, resolution) => {
-                self.groups = self.groups.within(groups);
-                let (groups, keys) = (self.groups.clone(), keys.clone());
-                Step::Sample(Scope { stage: *stage, groups, keys }, *resolution)
-            }
-            Step::Shuffle { splitters, bytes_per_pair, giants } => Step::Shuffle {
-                splitters: splitters.needed_by(&self.ranks, &self.groups),
-                bytes_per_pair: *bytes_per_pair,
-                giants: giants.clone(),
-            },
-            Step::Reduce { .. } => step.clone(),
-            Step::Verify(damage) => Step::Verify(self.addressed(damage)),
-            Step::Assemble { write_id, assembly } => {
-                Step::Assemble { write_id: *write_id, assembly: self.addressed(assembly) }
-            }
-        }
-    }
-
-    fn addressed<T: Clone>(&self, items: &[(Rank, T)]) -> Vec<(Rank, T)> {
-        items.iter().filter(|(rank, _)| self.ranks.contains(&rank.0)).cloned().collect()
+    fn split_assignment(&mut self, whole: Assignment) -> Vec<Option<Assignment>> {
+        let Assignment { mut accepted, now, ahead, reserve, decided, pace } = whole;
+        let now = share_out(now, &self.branches, |branch| branch.demand().now);
+        let ahead = share_out(ahead, &self.branches, |branch| branch.demand().ahead);
+        let reserve = share_out(reserve, &self.branches, Branch::reserve);
+        let answer = |(branch, ((now, ahead), reserve)): (&mut Branch, _)| {
+            let share = Assignment { now, ahead, reserve, pace, ..Assignment::default() };
+            branch.answer(share, &mut accepted, &decided)
+        };
+        self.branches
+            .iter_mut()
+            .zip(iter::zip(iter::zip(now, ahead), reserve))
+            .map(answer)
+            .collect()
     }
 }
 
 /// Consecutive tasks for each branch, in proportion to what it asked for.
-fn share_out(mut tasks: RangeSet, branches: &[Branch], asked: fn(Demand) -> u64) -> Vec<RangeSet> {
+fn share_out(mut tasks: RangeSet, branches: &[Branch], asked: fn(&Branch) -> u64) -> Vec<RangeSet> {
     // The limit keeps the products below from overflowing, whatever a peer sent.
-    let asked = || branches.iter().map(|branch| u128::from(asked(branch.demand).min(1 << 48)));
+    let asked = || branches.iter().map(|branch| u128::from(asked(branch).min(1 << 48)));
     let (supply, total) = (u128::from(tasks.len()), asked().sum::<u128>().max(1));
-    // When tasks are scarce, rounding decides who gets one, and it must not write request the same hosts.
+    // When tasks are scarce, rounding decides who gets one, and it must not favour the same hosts.
     let luck =
         u128::from(xxh3_64(&(tasks.first().unwrap_or(0) ^ total as u64).to_le_bytes())) % total;
     let (mut so_far, mut given) = (0, 0);

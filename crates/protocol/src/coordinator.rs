@@ -1,6 +1,6 @@
 //! What the leader decides, as a state machine without I/O.
 //!
-//! Once a tick, its caller gives it the sum of all nodes' reports ([`handle_report`]) and sends its
+//! Once a tick, its caller gives it a sum of the nodes' reports ([`handle_report`]) and sends its
 //! orders down the tree ([`poll_orders`]). What it wants done on storage it asks for one thing at a
 //! time ([`poll_effect`]), and it acts on nothing before it hears that that is durable
 //! ([`handle_outcome`]). It lives for one epoch, and all that it knows comes from the commit log
@@ -14,6 +14,7 @@
 mod ages;
 mod damage;
 mod members;
+mod save;
 mod scheduler;
 mod splitters;
 pub mod task_queue;
@@ -28,6 +29,7 @@ use logstep_api::Stage;
 use logstep_collective::view::Exclusion;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
+use save::{Save, Saved};
 use scheduler::Scheduler;
 pub use throttle::CONGESTED;
 use throttle::Throttle;
@@ -67,17 +69,21 @@ pub struct Coordinator {
     announced: Progress,
     scheduler: Scheduler,
     throttle: Throttle,
-    /// The tasks being saved, and the answers so far.
-    save: Option<(RangeSet, Answer)>,
-    /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
-    /// wave may have read the new pairs, so the old ones must not come to count.
-    save_is_void: bool,
+    save: Option<Save>,
+    /// When a save last ended without the silent nodes.
+    last_partial_save: Option<Duration>,
     work: Activity,
     changes: VecDeque<Change>,
     effect: Option<Effect>,
     awaiting_outcome: bool,
     commands: Vec<Command>,
     exclusions: Vec<Exclusion>,
+    /// Of the last orders.
+    sequence: u64,
+    /// The orders that told the nodes to forget damaged files, until all have said what they lost.
+    unseen_forget: Option<u64>,
+    /// How many nodes do not answer.
+    silent: u64,
     write_id: WriteId,
     /// When this epoch's last wave started.
     last_wave: Option<Duration>,
@@ -159,13 +165,16 @@ impl Coordinator {
             scheduler,
             throttle: Throttle::new(0),
             save: None,
-            save_is_void: false,
+            last_partial_save: None,
             work: Activity::Nothing,
             changes: VecDeque::new(),
             effect: None,
             awaiting_outcome: false,
             commands: Vec::new(),
             exclusions: Vec::new(),
+            sequence: 0,
+            unseen_forget: None,
+            silent: 0,
             write_id: WriteId::default(),
             last_wave: None,
             repairs: 0,
@@ -189,25 +198,27 @@ impl Coordinator {
         self.throttle.handle_delay(delay, now);
     }
 
-    /// Takes the sum of all nodes' reports.
+    /// Takes the sum of the reports that have come in time.
     pub fn handle_report(&mut self, mut report: Report, now: Duration) {
         // What nodes have lost may be in a save that is still being committed, ahead of the repair.
         if self.changes.iter().any(|change| matches!(change, Change::Discarded(_))) {
             report.claims.demand = Demand::default();
         }
+        self.silent = report.silent.len();
+        self.unseen_forget.take_if(|sequence| report.silent.is_empty() && report.seen >= *sequence);
         report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.members.set_slow(&report.claims.slow);
         let at_work = report.claims.outstanding > 0;
-        self.scheduler.handle_claims(report.claims, now);
+        self.scheduler.handle_claims(mem::take(&mut report.claims), now);
         if report.stop {
             // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
             self.ending.get_or_insert(Halt::Stopped);
         }
-        if let Some(failure) = report.failure {
+        if let Some(failure) = report.failure.take() {
             self.ending.get_or_insert(Halt::Failed(failure));
         }
-        self.handle_save(report.save);
+        self.handle_save(&mut report, now);
         self.handle_step(report.step, now);
         self.drain_until =
             (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
@@ -215,17 +226,17 @@ impl Coordinator {
 
     /// Gives the orders that answer the last report.
     pub fn poll_orders(&mut self, now: Duration) -> Orders {
-        // What nodes forget comes back in the next report, and nothing is planned without it.
-        let forgetting = self.commands.iter().any(|command| matches!(command, Command::Forget(_)));
-        if self.is_settled() && !forgetting {
+        self.sequence += 1;
+        if self.is_settled() && self.unseen_forget.is_none() {
             self.start_work(now);
             self.start_save(now);
         }
-        let relief_due = matches!(&self.work, Activity::Wave(wave) if wave.frees_memory());
-        let mut assignment = self.scheduler.poll_assignment(self.ending.is_some());
-        (assignment.pace.relief_due, assignment.pace.slow_excused) =
-            (relief_due, self.members.has_slow());
-        Orders { assignment, commands: mem::take(&mut self.commands) }
+        let mut assignment =
+            self.scheduler.poll_assignment(self.ledger.shape(), self.ending.is_some());
+        assignment.pace.relief_due = self.is_relief_due();
+        assignment.pace.slow_excused = self.members.has_slow();
+        assignment.pace.throttled = self.throttle.is_below(self.members.threads());
+        Orders { sequence: self.sequence, assignment, commands: mem::take(&mut self.commands) }
     }
 
     /// Gives the next thing to do on storage, unless the last one is still under way.
@@ -246,6 +257,18 @@ impl Coordinator {
         };
         self.awaiting_outcome = true;
         Some(effect)
+    }
+
+    /// The unsaved tasks that an effect will save, if it is a commit of any.
+    pub fn tasks_saved_by(&self, effect: &Effect) -> Option<RangeSet> {
+        let tasks = match effect {
+            Effect::Commit { change: Change::Mapped { tasks, .. }, .. } => tasks.clone(),
+            Effect::Commit { change: Change::Reduced(wave), .. } if wave.stage == Stage::FIRST => {
+                self.ledger.shape().units_of(Stage::FIRST, &wave.groups)
+            }
+            _ => return None,
+        };
+        Some(tasks.within(self.scheduler.held())).filter(|tasks| !tasks.is_empty())
     }
 
     /// Gives the hosts that the next epoch is to do without.
@@ -280,6 +303,8 @@ impl Coordinator {
     pub fn progress(&self) -> Progress {
         let activity = match &self.work {
             _ if self.ending.is_some() => "saving before it stops".to_owned(),
+            _ if self.silent == 1 => "going on while 1 node does not answer".to_owned(),
+            _ if self.silent > 0 => format!("going on while {} nodes do not answer", self.silent),
             _ if self.loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
             Activity::Wave(wave) => wave.activity(self.members.nodes()),
@@ -307,6 +332,11 @@ impl Coordinator {
         !self.awaiting_outcome && self.changes.is_empty()
     }
 
+    /// Whether a wave will soon free memory. One that has a silent member will not.
+    fn is_relief_due(&self) -> bool {
+        self.silent == 0 && matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
+    }
+
     fn standing(&self) -> Progress {
         Progress {
             saved_phases: self.ledger.phases(),
@@ -330,7 +360,10 @@ impl Coordinator {
 
     fn start_save(&mut self, now: Duration) {
         let draining = self.drain_until.is_some_and(|until| now < until);
-        if self.save.is_some() || draining || matches!(self.work, Activity::Over) {
+        // The tasks of silent nodes stay overdue, and must not set off one save after another.
+        let resting = self.silent > 0
+            && self.last_partial_save.is_some_and(|end| now < end + self.save_every);
+        if self.save.is_some() || draining || resting || matches!(self.work, Activity::Over) {
             return;
         }
         let held = self.scheduler.held();
@@ -340,34 +373,37 @@ impl Coordinator {
             _ => false,
         };
         // A wave that has just started will save most of it at a fraction of the size.
-        let spared = matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
+        let spared = self.is_relief_due()
             && !self.ledger.shape().is_last(Stage::FIRST)
             && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);
         let due =
             !spared && self.scheduler.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
         if !held.is_empty() && (needed || due || self.ending.is_some()) {
-            (self.save, self.save_is_void) = (Some((held.clone(), Answer::default())), false);
-            self.commands.push(Command::Save(self.write_id.advance()));
+            let write_id = self.write_id.advance();
+            self.save = Some(Save::new(write_id, self.sequence, held.clone()));
+            self.commands.push(Command::Save(write_id));
         } else if let Some(halt) = self.ending.clone() {
             self.halt(halt);
         }
     }
 
-    fn handle_save(&mut self, answer: Answer) {
-        let Some((_, answers)) = &mut self.save else { return };
-        answers.add(answer, 0);
-        let nodes = self.members.nodes();
-        let Some((tasks, answers)) = self.save.take_if(|(_, answers)| answers.nodes >= nodes)
-        else {
-            return;
-        };
-        if let Some(failure) = answers.failure {
-            let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
-            self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
-        } else if !answers.used_exactly(&tasks) {
-            self.halt(audit_failed("the tasks of a save"));
-        } else if !self.save_is_void {
-            self.changes.push_back(Change::Mapped { tasks, saved_runs: answers.saved_runs });
+    fn handle_save(&mut self, report: &mut Report, now: Duration) {
+        let Some(save) = &mut self.save else { return };
+        let Some(saved) = save.handle_report(report, self.members.nodes()) else { return };
+        let is_void = self.save.take().is_some_and(|save| save.is_void);
+        self.last_partial_save = matches!(saved, Saved::Part(_)).then_some(now);
+        match saved {
+            Saved::All(Answer { tasks, saved_runs, .. })
+            | Saved::Part(Answer { tasks, saved_runs, .. }) => {
+                if !is_void && !tasks.is_empty() {
+                    self.changes.push_back(Change::Mapped { tasks, saved_runs });
+                }
+            }
+            Saved::Failed(failure) => {
+                let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
+                self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
+            }
+            Saved::AuditFailed => self.halt(audit_failed("the tasks of a save")),
         }
     }
 
@@ -381,7 +417,7 @@ impl Coordinator {
                 self.effect = Some(Effect::PrepareOutput { write_id, parts });
                 self.work = Activity::Staging(write_id);
             }
-            Activity::Nothing if self.ending.is_none() => {
+            Activity::Nothing if self.ending.is_none() && self.silent == 0 => {
                 if let Some((stage, groups)) = self.ripe_groups(now) {
                     let (wave, step) = Wave::start(
                         stage,
@@ -499,7 +535,8 @@ impl Coordinator {
     fn discard(&mut self, mut files: Vec<String>) {
         files.sort();
         files.dedup();
-        self.save_is_void = true;
+        self.save.iter_mut().for_each(|save| save.is_void = true);
+        self.unseen_forget = Some(self.sequence + 1);
         self.commands.push(Command::Forget(files.clone()));
         self.changes.push_back(Change::Discarded(files));
     }

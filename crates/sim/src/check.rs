@@ -104,12 +104,6 @@ impl<N: NodeSide> World<N> {
         Ok(())
     }
 
-    /// The record at a position, if a crash of the file server would leave it.
-    pub(crate) fn durable_record(&self, position: u64) -> Option<Record> {
-        let server = self.server.borrow().durable_copy_of(&format!("{position:010}"))?;
-        read_from(server, position).ok()?.pop()
-    }
-
     /// The records that a crash of the file server would leave.
     fn durable_log(&self) -> Result<Vec<Record>> {
         read_from(self.server.borrow().durable_copy(), 0)

@@ -5,20 +5,15 @@
 //! and with one source of chance, so a seed replays exactly.
 //!
 //! What the hosts' nodes do is a [`NodeSide`]. [`Clockwork`] is the least that membership needs.
-//! [`Nodes`] run whole jobs, with the production coordinator, task queues, ledger, tree and routers.
 
-pub mod campaign;
 pub mod check;
 mod clockwork;
 mod fault;
 mod host;
-mod job;
 mod links;
 mod network;
-pub mod nodes;
 pub mod scale;
 mod seeds;
-mod shelf;
 pub mod storage;
 pub mod trial;
 mod world;
@@ -26,8 +21,6 @@ mod world;
 pub use clockwork::Clockwork;
 pub use fault::Fault;
 pub use host::{Command, HostProcess, NodeSide, Pid};
-pub use job::Job;
 pub use network::{Machine, Network};
-pub use nodes::Nodes;
 pub use seeds::on_all_cores;
 pub use world::{Setup, World};

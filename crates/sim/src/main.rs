@@ -1,11 +1,10 @@
 //! Runs many seeds, replays one, or measures a large cluster.
 
-use std::{fmt::Display, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use clap::{Args, Parser};
+use clap::Parser;
 use logstep_sim::{
-    campaign::{self, Campaign, Counts},
     scale::{self, Stretch},
     trial::{self, Summary},
 };
@@ -32,42 +31,6 @@ enum Cli {
         #[arg(long)]
         trace: bool,
     },
-    /// Run whole jobs under the faults of many seeds, on all cores
-    Campaigns {
-        /// How many
-        count: u64,
-        /// The first
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[command(flatten)]
-        weather: Weather,
-    },
-    /// Run one seed's job, and print what happens
-    ReplayCampaign {
-        seed: u64,
-        #[command(flatten)]
-        weather: Weather,
-    },
-    /// Measure a job on many hosts of eight nodes
-    ScaleCampaign {
-        hosts: u32,
-        #[command(flatten)]
-        options: campaign::scale::Options,
-    },
-}
-
-#[derive(Clone, Copy, Args)]
-struct Weather {
-    /// Only faults that leave nodes at work after the job has gone on without them
-    #[arg(long)]
-    strays: bool,
-}
-
-impl Weather {
-    fn run(self, seed: u64, trace: bool) -> Result<Counts> {
-        let draw = if self.strays { Campaign::with_strays } else { Campaign::new };
-        draw(seed, trace).run()
-    }
 }
 
 fn main() -> ExitCode {
@@ -78,11 +41,6 @@ fn main() -> ExitCode {
             println!("{}", Stretch::HEADING);
             stretches.iter().for_each(|stretch| println!("{stretch}"));
         }),
-        Cli::Campaigns { count, first, weather } => campaigns(first, count, weather),
-        Cli::ReplayCampaign { seed, weather } => weather.run(seed, true).map(print_table),
-        Cli::ScaleCampaign { hosts, options } => {
-            campaign::scale::run(hosts, options).map(print_table)
-        }
     };
     outcome.map_or_else(
         |error| {
@@ -104,23 +62,9 @@ fn seeds(first: u64, count: u64) -> Result<()> {
     conclude(passed.len(), count, "replay")
 }
 
-fn campaigns(first: u64, count: u64, weather: Weather) -> Result<()> {
-    let passed = logstep_sim::on_all_cores(first..first + count, |seed| {
-        weather.run(seed, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
-    });
-    let mut totals = Counts::new();
-    passed.iter().flatten().for_each(|(what, count)| *totals.entry(what).or_default() += count);
-    print_table(totals);
-    conclude(passed.len(), count, "replay-campaign")
-}
-
 fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
     let failed = count - passed as u64;
     println!("{passed} passed, {failed} failed");
     ensure!(failed == 0, "see what happened with `{replay} SEED`");
     Ok(())
-}
-
-fn print_table(figures: impl IntoIterator<Item = (impl Display, u64)>) {
-    figures.into_iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
 }

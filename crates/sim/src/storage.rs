@@ -14,7 +14,7 @@ use std::{
 use logstep_protocol::message::heartbeat::Heartbeat;
 use logstep_store::storage::Storage;
 
-use crate::{Machine, shelf::Shelf};
+use crate::Machine;
 
 /// The file server, and its clients' caches.
 #[derive(Debug)]
@@ -32,7 +32,6 @@ pub struct Server {
     /// How many calls it has served.
     pub requests: u64,
     pub(crate) now: Duration,
-    pub(crate) shelf: Shelf,
     heartbeat: Option<Heartbeat>,
     files: BTreeMap<String, File>,
     not_found_until: BTreeMap<(Machine, String), Duration>,
@@ -72,7 +71,6 @@ impl Server {
             sabotage: None,
             requests: 0,
             now: Duration::ZERO,
-            shelf: Shelf::default(),
             heartbeat: None,
             files: BTreeMap::new(),
             not_found_until: BTreeMap::new(),
@@ -85,7 +83,6 @@ impl Server {
     pub fn crash(&mut self) {
         self.files.retain(|_, file| file.name_is_durable || self.rng.bool());
         self.heartbeat.take_if(|_| self.rng.bool());
-        self.shelf.lose_unsynced_bytes();
     }
 
     /// Whether a machine's calls are answered.
@@ -103,14 +100,6 @@ impl Server {
 
     pub(crate) fn is_durable(&self, name: &str) -> bool {
         self.files.get(name).is_some_and(|file| file.name_is_durable)
-    }
-
-    /// The same, of one name.
-    pub(crate) fn durable_copy_of(&self, name: &str) -> Option<Self> {
-        let file = self.files.get(name).filter(|file| file.name_is_durable)?;
-        let copy = File { bytes: Rc::clone(&file.bytes), name_is_durable: true };
-        let files = [(name.to_owned(), copy)].into();
-        Some(Self { files, ..Self::new(fastrand::Rng::with_seed(0)) })
     }
 
     pub(crate) fn take_sleep(&mut self) -> Duration {
@@ -140,15 +129,6 @@ impl Mount {
 
     pub(crate) async fn write_heartbeat(&self, heartbeat: Heartbeat) -> io::Result<()> {
         self.call(|server| Ok(server.heartbeat.replace(heartbeat))).await.map(drop)
-    }
-
-    /// A call on the job's own files. It may stall, but fails only as the shelf says.
-    pub(crate) async fn on_shelf<T>(&self, effect: impl FnOnce(&mut Shelf) -> T) -> T {
-        self.travel().await;
-        self.server.borrow_mut().requests += 1;
-        let result = effect(&mut self.server.borrow_mut().shelf);
-        self.travel().await;
-        result
     }
 
     async fn call<T>(&self, effect: impl FnOnce(&mut Server) -> io::Result<T>) -> io::Result<T> {

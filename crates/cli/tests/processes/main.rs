@@ -24,6 +24,7 @@ mod saved_work;
 mod scale;
 mod schedules;
 mod sealing;
+mod silence;
 mod strangers;
 mod strays;
 mod streaming;

@@ -13,15 +13,13 @@ use std::{
 use committer::Committer;
 pub use committer::LedgerCache;
 use latency_probe::LatencyProbe;
-use logstep_api::Stage;
 use logstep_protocol::{
     coordinator::{Coordinator, Effect, Members, Outcome},
     message::{
         local::ToHost,
-        orders::{Command, Orders, Saver},
+        orders::{Command, Orders},
         record::{EpochRecord, Halt},
         report::Report,
-        saved::Change,
         usage::Usage,
     },
 };
@@ -41,8 +39,8 @@ pub struct Leader {
     coordinator: Option<Coordinator>,
     /// Only where tasks read from storage.
     latency_probe: Option<LatencyProbe>,
-    /// A commit that waits one tick, for the counters of its tasks.
-    counting: Option<Effect>,
+    /// A commit that waits for the counters of its tasks, and the orders that asked for them.
+    counting: Option<(Effect, u64)>,
     log_len: u64,
     /// Since the last record.
     usage: Usage,
@@ -104,28 +102,29 @@ impl Leader {
         self.committer.is_none()
     }
 
-    /// Answers the sum of all reports.
+    /// Answers a sum of reports.
     pub fn decide(&mut self, mut report: Report) -> Orders {
         self.take_outcome();
         let Some(coordinator) = &mut self.coordinator else { return Orders::default() };
         let now = self.started.elapsed();
         if self.told_host.is_none() {
-            tracing::info!("every node has reported, and work goes on");
+            tracing::info!("the nodes have reported, and work goes on");
         }
         self.usage.add(mem::take(&mut report.usage));
         if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
             coordinator.handle_storage_delay(delay, now);
         }
+        let counted = self.counting.take_if(|(_, sequence)| report.seen >= *sequence);
         coordinator.handle_report(report, now);
         let mut orders = coordinator.poll_orders(now);
         for exclusion in coordinator.poll_exclusions() {
             self.node_state.tell_host(ToHost::Exclude(exclusion));
         }
         let effect = coordinator.poll_effect();
-        if let Some(saver) = effect.as_ref().and_then(saver) {
-            orders.commands.push(Command::Count(saver));
-            self.counting = effect;
-        } else if let Some(effect) = effect.or(self.counting.take())
+        if let Some(tasks) = effect.as_ref().and_then(|effect| coordinator.tasks_saved_by(effect)) {
+            orders.commands.push(Command::Count(tasks));
+            self.counting = effect.map(|effect| (effect, orders.sequence));
+        } else if let Some(effect) = effect.or(counted.map(|(effect, _)| effect))
             && let Some(mut committer) = self.committer.take()
         {
             let (node_state, usage, (done, back)) =
@@ -168,16 +167,6 @@ impl Leader {
                 busy,
             });
         }
-    }
-}
-
-fn saver(effect: &Effect) -> Option<Saver> {
-    match effect {
-        Effect::Commit { change: Change::Mapped { .. }, .. } => Some(Saver::Save),
-        Effect::Commit { change: Change::Reduced(wave), .. } if wave.stage == Stage::FIRST => {
-            Some(Saver::Wave)
-        }
-        _ => None,
     }
 }
 

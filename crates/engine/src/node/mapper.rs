@@ -1,6 +1,7 @@
 //! The threads that run map tasks. They know nothing of epochs, and work on through a recovery.
 
 use std::{
+    convert::Infallible,
     sync::{Arc, Condvar, Mutex, PoisonError},
     time::{Duration, Instant},
 };
@@ -16,6 +17,7 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Sorter},
 };
+use tokio::{sync::Notify, time::timeout};
 
 use super::{
     collector::Collector, local_runs::LocalRuns, node_state::lock, pair_reader::PairReader,
@@ -26,11 +28,15 @@ use crate::{attempt, panics};
 /// Map threads yield to the event loop and to reducers, which other nodes are waiting for.
 const NICENESS: i32 = 5;
 
+/// Orders are overdue after twice this much more than the usual pause.
+const HALF_SILENCE: Duration = Duration::from_millis(100);
+
 /// A node's [`TaskQueue`], shared by its event loop and its workers.
 pub struct Mapper {
     state: Mutex<State>,
     work_dealt: Condvar,
     started: Instant,
+    assigned: Notify,
 }
 
 struct State {
@@ -40,9 +46,14 @@ struct State {
 }
 
 impl Mapper {
-    pub fn new(threads: usize) -> Self {
-        let state = State { task_queue: TaskQueue::new(threads), calls: Vec::new() };
-        Self { state: Mutex::new(state), work_dealt: Condvar::new(), started: Instant::now() }
+    pub fn new(threads: usize, suspect_after: Duration) -> Self {
+        let state = State { task_queue: TaskQueue::new(threads, suspect_after), calls: Vec::new() };
+        Self {
+            state: Mutex::new(state),
+            work_dealt: Condvar::new(),
+            started: Instant::now(),
+            assigned: Notify::new(),
+        }
     }
 
     /// Uses the task queue, given the time. Then cancels or wakes workers to match.
@@ -61,6 +72,24 @@ impl Mapper {
 
     pub fn handle_epoch(&self) {
         self.with_task_queue(|task_queue, _| task_queue.handle_epoch());
+    }
+
+    /// Notes that the leader has been heard from.
+    pub fn note_assignment(&self) {
+        self.assigned.notify_one();
+    }
+
+    /// Tells the task queue whenever its orders are overdue, within an epoch or between two.
+    pub async fn watch_for_silence(&self) -> Infallible {
+        loop {
+            let half = lock(&self.state).task_queue.pace().pause + HALF_SILENCE;
+            let is_silent = async || timeout(half, self.assigned.notified()).await.is_err();
+            // One timeout may only mean that this process was paused, and has yet to read its links.
+            if is_silent().await && is_silent().await {
+                self.with_task_queue(|task_queue, _| task_queue.handle_silence());
+                self.assigned.notified().await;
+            }
+        }
     }
 
     pub fn held(&self) -> RangeSet {

@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration
 
 use logstep_api::{Counters, Stage};
 use logstep_collective::view::{Epoch, Rank, View};
-use logstep_net::{BrokenLink, Endpoint, Mesh, Tree};
+use logstep_net::{BrokenLink, Endpoint, Mesh, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     budget::Budget,
     message::{
         local::ToHost,
-        orders::{Command, Orders, Saver, Step, WriteId},
+        orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
         report::{Answer, Report},
         usage::{Usage, add_counters},
@@ -19,7 +19,7 @@ use logstep_protocol::{
 use logstep_store::ranges::RangeSet;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -37,6 +37,9 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
 const FULL: u8 = 60;
 
+/// The least time between ticks that have no command.
+const IDLE_PAUSE: Duration = Duration::from_millis(1);
+
 /// Takes part in an epoch until the future is dropped for the next.
 pub async fn take_part(
     node_state: Arc<NodeState>,
@@ -51,32 +54,44 @@ pub async fn take_part(
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
-    // The links outlive a failure, since closing them would set off one at every neighbour.
-    let (mut tree, mut mesh) = (None, open_mesh(&node_state, &endpoint, view, me, patience));
-
+    let mut tree = Tree::open(&endpoint, view, me, patience);
+    let mut mesh = open_mesh(&node_state, &endpoint, view, me, patience);
     let neighbours = mesh.iter().flat_map(|mesh| mesh.topology().neighbours(me));
-    let mut peers: BTreeSet<Rank> = neighbours.collect();
-    let ticking = async {
-        let tree = tree.insert(Tree::open(&endpoint, view, me, patience).await?);
-        peers.extend(tree.peers());
-        node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
-        let leader = (me == Rank::LEADER)
-            .then(|| Leader::new(node_state.clone(), opening.clone(), position));
-        let (steps, saves) = (Awaited::on(answered), Awaited::new());
-        let (node_state, epoch, counts) = (&node_state, view.epoch, Counts::default());
-        Member { node_state, epoch, me, leader, orders, steps, saves, counts }.tick(tree).await
+    let peers: BTreeSet<Rank> = neighbours.chain(tree.peers()).collect();
+    node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
+
+    // A broken link ends the steps, but the map goes on over the rest of the tree. No link is
+    // closed before the next epoch, since that would look like a failure to every neighbour.
+    let (breaks, mut broken) = unbounded_channel();
+    let member = Member {
+        node_state: &node_state,
+        epoch: view.epoch,
+        me,
+        started: Instant::now(),
+        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after),
+        leader: (me == Rank::LEADER)
+            .then(|| Leader::new(node_state.clone(), opening.clone(), position)),
+        seen: 0,
+        not_before: Duration::ZERO,
+        orders,
+        steps: Awaited::on(answered),
+        save: (WriteId::default(), Awaited::new().1),
+        counters: Counters::new(),
     };
     let stepping = async {
-        let Some(mesh) = &mut mesh else { return pending().await };
+        let Some(mesh) = &mut mesh else { return Ok(()) };
         mesh.connect().await?;
         let runtime = node_state.runtime.wait().await.clone();
         Steps::new(runtime, view.epoch, me).serve(mesh, ordered, answers).await
     };
-    let broken = tokio::select! {
-        Err(broken) = ticking => broken,
-        Err(broken) = stepping => broken,
+    let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
+    let reporting = async {
+        // Later breaks are mostly echoes of the first.
+        if let Some(first) = broken.recv().await {
+            report_broken_link(&node_state, view, first).await;
+        }
     };
-    report_broken_link(&node_state, view, broken).await;
+    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
     pending().await
 }
 
@@ -113,20 +128,20 @@ struct Member<'a> {
     node_state: &'a Arc<NodeState>,
     epoch: Epoch,
     me: Rank,
+    started: Instant,
+    aggregator: Aggregator,
     leader: Option<Leader>,
+    /// The sequence number of the last orders.
+    seen: u64,
+    /// Keeps the ticks of an idle cluster from spinning.
+    not_before: Duration,
     orders: UnboundedSender<Order>,
     steps: Awaited,
-    saves: (UnboundedSender<Answer>, Awaited),
-    counts: Counts,
-}
-
-/// The job's counters go in the record that saves their tasks, so that each task counts once.
-#[derive(Default)]
-struct Counts {
-    in_save: RangeSet,
-    in_wave: RangeSet,
-    /// For the next report. They are not for another epoch's.
-    asked_for: Counters,
+    /// The latest. The leader has given up on any before it.
+    save: (WriteId, Awaited),
+    /// What the job counted in tasks that are about to be saved, for the next report. They go in
+    /// the record that saves those tasks, so that each task counts once.
+    counters: Counters,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -136,42 +151,71 @@ struct Awaited {
 }
 
 impl Member<'_> {
-    async fn tick(mut self, tree: &mut Tree) -> Result<std::convert::Infallible, BrokenLink> {
-        let (mut aggregator, mut due) = (Aggregator::new(self.me, tree.children()), Instant::now());
-        loop {
-            let (children, ()) = tokio::try_join!(tree.gather::<Report>(), async {
-                self.wait(due).await;
-                Ok(())
-            })?;
-            let report = aggregator.combine(self.report(), children);
-            // A command that missed a shared file may have succeeded, with the wrong output.
-            if !process::shows_its_files(self.node_state.host_pid) {
-                return pending().await;
-            }
-            let orders = match &mut self.leader {
-                Some(leader) => leader.decide(report),
-                None => tree.ask_parent::<Orders>(&report).await?.unwrap_or_default(),
-            };
-            due = Instant::now() + orders.assignment.pace.bounded().pause;
-            let mut orders = aggregator.split(orders).into_iter();
-            self.obey(orders.next().unwrap_or_default());
-            tree.scatter(orders).await?;
-        }
-    }
-
-    /// Waits until it is time to report, or until nothing more can happen before the next orders.
-    /// So a tick takes its pause while anyone works, and no longer than the work.
-    async fn wait(&mut self, due: Instant) {
+    /// Ends only if the host has died.
+    async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<BrokenLink>) {
         if let Some(leader) = &mut self.leader {
             leader.get_ready().await;
         }
-        while !self.has_nothing_to_wait_for()
-            && timeout_at(due, self.node_state.news.notified()).await.is_ok()
-        {}
+        loop {
+            let is_ready = self.has_nothing_to_wait_for();
+            let deadline =
+                self.aggregator.poll_deadline(is_ready).map(|at| at.max(self.not_before));
+            tokio::select! {
+                biased;
+                received = tree.receive() => match received {
+                    Ok(Received::FromChild(child, report)) => self.aggregator.handle_report(child, report),
+                    Ok(Received::FromParent(message)) => self.pass_down(message, tree),
+                    Err(link) => drop(breaks.send(link)),
+                },
+                () = wait_until(deadline.map(|at| self.started + at)) => {
+                    let own = self.report();
+                    // A command that missed a shared file may have succeeded, with the wrong output.
+                    if !process::shows_its_files(self.node_state.host_pid) {
+                        return;
+                    }
+                    let sum = self.aggregator.combine(own, self.started.elapsed());
+                    match &mut self.leader {
+                        Some(leader) => {
+                            let orders = leader.decide(sum);
+                            self.pass_down(ToChild::Orders(orders), tree);
+                        }
+                        None => tree.send_up(&sum),
+                    }
+                }
+                () = self.node_state.news.notified(), if deadline.is_some() => {}
+            }
+        }
     }
 
+    fn pass_down(&mut self, message: ToChild, tree: &Tree) {
+        let now = self.started.elapsed();
+        if matches!(&message, ToChild::Orders(orders) if orders.commands.is_empty()) {
+            self.not_before = now + IDLE_PAUSE * u32::from(self.leader.is_some());
+        }
+        let mut shares = self.aggregator.split(message, now).into_iter();
+        let own = shares.next().flatten();
+        for (child, share) in shares.enumerate() {
+            share.inspect(|share| tree.send_down(child, share));
+        }
+        let (sequence, commands) = match own {
+            Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
+                let NodeState { mapper, map_output, .. } = &**self.node_state;
+                mapper.with_task_queue(|task_queue, now| {
+                    map_output.release(&task_queue.handle_assignment(&assignment, now));
+                });
+                mapper.note_assignment();
+                (sequence, commands)
+            }
+            Some(ToChild::Commands(sequence, commands)) => (sequence, commands),
+            None => return,
+        };
+        self.obey(commands);
+        self.seen = sequence;
+    }
+
+    /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
-        let commands = [&self.steps, &self.saves.1];
+        let commands = [&self.steps, &self.save.1];
         let answered = commands.iter().any(|awaited| !awaited.answers.is_empty());
         let at_work =
             commands.iter().any(|awaited| awaited.under_way && awaited.answers.is_empty());
@@ -195,10 +239,15 @@ impl Member<'_> {
             node_state.measure_memory();
         }
         let mut usage = node_state.take_usage();
-        add_counters(&mut usage.counters, mem::take(&mut self.counts.asked_for));
+        add_counters(&mut usage.counters, mem::take(&mut self.counters));
+        let save = self.save.1.take();
         Report {
             claims,
-            save: self.saves.1.take(),
+            seen: self.seen,
+            silent: RangeSet::default(),
+            save,
+            save_id: self.save.0,
+            saving: self.save.1.under_way.into(),
             step: self.steps.take(),
             fullest,
             loading: u32::from(!loaded),
@@ -210,12 +259,9 @@ impl Member<'_> {
 
     /// Does at once whatever depends on which tasks the node holds, since the leader's orders count
     /// on just those that it has accepted so far.
-    fn obey(&mut self, orders: Orders) {
+    fn obey(&mut self, commands: Vec<Command>) {
         let NodeState { mapper, map_output, .. } = &**self.node_state;
-        mapper.with_task_queue(|task_queue, now| {
-            map_output.release(&task_queue.handle_assignment(&orders.assignment, now))
-        });
-        for command in orders.commands {
+        for command in commands {
             match command {
                 Command::Settle { saved, consumed } => {
                     mapper.with_task_queue(|task_queue, _| {
@@ -229,18 +275,15 @@ impl Member<'_> {
                     map_output.release(&tasks);
                 }),
                 Command::Save(write_id) => self.save(write_id),
-                Command::Count(saver) => {
-                    self.counts.asked_for = map_output.counted_in(match saver {
-                        Saver::Save => &self.counts.in_save,
-                        Saver::Wave => &self.counts.in_wave,
-                    });
+                Command::Count(tasks) => {
+                    add_counters(
+                        &mut self.counters,
+                        map_output.counted_in(&mapper.held().within(&tasks)),
+                    );
                 }
                 Command::Step(step) => {
                     let tasks = match &step {
-                        Step::Survey { unsaved, .. } => {
-                            self.counts.in_wave = mapper.held().within(unsaved);
-                            self.counts.in_wave.clone()
-                        }
+                        Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
                         _ => RangeSet::default(),
                     };
                     let pairs = if tasks.is_empty() {
@@ -255,11 +298,11 @@ impl Member<'_> {
     }
 
     fn save(&mut self, write_id: WriteId) {
-        let (node_state, epoch, answers) =
-            (self.node_state.clone(), self.epoch, self.saves.0.clone());
+        let (node_state, epoch, (answers, awaited)) =
+            (self.node_state.clone(), self.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
         let local_runs = node_state.map_output.select(&tasks);
-        (self.saves.1.under_way, self.counts.in_save) = (true, tasks.clone());
+        self.save = (write_id, Awaited { under_way: true, ..awaited });
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = node_state.runtime.get().map(|runtime| {
@@ -273,6 +316,15 @@ impl Member<'_> {
             });
             node_state.news.notify_one();
         }));
+    }
+}
+
+/// Waits for ever if there is no deadline, and not for a timer if it has passed.
+async fn wait_until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) if deadline <= Instant::now() => tokio::task::yield_now().await,
+        Some(deadline) => sleep_until(deadline).await,
+        None => pending().await,
     }
 }
 

@@ -57,7 +57,7 @@ impl NodeState {
             host_pid: std::os::unix::process::parent_id(),
             memory_bytes: node_config.memory_bytes,
             budget,
-            mapper: Mapper::new(budget.threads),
+            mapper: Mapper::new(budget.threads, spec.options.suspect_after),
             map_output: MapOutputStore::new(budget.map_output),
             ledger_cache: Mutex::default(),
             runtime: SetOnce::new(),

@@ -4,13 +4,38 @@ use proptest::{collection::vec, prelude::*};
 
 use super::*;
 use crate::message::{
-    orders::{AssemblyOp, WriteId},
-    report::{Answer, Claims},
+    orders::{AssemblyOp, Command, Scope, Step, WriteId},
+    report::{Answer, Claims, Demand},
 };
+
+const SUSPECT_AFTER: Duration = Duration::from_secs(8);
+const NOW: Duration = Duration::ZERO;
 
 /// Of rank 0, and a child for each further rank.
 fn aggregator(nodes: u32) -> Aggregator {
-    Aggregator::new(Rank(0), &(1..nodes).map(|rank| rank..rank + 1).collect::<Vec<_>>())
+    let children: Vec<_> = (1..nodes).map(|rank| rank..rank + 1).collect();
+    Aggregator::new(Rank(0), &children, SUSPECT_AFTER)
+}
+
+/// Adds up the reports of the first few branches.
+fn combine(
+    aggregator: &mut Aggregator,
+    reports: impl IntoIterator<Item = Report>,
+    now: Duration,
+) -> Report {
+    let mut reports = reports.into_iter();
+    let own = reports.next().unwrap();
+    reports.enumerate().for_each(|(child, report)| aggregator.handle_report(child, report));
+    aggregator.combine(own, now)
+}
+
+fn answer(aggregator: &mut Aggregator, assignment: Assignment, now: Duration) -> Vec<Assignment> {
+    let shares = aggregator.split(ToChild::Orders(Orders { assignment, ..Orders::default() }), now);
+    let assignment = |share| match share {
+        ToChild::Orders(orders) => orders.assignment,
+        other => panic!("{other:?}"),
+    };
+    shares.into_iter().flatten().map(assignment).collect()
 }
 
 fn tick(
@@ -18,18 +43,24 @@ fn tick(
     claims: impl IntoIterator<Item = Claims>,
     assignment: Assignment,
 ) -> Vec<Assignment> {
-    let mut reports = claims.into_iter().map(|claims| Report { claims, ..Report::default() });
-    aggregator.combine(reports.next().unwrap(), reports);
-    aggregator
-        .split(Orders { assignment, commands: vec![] })
-        .into_iter()
-        .map(|orders| orders.assignment)
-        .collect()
+    combine(aggregator, claims.into_iter().map(claiming), NOW);
+    answer(aggregator, assignment, NOW)
 }
 
 fn command(aggregator: &mut Aggregator, command: Command) -> Vec<Command> {
-    let shares = aggregator.split(Orders { commands: vec![command], ..Orders::default() });
-    shares.into_iter().flat_map(|orders| orders.commands).collect()
+    let commands = |share| match share {
+        Some(ToChild::Commands(1, commands)) => commands,
+        other => panic!("{other:?}"),
+    };
+    aggregator
+        .split(ToChild::Commands(1, vec![command]), NOW)
+        .into_iter()
+        .flat_map(commands)
+        .collect()
+}
+
+fn claiming(claims: Claims) -> Report {
+    Report { claims, ..Report::default() }
 }
 
 fn finished(tasks: Range<u64>) -> Claims {
@@ -52,7 +83,8 @@ fn a_task_that_several_finished_is_accepted_from_the_first_alone() {
 fn a_branch_hears_once_of_the_saved_tasks_that_it_finished_inherited_or_was_dealt() {
     let (mut aggregator, inherited) =
         (aggregator(3), Claims { inherited: (2..4).into(), ..asking(0) });
-    let assignment = Assignment { now: (4..6).into(), ..Assignment::default() };
+    let assignment =
+        Assignment { accepted: (0..2).into(), now: (4..6).into(), ..Assignment::default() };
     tick(&mut aggregator, [finished(0..2), inherited, asking(2)], assignment);
     let mut settle = |saved: Range<u64>| {
         let shares =
@@ -90,11 +122,11 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
         step: Answer { groups: groups.into(), ..Answer::using(RangeSet::default()) },
         ..Report::default()
     };
-    aggregator.combine(having(0..9), [having(0..9)]);
+    combine(&mut aggregator, [having(0..9), having(0..9)], NOW);
     let survey = Step::Survey { stage, keys: keys.clone(), unsaved: <_>::default(), saved: vec![] };
     command(&mut aggregator, Command::Step(survey));
-    aggregator.combine(having(0..2), [having(3..4)]);
-    aggregator.combine(Report::default(), [having(4..7)]);
+    combine(&mut aggregator, [having(0..2), having(3..4)], NOW);
+    combine(&mut aggregator, [Report::default(), having(4..7)], NOW);
     let scope = Scope { stage, groups: (1..6).into(), keys };
     let sample = Step::Sample(scope, Resolution { stride: 1, max_bytes: 1 });
     let groups =
@@ -110,12 +142,50 @@ fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
     let op =
         |rank| (Rank(rank), AssemblyOp::Copy { name: String::new(), offset: 0, sources: vec![] });
     let step = Step::Assemble { write_id: WriteId(1), assembly: [1, 4, 5].map(op).into() };
-    let shares = command(&mut Aggregator::new(Rank(0), &[1..5, 5..9]), Command::Step(step));
+    let shares =
+        command(&mut Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER), Command::Step(step));
     let ranks = |share: &Command| match share {
         Command::Step(Step::Assemble { assembly, .. }) => assembly.iter().map(|c| c.0.0).collect(),
         other => panic!("{other:?}"),
     };
     assert_eq!(shares.iter().map(ranks).collect::<Vec<Vec<_>>>(), [vec![], vec![1, 4], vec![5]]);
+}
+
+#[test]
+fn a_late_child_is_waited_for_once_and_its_report_joins_a_later_sum() {
+    let (mut aggregator, ms) = (aggregator(3), Duration::from_millis);
+    let busy = Claims { outstanding: 4, ..Claims::default() };
+    tick(&mut aggregator, [asking(0), asking(0), busy], Assignment::default());
+    aggregator.handle_report(0, Report::default());
+    assert_eq!(aggregator.poll_deadline(true), Some(LEAST_SLACK));
+
+    let sum = aggregator.combine(Report::default(), LEAST_SLACK);
+    assert!(sum.claims.outstanding == 4 && sum.silent.is_empty());
+    assert_eq!(aggregator.poll_deadline(true), None);
+    assert_eq!(answer(&mut aggregator, Assignment::default(), ms(60)).len(), 2);
+    aggregator.handle_report(0, Report::default());
+    assert_eq!(aggregator.poll_deadline(true), Some(ms(60)));
+
+    aggregator.handle_report(1, claiming(finished(0..3)));
+    assert_eq!(aggregator.combine(Report::default(), ms(70)).claims.finished, (0..3).into());
+    let all = Assignment { accepted: (0..3).into(), ..Assignment::default() };
+    assert_eq!(answer(&mut aggregator, all, ms(80))[2].accepted, (0..3).into());
+}
+
+#[test]
+fn a_silent_child_is_named_and_keeps_its_share_of_the_reserve() {
+    let mut aggregator = aggregator(3);
+    let report = |seen| Report { seen, ..claiming(Claims { reserve: 10, ..Claims::default() }) };
+    let reserve = Assignment { reserve: (0..30).into(), ..Assignment::default() };
+    let mut tick = |reports: &[u64], now| {
+        let sum = combine(&mut aggregator, reports.iter().copied().map(report), now);
+        let shares = answer(&mut aggregator, reserve.clone(), now);
+        assert_eq!(shares[1].reserve, (10..20).into());
+        (sum.seen, sum.silent)
+    };
+    tick(&[1, 1, 1], NOW);
+    assert_eq!(tick(&[2, 2], NOW), (1, RangeSet::default()));
+    assert_eq!(tick(&[3, 3], SUSPECT_AFTER / 8), (3, 2.into()));
 }
 
 proptest! {

@@ -4,12 +4,16 @@
 
 use std::{mem, time::Duration};
 
+use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
 use super::{Members, ages::Ages};
-use crate::message::{
-    orders::{Assignment, Pace, Supply},
-    report::{Claims, Demand},
+use crate::{
+    message::{
+        orders::{Assignment, Pace, Supply},
+        report::{Claims, Demand},
+    },
+    shape::Shape,
 };
 
 /// Deals the tasks of one epoch.
@@ -27,6 +31,8 @@ pub struct Scheduler {
     seconded: (RangeSet, Duration),
     accepted: RangeSet,
     demand: Demand,
+    /// How many tasks the nodes want in reserve.
+    reserve: u64,
     /// Tasks, and their seconds, with the older ones fading.
     timed: (f64, f64),
     nodes: u32,
@@ -44,6 +50,7 @@ impl Scheduler {
             seconded: Default::default(),
             accepted: RangeSet::default(),
             demand: Demand::default(),
+            reserve: 0,
             timed: (0.0, 0.0),
             nodes: members.nodes(),
             threads: members.threads(),
@@ -73,7 +80,7 @@ impl Scheduler {
         self.contested.add(&claims.inherited);
         self.pending.remove(&claims.inherited);
         self.pending.add(&claims.returned.plus(&claims.lost));
-        self.demand = claims.demand;
+        (self.demand, self.reserve) = (claims.demand, claims.reserve);
         if self.pending.len() < self.demand.now {
             self.second(&claims.overdue, now);
         }
@@ -91,7 +98,7 @@ impl Scheduler {
         self.let_go(saved);
     }
 
-    pub fn poll_assignment(&mut self, closed: bool) -> Assignment {
+    pub fn poll_assignment(&mut self, shape: &Shape, closed: bool) -> Assignment {
         let task_time = self.task_time();
         let pause = self.pause();
         let supply = match self.pending.len() {
@@ -101,15 +108,34 @@ impl Scheduler {
             _ => Supply::Plenty,
         };
         let demand = if closed { Demand::default() } else { self.demand };
-        let now = self.pending.take(demand.now);
+        let begun = shape.groups_fed_by(Stage::FIRST, &self.held.plus(&self.contested));
+        let begun = shape.units_of(Stage::FIRST, &begun);
+        let now = self.take(demand.now, &begun);
         // The last long tasks go to whichever threads come free first, at the price of a tick.
-        let reserve = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
-        let ahead = self.pending.take(demand.ahead.min(self.pending.len().saturating_sub(reserve)));
+        let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
+        let ahead = self.take(demand.ahead.min(self.pending.len().saturating_sub(kept)), &begun);
+        let reserve = if closed { RangeSet::default() } else { self.last_pending(self.reserve) };
 
         let decided = self.contested.within(&self.done());
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
-        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, decided, pace }
+        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
+    }
+
+    /// Takes the lowest pending tasks, but first those of groups that are `begun`, whose other pairs
+    /// fill memory until the group is complete.
+    fn take(&mut self, count: u64, begun: &RangeSet) -> RangeSet {
+        let first = self.pending.within(begun).take(count);
+        self.pending.remove(&first);
+        self.pending.take(count - first.len()).plus(&first)
+    }
+
+    /// Those that will be dealt last. So a node that is out of touch can run them, and still not
+    /// repeat what the others do meanwhile.
+    fn last_pending(&self, count: u64) -> RangeSet {
+        let mut last = self.pending.clone();
+        last.take(last.len().saturating_sub(count));
+        last
     }
 
     fn task_time(&self) -> Option<Duration> {

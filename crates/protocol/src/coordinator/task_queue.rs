@@ -1,6 +1,10 @@
 //! A node's side of the map: its queue, its running batches, and its claims. No I/O.
 //!
 //! A task queue outlives epochs, which is how survivors keep their work through a failure.
+//!
+//! Every assignment brings a *reserve*: tasks that the leader will deal last. A node whose orders
+//! stop coming, because the leader or a node between them is silent, works through its reserve, and
+//! says so in its next report.
 
 #[cfg(test)]
 mod tests;
@@ -22,10 +26,19 @@ pub const BATCH_TIME: Duration = Duration::from_millis(40);
 /// No task is overdue sooner.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// From the suspicion of a leader to the first orders of the next, with some to spare.
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
+
 /// One node's map tasks.
 pub struct TaskQueue {
     threads: u64,
     queue: RangeSet,
+    reserve: RangeSet,
+    /// How long the reserve should last.
+    reserve_time: Duration,
+    /// How many threads may work on it, once the node is out of touch.
+    reserve_threads: u64,
+    is_out_of_touch: bool,
     running: Vec<Running>,
     next_batch: u64,
     /// Finished, and not yet claimed.
@@ -63,11 +76,16 @@ struct Running {
 }
 
 impl TaskQueue {
-    /// A task queue for `threads` workers.
-    pub fn new(threads: usize) -> Self {
+    /// A task queue for `threads` workers, in a cluster that replaces a leader once it has been
+    /// silent for `suspect_after`.
+    pub fn new(threads: usize, suspect_after: Duration) -> Self {
         Self {
             threads: threads as u64,
             queue: RangeSet::default(),
+            reserve: RangeSet::default(),
+            reserve_time: suspect_after + suspect_after / 4 + RECOVERY_TIME,
+            reserve_threads: 0,
+            is_out_of_touch: false,
             running: Vec::new(),
             next_batch: 0,
             finished: RangeSet::default(),
@@ -95,7 +113,7 @@ impl TaskQueue {
 
     /// Whether a task waits for a thread.
     pub fn has_queue(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || self.may_use_reserve()
     }
 
     /// How the map is going elsewhere.
@@ -112,13 +130,15 @@ impl TaskQueue {
     /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
     pub fn handle_epoch(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
-        self.queue = RangeSet::default();
-        let inherited =
+        let running =
             self.running.iter().map(|running| running.batch.tasks.minus(&running.revoked));
-        self.news = Claims {
-            inherited: inherited.collect::<Vec<_>>().iter().collect(),
-            ..Claims::default()
-        };
+        let inherited = running.fold(self.queue.clone(), |all, tasks| all.plus(&tasks));
+        self.news = Claims { inherited, ..Claims::default() };
+    }
+
+    /// Orders are overdue, so the reserve is to be used until the next come.
+    pub fn handle_silence(&mut self) {
+        self.is_out_of_touch = true;
     }
 
     /// This node's part of a report. Unless it is `hungry` it asks for nothing.
@@ -145,8 +165,9 @@ impl TaskQueue {
                 .filter(is_overdue)
                 .map(|running| &running.batch.tasks)
                 .collect(),
-            outstanding: self.queue.len() + self.running.len() as u64,
+            outstanding: self.outstanding(),
             demand: if wanted { self.demand() } else { Demand::default() },
+            reserve: self.wanted_reserve(),
             slow: slow.then_some(me).into_iter().collect(),
             ..mem::take(&mut self.news)
         }
@@ -158,6 +179,8 @@ impl TaskQueue {
         (self.pace, self.last_assignment) = (assignment.pace.bounded(), now);
         let accepted = self.claimed.within(&assignment.accepted);
         self.held.add(&accepted);
+        // The pairs of these were lost while the claim was on its way.
+        self.news.lost.add(&assignment.accepted.minus(&accepted));
         self.revoke(&assignment.decided);
         match assignment.pace.supply {
             Supply::Plenty | Supply::Short => {}
@@ -169,7 +192,11 @@ impl TaskQueue {
             // Running batches are cancelled, but what they have finished still counts.
             Supply::Closed => self.queue = RangeSet::default(),
         }
-        self.queue.add(&assignment.now.plus(&assignment.ahead));
+        // The leader has yet to hear of what was taken from the reserve since the last report.
+        self.queue.add(&assignment.now.plus(&assignment.ahead).minus(&self.news.inherited));
+        self.reserve = assignment.reserve.minus(&self.news.inherited);
+        let limit = if self.pace.throttled { self.outstanding() } else { u64::MAX };
+        (self.reserve_threads, self.is_out_of_touch) = (limit.min(self.threads), false);
         mem::take(&mut self.claimed).minus(&accepted)
     }
 
@@ -186,6 +213,7 @@ impl TaskQueue {
         self.news.lost.add(&self.held.within(tasks));
         self.news.returned.add(&self.finished.within(tasks));
         self.held.remove(tasks);
+        self.claimed.remove(tasks);
         self.finished.remove(tasks);
     }
 
@@ -196,8 +224,12 @@ impl TaskQueue {
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        if self.queue.is_empty() || self.has_failed {
+        if !self.has_queue() || self.has_failed {
             return None;
+        }
+        if self.queue.is_empty() {
+            self.queue = self.reserve.take(self.tasks_in(BATCH_TIME));
+            self.news.inherited.add(&self.queue);
         }
         let share = self.queue.len().div_ceil(self.free_threads().max(1));
         let batch = Batch {
@@ -241,6 +273,7 @@ impl TaskQueue {
 
     fn revoke(&mut self, tasks: &RangeSet) {
         self.queue.remove(tasks);
+        self.reserve.remove(tasks);
         for running in &mut self.running {
             running.revoked.add(&running.batch.tasks.within(tasks));
         }
@@ -253,6 +286,21 @@ impl TaskQueue {
             now: free.saturating_sub(queued),
             ahead: ahead.saturating_sub(queued.saturating_sub(free)),
         }
+    }
+
+    fn wanted_reserve(&self) -> u64 {
+        let task_time = self.task_time().or(self.pace.task_time).unwrap_or(BATCH_TIME);
+        self.threads.saturating_mul(self.reserve_time.div_duration_f64(task_time).ceil() as u64)
+    }
+
+    fn may_use_reserve(&self) -> bool {
+        self.is_out_of_touch
+            && !self.reserve.is_empty()
+            && self.outstanding() < self.reserve_threads
+    }
+
+    fn outstanding(&self) -> u64 {
+        self.queue.len().saturating_add(self.running.len() as u64)
     }
 
     fn free_threads(&self) -> u64 {

@@ -21,6 +21,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(60);
 struct Bench {
     coordinator: Coordinator,
     now: Duration,
+    last_save: WriteId,
 }
 
 impl Bench {
@@ -29,10 +30,21 @@ impl Bench {
         let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
         let members = Members::of(&View::new(Epoch(1), vec![host]));
         let coordinator = Coordinator::new(members, Ledger::new(shape(stages)), SAVE_EVERY);
-        Self { coordinator, now: Duration::ZERO }
+        Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
 
     fn tick(&mut self, report: Report) -> Orders {
+        let report = Report { seen: self.coordinator.sequence, save_id: self.last_save, ..report };
+        let orders = self.tick_as_it_is(report);
+        for command in &orders.commands {
+            if let Command::Save(write_id) = command {
+                self.last_save = *write_id;
+            }
+        }
+        orders
+    }
+
+    fn tick_as_it_is(&mut self, report: Report) -> Orders {
         self.coordinator.handle_report(report, self.now);
         self.coordinator.poll_orders(self.now)
     }
@@ -264,4 +276,44 @@ fn the_seal_counts_a_save_that_ended_together_with_the_output() {
     assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
     let seal = bench.coordinator.poll_effect();
     assert!(matches!(seal, Some(Effect::Seal { progress, .. }) if progress.saved_phases == 2));
+}
+
+#[test]
+fn the_reserve_is_the_last_tasks_and_groups_begun_from_it_are_dealt_first() {
+    let mut bench = Bench::new(2);
+    let assignment = bench.claim(Claims { reserve: 5, ..asking(2) }).assignment;
+    assert_eq!((assignment.now, assignment.reserve), ((0..2).into(), (25..30).into()));
+    let claims = Claims { finished: (20..27).into(), inherited: (20..28).into(), ..asking(3) };
+    assert!(bench.claim(claims).assignment.now.covers(&(28..30).into()));
+}
+
+#[test]
+fn a_save_goes_on_without_silent_nodes_and_drops_their_late_answers() {
+    let mut bench = Bench::new(1);
+    bench.coordinator.members = members(3);
+    bench.finish(0..9);
+    bench.await_save();
+    let (first, silent) = (bench.last_save, || Report { silent: 2.into(), ..Report::default() });
+    bench.answer_save("pack", 0..3);
+    bench.tick(Report { saving: 1, ..silent() });
+    assert_eq!(bench.commit(), None);
+    bench.tick(Report { save: Answer::using((3..6).into()), ..silent() });
+    assert!(matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (0..6).into()));
+    assert!(!orders_a_save(&bench.tick(silent())));
+
+    assert!(orders_a_save(&bench.tick(Report::default())));
+    let late = Answer::using((6..9).into());
+    bench.tick_as_it_is(Report { save: late, save_id: first, ..Report::default() });
+    for tasks in [0..0, 0..0, 6..9] {
+        assert_eq!(bench.commit(), None);
+        bench.answer_save("later", tasks);
+    }
+    assert!(matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (6..9).into()));
+}
+
+fn members(nodes: u32) -> Members {
+    let nodes = (0..nodes).map(|serial| Node { serial, port: 2 }).collect();
+    let address = ([127, 0, 0, 1], 1).into();
+    let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+    Members::of(&View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() })
 }

@@ -22,9 +22,21 @@ use super::{
     splitters::Splitters,
 };
 
+/// What a node sends to a child.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToChild {
+    /// Answers the child's last report.
+    Orders(Orders),
+    /// The commands of the orders with this sequence number, for a child that was too late to be
+    /// answered by them.
+    Commands(u64, Vec<Command>),
+}
+
 /// What some nodes are to do.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Orders {
+    /// Counts the orders of an epoch, from 1.
+    pub sequence: u64,
     /// About map tasks.
     pub assignment: Assignment,
     /// For every node, in this order.
@@ -40,6 +52,8 @@ pub struct Assignment {
     pub now: RangeSet,
     /// Tasks to queue.
     pub ahead: RangeSet,
+    /// Tasks that are not dealt, for the nodes to go on with should their next orders not come.
+    pub reserve: RangeSet,
     /// Accepted tasks of which another attempt may be under way.
     pub decided: RangeSet,
     /// The same for every node.
@@ -60,6 +74,8 @@ pub struct Pace {
     pub relief_due: bool,
     /// Whether slow nodes are few enough to leave the last tasks to the others.
     pub slow_excused: bool,
+    /// Whether threads are kept idle to spare storage.
+    pub throttled: bool,
 }
 
 /// How many tasks are left to deal.
@@ -77,7 +93,7 @@ pub enum Supply {
 }
 
 /// Numbers the commands of an epoch that write files, so that no two write the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriteId(pub u32);
 
 /// Something for every node to do.
@@ -96,17 +112,8 @@ pub enum Command {
     Save(WriteId),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
-    /// Report what the job counted in the tasks that this is about to save.
-    Count(Saver),
-}
-
-/// What saves tasks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Saver {
-    /// The last save.
-    Save,
-    /// The last wave.
-    Wave,
+    /// Report what the job counted in these tasks, which are about to be saved.
+    Count(RangeSet),
 }
 
 /// A step of a wave, or of the output.

@@ -1,6 +1,6 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{cmp::Ordering, fmt, path::PathBuf, time::Duration};
 
 use logstep_collective::{
     router::Audit,
@@ -13,17 +13,30 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    orders::WriteId,
     saved::{Content, SavedPart, SavedRuns},
     usage::Usage,
 };
 
-/// What some nodes have to say since the last tick.
+/// What some nodes have to say since their last report.
+///
+/// A sum of reports need not cover every node, since nobody waits long for one that is late. News
+/// of an event reaches the leader exactly once, sooner or later. What describes a state is repeated
+/// on behalf of a late node: see [`Report::levels`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// About map tasks.
     pub claims: Claims,
-    /// From nodes that have finished the current save.
+    /// The sequence number of the last orders that all have obeyed, apart from the silent.
+    pub seen: u64,
+    /// The ranks that have not been heard from for some time.
+    pub silent: RangeSet,
+    /// From nodes that have finished a save.
     pub save: Answer,
+    /// Which save. Answers to an earlier one came too late, and are dropped.
+    pub save_id: WriteId,
+    /// Nodes that are still at work on a save.
+    pub saving: u32,
     /// From nodes that have finished the current step of a wave or of the output.
     pub step: Answer,
     /// How full of unsaved pairs the fullest node is, in percent.
@@ -45,7 +58,8 @@ pub struct Claims {
     pub finished: RangeSet,
     /// How long ago the oldest of them was finished, which may be several epochs.
     pub waited: Duration,
-    /// Tasks still running from an earlier epoch. Only an epoch's first report has any.
+    /// Tasks that they have though this leader did not deal them: from an earlier epoch, or from
+    /// their reserves.
     pub inherited: RangeSet,
     /// Tasks that were dealt, and are given back.
     pub returned: RangeSet,
@@ -57,6 +71,8 @@ pub struct Claims {
     pub outstanding: u64,
     /// The tasks that they ask for.
     pub demand: Demand,
+    /// How many tasks would keep them busy until a silent leader has been replaced.
+    pub reserve: u64,
     /// Tasks run to their end, and the time that they took.
     pub timed: (u64, Duration),
     /// Nodes that take far longer over a task than the others do.
@@ -127,10 +143,28 @@ impl fmt::Display for Damage {
 }
 
 impl Report {
+    /// The part that holds until the next report, and stands in for that while it is late.
+    #[must_use]
+    pub fn levels(&self) -> Self {
+        let Self { seen, saving, fullest, loading, .. } = *self;
+        let Claims { outstanding, reserve, .. } = self.claims;
+        let slow = self.claims.slow.clone();
+        let claims = Claims { outstanding, reserve, slow, ..Claims::default() };
+        let silent = self.silent.clone();
+        Self { claims, seen, silent, saving, fullest, loading, ..Self::default() }
+    }
+
     /// Takes in the report of other nodes.
     pub fn add(&mut self, other: Self, seed: u64) {
         self.claims.add(other.claims);
-        self.save.add(other.save, seed);
+        self.seen = self.seen.min(other.seen);
+        self.silent.add(&other.silent);
+        match other.save_id.cmp(&self.save_id) {
+            Ordering::Less => {}
+            Ordering::Equal => self.save.add(other.save, seed),
+            Ordering::Greater => (self.save, self.save_id) = (other.save, other.save_id),
+        }
+        self.saving = self.saving.saturating_add(other.saving);
         self.step.add(other.step, seed);
         self.fullest = self.fullest.max(other.fullest);
         self.loading = self.loading.saturating_add(other.loading);
@@ -151,6 +185,7 @@ impl Claims {
         self.outstanding = self.outstanding.saturating_add(other.outstanding);
         self.demand.now = self.demand.now.saturating_add(other.demand.now);
         self.demand.ahead = self.demand.ahead.saturating_add(other.demand.ahead);
+        self.reserve = self.reserve.saturating_add(other.reserve);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);
         self.timed.1 = self.timed.1.saturating_add(other.timed.1);
         self.slow.extend(other.slow);

@@ -1,80 +1,135 @@
-//! Commit records and tree messages, taken from simulated jobs, garbled, and then acted on.
+//! Commit records and tree messages, taken from small jobs, garbled, and then acted on.
 
 use std::{fs, sync::LazyLock, time::Duration};
 
 use fastrand::Rng;
-use logstep_collective::view::{Rank, View};
+use logstep_api::Plan;
+use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_protocol::{
     aggregator::Aggregator,
     coordinator::{
         Coordinator, Effect, Members, Outcome,
         task_queue::{Batch, TaskQueue},
     },
-    ledger::Ledger,
-    message::{record::Record, report::Report},
+    ledger::{Ledger, fixtures::saved_runs},
+    message::{
+        orders::{Command, Orders, Step, ToChild},
+        record::{Record, SavedPhase},
+        report::{Answer, Report},
+    },
     shape::Shape,
 };
-use logstep_sim::{Command, Job, Nodes, Setup, World, nodes::Tick};
 use logstep_store::log::{Log, LogError};
 
 use crate::mutation::{fuzz, garble, mutate};
 
 const SAVE_EVERY: Duration = Duration::from_millis(100);
+const SUSPECT_AFTER: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(30);
 
-/// What was said and written in a job without faults.
+/// What was said and written in a job on one node, which does at once whatever it is told.
 struct Sample {
     shape: Shape,
+    view: View,
     log: Vec<Record>,
-    ticks: Vec<Tick>,
+    ticks: Vec<(Duration, Report, Orders)>,
 }
 
 static SAMPLES: LazyLock<[Sample; 2]> = LazyLock::new(|| [1, 2].map(Sample::of_stages));
 
 impl Sample {
     fn of_stages(stages: u8) -> Self {
-        let job = Job {
-            most_pairs: 8,
-            task_time: SAVE_EVERY / 3,
-            ..Job::new(40, vec![0, 5, 30], stages)
-        };
-        let setup = Setup { nodes_per_host: 3, memory_bytes: 1 << 19, ..Setup::default() };
-        let mut world = World::new(setup, Nodes::new(job.clone()));
-        (world.nodes.transcript, world.nodes.save_every) = (Some(Vec::new()), SAVE_EVERY);
-        world.launch(&Command::new(0..1), Duration::ZERO);
-        let is_over = |world: &World<Nodes>| world.nodes.marks.contains_key("outputs");
-        world.run_until(Duration::from_secs(100), is_over).unwrap();
-        let (log, ticks) = (world.nodes.log().to_vec(), world.nodes.transcript.unwrap());
-        Self { shape: job.shape, log, ticks }
+        let shape = Shape::of(&Plan { groups: vec![0, 5, 30], stages, ..Plan::new(40) }).unwrap();
+        let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
+        let host = Host { id: HostId(1), address, threads: 2, memory_bytes: 1 << 19, nodes };
+        let view = View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() };
+        let mut sample = Self { shape, view, log: Vec::new(), ticks: Vec::new() };
+        let mut coordinator = sample.coordinator(Ledger::new(sample.shape.clone()));
+        let (mut task_queue, mut report) = (TaskQueue::new(2, SUSPECT_AFTER), Report::default());
+        for now in (0..).map(|tick| TICK * tick) {
+            report.claims = task_queue.poll_claims(Rank(0), true, now);
+            let (orders, effect) = decide(&mut coordinator, report.clone(), now);
+            let next = obey(&orders, &mut task_queue, now);
+            sample.ticks.push((now, std::mem::replace(&mut report, next), orders));
+            match effect {
+                Some(Effect::Commit { change, progress, .. }) => {
+                    let phase = SavedPhase { change, usage: <_>::default(), progress, unix_ms: 0 };
+                    sample.log.push(Record::Phase(phase));
+                }
+                Some(Effect::Seal { .. } | Effect::Halt(_)) => break,
+                _ => {}
+            }
+        }
+        sample
     }
 
     fn any(rng: &mut Rng) -> &'static Self {
         rng.choice(&*SAMPLES).unwrap()
     }
 
-    fn view(&self) -> &View {
-        let Record::Epoch(opening) = &self.log[0] else { panic!("a log starts with an epoch") };
-        &opening.view
+    fn coordinator(&self, ledger: Ledger) -> Coordinator {
+        Coordinator::new(Members::of(&self.view), ledger, SAVE_EVERY)
     }
 
-    /// Plays the reports to a coordinator, each at its time, and gives the effect under way at the end.
+    /// Plays the reports to a coordinator, each at its time, and gives its last effect.
     fn direct(&self, ledger: Ledger, mut meddle: impl FnMut(&Report) -> Report) -> Option<Effect> {
-        let mut coordinator = Coordinator::new(Members::of(self.view()), ledger, SAVE_EVERY);
-        let (mut aggregator, mut effect) = (aggregator(), None);
-        for &Tick { now, ref report, is_waiting, .. } in &self.ticks {
-            match effect.take_if(|_| !is_waiting) {
-                Some(Effect::PrepareOutput { .. }) => {
-                    coordinator.handle_outcome(Outcome::Staged(Vec::new()))
-                }
-                Some(_) => coordinator.handle_outcome(Outcome::Committed),
-                None => {}
-            }
-            coordinator.handle_report(aggregator.combine(Report::default(), [meddle(report)]), now);
-            aggregator.split(coordinator.poll_orders(now));
+        let (mut coordinator, mut aggregator, mut last) =
+            (self.coordinator(ledger), aggregator(), None);
+        for (now, report, _) in &self.ticks {
+            aggregator.handle_report(0, meddle(report));
+            let sum = aggregator.combine(Report { seen: u64::MAX, ..Report::default() }, *now);
+            let (orders, effect) = decide(&mut coordinator, sum, *now);
+            aggregator.split(ToChild::Orders(orders), *now);
             coordinator.progress();
-            effect = effect.or(coordinator.poll_effect());
+            last = effect.or(last);
         }
-        effect
+        last
     }
+}
+
+/// One tick of a leader whose storage answers at once.
+fn decide(
+    coordinator: &mut Coordinator,
+    report: Report,
+    now: Duration,
+) -> (Orders, Option<Effect>) {
+    coordinator.handle_report(report, now);
+    let (orders, effect) = (coordinator.poll_orders(now), coordinator.poll_effect());
+    match effect {
+        Some(Effect::PrepareOutput { .. }) => {
+            coordinator.handle_outcome(Outcome::Staged(Vec::new()))
+        }
+        Some(Effect::Commit { .. }) => coordinator.handle_outcome(Outcome::Committed),
+        _ => {}
+    }
+    (orders, effect)
+}
+
+/// Gives the answers to the commands.
+fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
+    let mut report = Report { seen: orders.sequence, ..Report::default() };
+    task_queue.handle_assignment(&orders.assignment, now);
+    for command in &orders.commands {
+        let held = task_queue.held().clone();
+        let sketch = (0..20u8).map(|key| ([key], 100)).collect();
+        match command {
+            Command::Settle { saved, .. } => drop(task_queue.handle_saved(saved)),
+            Command::Save(write_id) => {
+                let saved_runs = saved_runs("pack", held.ranges()[0].clone());
+                (report.save, report.save_id) =
+                    (Answer { saved_runs, ..Answer::using(held) }, *write_id);
+            }
+            Command::Step(Step::Survey { unsaved, .. }) => {
+                report.step = Answer { sketch, ..Answer::using(held.within(unsaved)) };
+            }
+            Command::Step(_) => report.step = Answer { sketch, ..Answer::using(<_>::default()) },
+            _ => {}
+        }
+    }
+    if let Some(Batch { id, tasks }) = task_queue.poll_batch(now) {
+        task_queue.handle_batch_end(id, &tasks, now + TICK);
+    }
+    report
 }
 
 #[test]
@@ -137,16 +192,22 @@ fn a_coordinator_outlives_garbled_reports() {
 #[test]
 fn a_task_queue_outlives_garbled_orders() {
     fuzz(2000, |rng| {
-        let (mut task_queue, mut running) = (TaskQueue::new(2), Vec::new());
+        let (mut task_queue, mut running) = (TaskQueue::new(2, SUSPECT_AFTER), Vec::new());
         let mut aggregator = aggregator();
-        for Tick { now, report, orders, .. } in &Sample::any(rng).ticks {
+        for (now, report, orders) in &Sample::any(rng).ticks {
             // Slow enough for the task queue to trust its own timing.
             let now = *now * 10;
             let own =
                 Report { claims: task_queue.poll_claims(Rank(0), true, now), ..Report::default() };
-            aggregator.combine(own, [report.clone()]);
+            aggregator.handle_report(0, report.clone());
+            aggregator.combine(own, now);
             let orders = if rng.u8(..4) == 0 { garble(orders, rng) } else { orders.clone() };
-            task_queue.handle_assignment(&aggregator.split(orders)[0].assignment, now);
+            if let Some(ToChild::Orders(own)) = &aggregator.split(ToChild::Orders(orders), now)[0] {
+                task_queue.handle_assignment(&own.assignment, now);
+            }
+            if rng.bool() {
+                task_queue.handle_silence();
+            }
             if let Some(Batch { id, mut tasks }) = running.pop() {
                 task_queue.handle_batch_end(id, &tasks.take(1000), now);
             }
@@ -157,5 +218,5 @@ fn a_task_queue_outlives_garbled_orders() {
 
 /// The leader's, with one child.
 fn aggregator() -> Aggregator {
-    Aggregator::new(Rank(0), std::slice::from_ref(&(1..3)))
+    Aggregator::new(Rank(0), std::slice::from_ref(&(1..3)), SUSPECT_AFTER)
 }

@@ -2,6 +2,7 @@ use std::ops::Range;
 
 use super::*;
 
+const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const NOW: Duration = Duration::ZERO;
 
 fn tick(task_queue: &mut TaskQueue, assignment: Assignment) -> (Claims, RangeSet) {
@@ -19,7 +20,7 @@ fn run_one(task_queue: &mut TaskQueue) -> RangeSet {
 
 #[test]
 fn only_accepted_tasks_are_held() {
-    let mut task_queue = TaskQueue::new(1);
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..2));
     assert_eq!(run_one(&mut task_queue).plus(&run_one(&mut task_queue)), (0..2).into());
     let (claims, dropped) =
@@ -28,8 +29,8 @@ fn only_accepted_tasks_are_held() {
 }
 
 #[test]
-fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back() {
-    let mut task_queue = TaskQueue::new(1);
+fn a_new_epoch_hears_of_all_that_is_finished_running_or_queued() {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..4));
     run_one(&mut task_queue);
     tick(&mut task_queue, Assignment { accepted: 0.into(), ..Assignment::default() });
@@ -38,13 +39,13 @@ fn a_new_epoch_hears_of_all_that_is_finished_or_running_and_gets_the_queue_back(
     task_queue.poll_batch(NOW);
     task_queue.handle_epoch();
     let claims = task_queue.poll_claims(Rank(0), true, NOW);
-    assert_eq!((claims.finished, claims.inherited), ((0..2).into(), 2.into()));
-    assert!(task_queue.held().is_empty() && !task_queue.has_queue());
+    assert_eq!((claims.finished, claims.inherited), ((0..2).into(), (2..4).into()));
+    assert!(task_queue.held().is_empty() && task_queue.has_queue());
 }
 
 #[test]
 fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
-    let (mut task_queue, seconds) = (TaskQueue::new(1), Duration::from_secs);
+    let (mut task_queue, seconds) = (TaskQueue::new(1, SUSPECT_AFTER), Duration::from_secs);
     tick(&mut task_queue, dealing(0..2));
     for finished in [seconds(1), seconds(5)] {
         let batch = task_queue.poll_batch(NOW).unwrap();
@@ -60,7 +61,7 @@ fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
 
 #[test]
 fn of_two_attempts_on_one_node_only_the_first_is_kept() {
-    let mut task_queue = TaskQueue::new(2);
+    let mut task_queue = TaskQueue::new(2, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(7..8));
     let slow = task_queue.poll_batch(NOW).unwrap();
     tick(&mut task_queue, dealing(7..8));
@@ -70,7 +71,7 @@ fn of_two_attempts_on_one_node_only_the_first_is_kept() {
 
 #[test]
 fn a_task_decided_elsewhere_is_cancelled_whether_running_or_queued() {
-    let mut task_queue = TaskQueue::new(1);
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..2));
     let batch = task_queue.poll_batch(NOW).unwrap();
     tick(&mut task_queue, Assignment { decided: (0..2).into(), ..Assignment::default() });
@@ -78,4 +79,40 @@ fn a_task_decided_elsewhere_is_cancelled_whether_running_or_queued() {
     assert!(
         task_queue.handle_batch_end(batch.id, &batch.tasks, NOW).is_empty() && task_queue.is_idle()
     );
+}
+
+#[test]
+fn the_reserve_is_used_only_out_of_touch_and_the_leader_hears_of_it() {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
+    let assignment = |now| Assignment { reserve: (90..100).into(), ..dealing(now) };
+    tick(&mut task_queue, assignment(0..1));
+    run_one(&mut task_queue);
+    task_queue.poll_claims(Rank(0), true, NOW);
+    assert!(task_queue.poll_batch(NOW).is_none());
+    task_queue.handle_silence();
+    assert_eq!(task_queue.poll_batch(NOW).unwrap().tasks, 90.into());
+    task_queue.handle_assignment(&assignment(90..91), NOW);
+    assert!(!task_queue.has_queue());
+    assert_eq!(task_queue.poll_claims(Rank(0), true, NOW).inherited, 90.into());
+}
+
+#[test]
+fn out_of_touch_a_throttled_node_runs_no_more_tasks_at_once_than_it_was_allowed() {
+    let mut task_queue = TaskQueue::new(8, SUSPECT_AFTER);
+    let pace = Pace { throttled: true, ..Pace::default() };
+    tick(&mut task_queue, Assignment { reserve: (90..100).into(), pace, ..dealing(0..2) });
+    task_queue.handle_silence();
+    assert_eq!(std::iter::from_fn(|| task_queue.poll_batch(NOW)).count(), 2);
+}
+
+#[test]
+fn a_task_whose_pairs_are_lost_while_it_is_being_accepted_is_reported_as_lost() {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
+    tick(&mut task_queue, dealing(0..1));
+    run_one(&mut task_queue);
+    task_queue.poll_claims(Rank(0), true, NOW);
+    task_queue.handle_lost(&0.into());
+    task_queue.handle_assignment(&Assignment { accepted: 0.into(), ..Assignment::default() }, NOW);
+    assert!(task_queue.held().is_empty());
+    assert_eq!(task_queue.poll_claims(Rank(0), true, NOW).lost, 0.into());
 }

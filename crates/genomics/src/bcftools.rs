@@ -1,94 +1,69 @@
-//! `--caller bcftools`: that tool calls each sample in each region, and nothing touches a disk.
+//! `--caller bcftools`: that tool's likelihoods and its joint genotypes. Nothing touches a disk.
 //!
-//! A carrier's genotype and qualities are bcftools' own. The second stage only lines the samples
-//! up, and gives the others `0/0` or `./.` from their depth, as it does for the built-in caller.
+//! The first stage runs `bcftools mpileup` on each sample's region, and saves its likelihoods as
+//! evidence. The second gives `bcftools call` the likelihoods of all samples at each candidate.
 
-mod calls;
-mod pipeline;
+mod joint;
+mod likelihoods;
+mod process;
+mod slice;
 
 use std::{
     io::{self, BufWriter, Write},
-    ops::Range,
     path::Path,
+    process::Stdio,
     thread,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use logstep_align::Genome;
 
-pub use self::pipeline::version;
-use self::pipeline::{CONTIG, Pipeline};
-use crate::{
-    evidence::Findings,
-    grid::{LONGEST_SPAN, Regions},
-    read::plain::Body,
-    sieve::Kept,
+pub use self::{joint::call, process::version};
+use self::{
+    process::{Bcftools, CONTIG, Reference},
+    slice::Slice,
 };
+use crate::{evidence::Findings, grid::Regions, read::plain::Body, sieve::Kept};
 
-/// Large, because bcftools takes a tenth of a second to start. The padding lets it see all the
+/// Large, because mpileup takes a tenth of a second to start. The padding lets it see all the
 /// reads of an indel whose repeat crosses the border.
 pub const REGIONS: Regions = Regions { size: 1 << 18, padding: 256 };
 
-/// Calls the region at `origin`, whose reads `sift` hands over. Returns the number of positions
+/// Weighs the region at `origin`, whose reads `sift` hands over. Returns the number of positions
 /// that have reads.
-pub fn call(
+pub fn weigh(
     genome: &Genome,
     origin: u64,
     findings: &mut Findings,
     shared_dir: &Path,
     sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
 ) -> Result<u64> {
-    let slice = Slice::around(genome, origin);
-    let (pipeline, input, output) = Pipeline::start(&slice.bases, shared_dir)?;
-    let Findings { coverage, sites, strays, .. } = findings;
+    let slice = Slice::around(genome, origin, REGIONS);
+    let reference =
+        Reference::new(&slice.bases, shared_dir).context("cannot hand bcftools the reference")?;
+    let mut command = reference.bcftools();
+    // The sieve has limited the depth, without bcftools' bunching.
+    command.args(["mpileup", "-a", "DP,ADF,ADR", "-d", "100000", "-L", "100000", "-f"]);
+    let (mut mpileup, output) =
+        Bcftools::start(command.arg(&reference.path).arg("-"), Stdio::piped())?;
+    let mut sam = BufWriter::with_capacity(64 << 10, mpileup.input()?);
 
     let (fed, parsed) = thread::scope(|scope| {
-        let parser = scope.spawn(|| calls::parse(output, &slice, sites, strays));
-        let mut sam = BufWriter::with_capacity(64 << 10, input);
+        let parser = scope.spawn(|| likelihoods::parse(output, &slice, findings));
         let feed = || {
             writeln!(sam, "@SQ\tSN:{CONTIG}\tLN:{}", slice.bases.len())?;
             sift(&mut |read| {
-                let body = Body::parse(read.body)?;
-                for span in body.matched(read.span.start) {
-                    coverage.add(span, read.envelope.is_sure(), 1);
-                }
                 let position = (slice.region.start as i32 + read.span.start + 1) as u64;
-                Ok(body.write_sam(CONTIG, position, read.envelope.mapping_quality, &mut sam)?)
+                let quality = read.envelope.mapping_quality;
+                Ok(Body::parse(read.body)?.write_sam(CONTIG, position, quality, &mut sam)?)
             })?;
             anyhow::Ok(sam.into_inner().map(drop).map_err(io::Error::from)?)
         };
-        (feed(), parser.join().unwrap_or_else(|_| Err(anyhow!("reading bcftools' calls failed"))))
+        (feed(), parser.join().unwrap_or_else(|_| Err(anyhow!("reading mpileup's output failed"))))
     });
     // A broken pipe says less than the words of the command that broke it.
     parsed?;
-    pipeline.wait()?;
+    mpileup.wait()?;
     fed?;
-    Ok(coverage.settle())
-}
-
-/// The piece of the genome that bcftools is shown as a contig, since it loads a contig whole.
-struct Slice<'a> {
-    genome: &'a Genome,
-    start: u64,
-    bases: Vec<u8>,
-    /// Where the region lies in it.
-    region: Range<usize>,
-}
-
-impl<'a> Slice<'a> {
-    fn around(genome: &'a Genome, origin: u64) -> Self {
-        let flank = LONGEST_SPAN + 2 * REGIONS.padding;
-        let end = genome.size().min(origin + REGIONS.size + flank);
-        let start = origin.saturating_sub(flank);
-        let mut bases = Vec::new();
-        genome.fetch(start..end, &mut bases);
-        let first = (origin - start) as usize;
-        Self { genome, start, bases, region: first..first + REGIONS.size as usize }
-    }
-
-    /// Where the real contig that holds `index` starts, or else the slice.
-    fn contig_start(&self, index: usize) -> usize {
-        let contig = self.genome.contig_at(self.start + index as u64);
-        contig.span.start.saturating_sub(self.start) as usize
-    }
+    Ok(findings.coverage.settle())
 }

@@ -1,5 +1,6 @@
 //! The campaign as the engine sees it.
 
+mod joint;
 mod plan;
 mod tasks;
 
@@ -14,20 +15,19 @@ use logstep_api::{
     Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, WrittenPart,
 };
 
-use self::tasks::Tasks;
+use self::{joint::Joint, tasks::Tasks};
 use crate::{
     Options,
     align::{self, Crew, Router},
     bcftools,
     evidence::Findings,
     fastq::Reader,
-    genotype::Window,
-    grid::{self, EvidenceKey, ReadKey, Regions},
+    grid::{Blocks, EvidenceKey, ReadKey, Regions},
     pileup::{self, Pileup},
     sheet,
     sieve::Sieve,
-    summary::{Summary, Tally},
-    vcf::{self, tabix::Tiles},
+    study::Study,
+    summary::Tally,
 };
 
 /// Aligns the reads of a sample sheet, and calls their variants into one VCF.
@@ -36,6 +36,7 @@ pub struct Campaign {
     sheet: PathBuf,
     options: Options,
     index: OnceLock<Index>,
+    study: OnceLock<Study>,
     crew: Crew,
 }
 
@@ -45,17 +46,18 @@ pub enum Caller {
     /// Genotypes all samples jointly, and needs nothing installed
     #[default]
     Builtin,
-    /// Runs `bcftools mpileup | bcftools call` on each sample; every node needs it on its PATH
+    /// Runs `bcftools mpileup` on each sample and `bcftools call` on all; every node needs it on its PATH
     Bcftools,
 }
 
 impl Campaign {
-    /// The output's VCF. Its index has `.tbi` added.
+    /// The output's VCF. Its index has `.tbi` added, or `.csi` if a contig is over 512 Mb.
     pub const VCF: &str = "cohort.vcf.gz";
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
-        Self { reference, sheet, options, index: OnceLock::new(), crew: Crew::default() }
+        let (index, study, crew) = Default::default();
+        Self { reference, sheet, options, index, study, crew }
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -67,6 +69,20 @@ impl Campaign {
         let index = Index::open(&cx.shared_dir().join(name))?;
         Ok(self.index.get_or_init(|| index))
     }
+
+    /// The plan's study, decoded on first use.
+    fn study(&self, cx: &Context) -> Result<&Study> {
+        if let Some(study) = self.study.get() {
+            return Ok(study);
+        }
+        let study = Tasks(cx.plan_data()).study()?;
+        Ok(self.study.get_or_init(|| study))
+    }
+
+    fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
+        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        Ok(Joint { genome, study, caller: self.options.caller })
+    }
 }
 
 impl Job for Campaign {
@@ -75,7 +91,7 @@ impl Job for Campaign {
     }
 
     fn plan(&self) -> Result<Plan> {
-        plan::make(&self.reference, &self.sheet, self.options.caller)
+        plan::make(&self.reference, &self.sheet, &self.options)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -95,7 +111,8 @@ impl Job for Campaign {
         let mut sieve = Sieve::new(regions, self.options.keep_duplicates);
         let mut findings = Findings::new(regions.size);
         let mut pileup = Pileup::default();
-        let mut owner = None;
+        let blocks = Blocks::new(self.study(cx)?.samples.len());
+        let (mut owner, mut bytes) = (None, Vec::new());
         while let Some(mut values) = pairs.next_key()? {
             let key = ReadKey::decode(values.key())?;
             owner = Some(key.sample());
@@ -110,12 +127,15 @@ impl Job for Campaign {
                     pileup.weigh(genome, origin, &mut findings)
                 }
                 Caller::Bcftools => {
-                    bcftools::call(genome, origin, &mut findings, cx.shared_dir(), |keep| {
+                    bcftools::weigh(genome, origin, &mut findings, cx.shared_dir(), |keep| {
                         sieve.sift(region, &mut values, keep)
                     })?
                 }
             };
-            findings.emit(sample, origin, &sieve.arrivals, out)?;
+            findings.emit(sample, origin, &sieve.arrivals, |window, evidence| {
+                evidence.encode(&mut bytes);
+                out.emit_ordered(&blocks.key(window).encode(), window.into(), &bytes)
+            })?;
         }
         // A range holds one sample's keys. However ranges are cut, the tallies add up the same.
         owner.map_or(Ok(()), |sample| {
@@ -124,56 +144,20 @@ impl Job for Campaign {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let samples = Tasks(cx.plan_data()).samples()?.len();
-        let mut evidence = Window::new(self.options.caller, samples, cx.scratch_bytes());
-        let mut records = vcf::Writer::new(self.index(cx)?.genome(), &mut *out);
-        let mut summary = Summary::default();
-        while let Some(mut values) = pairs.next_key()? {
-            match EvidenceKey::decode(values.key())? {
-                EvidenceKey::Tally { sample } => {
-                    summary.add_tally(sample, Tally::sum(&mut values)?)
-                }
-                EvidenceKey::Window(window) => {
-                    summary.add_window(window, evidence.load(&mut values)?);
-                    evidence.genotype(|variant| {
-                        summary.add_variant(&variant);
-                        records.write(grid::window_start(window), &variant)
-                    })?;
-                }
-            }
-        }
-        out.note = postcard::to_stdvec(&(records.finish()?, summary))?;
-        Ok(())
+        self.joint(cx)?.reduce(pairs, out, cx)
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {
-        vcf::header(
-            self.index(cx)?.genome(),
-            &Tasks(cx.plan_data()).samples()?,
-            self.options.caller,
-        )
+        self.joint(cx)?.header()
     }
 
     fn finish(&self, parts: &[WrittenPart], cx: &Context) -> Result<Finish> {
-        let (mut tiles, mut summary) = (Tiles::default(), Summary::default());
-        for part in parts {
-            let (its_tiles, its_summary) = postcard::from_bytes(&part.note)?;
-            tiles.append(its_tiles, part.offset);
-            summary.merge(its_summary);
-        }
-        let (genome, samples) = (self.index(cx)?.genome(), Tasks(cx.plan_data()).samples()?);
-        Ok(Finish {
-            trailer: vcf::END_OF_FILE.to_vec(),
-            files: vec![(format!("{}.tbi", Self::VCF), tiles.index(genome)?)],
-            tables: summary.tables(&samples, genome),
-            warnings: summary.warnings(&samples),
-        })
+        self.joint(cx)?.finish(parts)
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let tasks = Tasks(cx.plan_data());
-        let lane = tasks.lane(task).ok()?;
-        Some(format!("a lane of {}", tasks.samples().ok()?.get(lane.sample as usize)?))
+        let lane = Tasks(cx.plan_data()).lane(task).ok()?;
+        Some(format!("a lane of {}", self.study(cx).ok()?.samples.get(lane.sample as usize)?.name))
     }
 }
 
@@ -196,4 +180,4 @@ impl fmt::Display for Caller {
 }
 
 /// Raise it with any change to the reads or evidence that are saved, so that old work is refused.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;

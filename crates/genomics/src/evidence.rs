@@ -6,9 +6,16 @@
 mod bits;
 mod codec;
 mod findings;
-mod support;
+mod observation;
+mod site;
+pub mod weight;
 
-pub use self::{findings::Findings, support::Support};
+pub use self::{
+    findings::Findings,
+    observation::{Locus, Observation},
+    site::{Site, Support, genotype_index, genotypes},
+    weight::Weight,
+};
 use crate::allele::{Allele, Kind};
 
 /// One sample's evidence for one window. Offsets count from the window's start, and ascend.
@@ -21,25 +28,6 @@ pub struct Evidence {
     pub strays: Vec<Stray>,
     /// Of the reads that are surely placed, and of the others.
     pub depth: [Vec<Step>; 2],
-}
-
-/// A place where the reads were weighed one by one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Site {
-    pub offset: u32,
-    pub kind: Kind,
-    pub alleles: Vec<(Allele, Support)>,
-    /// What bcftools made of it, if that is not `0/0`.
-    pub verdict: Option<Verdict>,
-}
-
-/// A genotype that has been settled for one sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Verdict {
-    /// Indexes into [`Site::alleles`].
-    pub alleles: [u32; 2],
-    pub genotype_quality: u32,
-    pub site_quality: u32,
 }
 
 /// A mismatch in one read, which looks like an error unless another sample has the allele.
@@ -66,6 +54,16 @@ pub struct Depth {
 }
 
 impl Evidence {
+    /// The alleles that this sample may carry, each with the decibels that speak for it.
+    pub fn suggestions(&self) -> impl Iterator<Item = (&Site, &Allele, u32)> {
+        self.sites.iter().flat_map(|site| {
+            site.alleles.iter().enumerate().skip(1).filter_map(move |(index, (allele, _))| {
+                let decibels = site.evidence_for(index);
+                (decibels > 0).then_some((site, allele, decibels as u32))
+            })
+        })
+    }
+
     /// The site at `offset`, if the reads were weighed there.
     pub fn site(&self, offset: u32, kind: Kind) -> Option<&Site> {
         let found =

@@ -1,145 +1,156 @@
 //! The second stage: genotypes all samples of a window together.
 //!
-//! The evidence stays encoded. One quick pass finds the candidate sites, and further passes fill in
-//! every sample's reads for as many of them as fit in memory.
+//! The evidence stays encoded. One pass finds the candidate loci, and further passes gather every
+//! sample's reads for as many of them as fit in memory.
 
 mod candidate;
 mod model;
+mod spool;
+mod variant;
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap, mem, path::Path};
 
 use anyhow::{Result, ensure};
+use logstep_align::Genome;
 use logstep_api::Values;
 
-use self::candidate::Candidate;
+use self::spool::Spool;
+pub use self::{
+    candidate::{Call, Candidate, Genotypes},
+    model::call_builtin,
+    variant::Variant,
+};
 use crate::{
-    Caller,
     allele::{Allele, Kind},
-    evidence::{Evidence, Support},
+    evidence::{Evidence, Locus, Observation},
+    grid,
+    study::Study,
 };
 
-/// One window's evidence.
-pub struct Window {
-    caller: Caller,
-    samples: usize,
-    scratch_bytes: usize,
-    encoded: Vec<u8>,
-    ends: Vec<usize>,
+/// Settles the genotypes of some candidates, each apart from the others.
+pub type Model = fn(&[Candidate], &Study) -> Result<Vec<Option<Genotypes>>>;
+
+/// Takes what a [`Genotyper`] reads and finds, in the genome's order.
+pub trait Sink {
+    fn evidence(&mut self, window: u32, evidence: &Evidence);
+
+    fn variant(&mut self, variant: &Variant) -> Result<()>;
+}
+
+/// Turns one block of windows after another into variants.
+pub struct Genotyper<'a> {
+    genome: &'a Genome,
+    study: &'a Study,
+    model: Model,
+    /// The current window's evidence, of every sample that has any.
+    spool: Spool<'a>,
     evidence: Evidence,
-    /// For each allele that a sample may carry, how strongly, summed over the samples.
-    hints: BTreeMap<(u32, Kind), BTreeMap<Allele, u32>>,
+    /// By offset, each allele that a sample may carry, and the decibels for it over all samples.
+    suggestions: BTreeMap<(u32, Kind), BTreeMap<Allele, u32>>,
+    /// Those that wait for the model.
+    batch: Vec<Candidate>,
+    batch_size: usize,
 }
 
-/// A site that some sample carries.
-pub struct Variant {
-    pub offset: u32,
-    /// The reference's allele is number 0, and these follow.
-    pub alternates: Vec<Allele>,
-    pub quality: f64,
-    pub calls: Vec<Call>,
-    /// For each sample in turn, its reads of each allele.
-    pub allele_depths: Vec<u32>,
-}
-
-/// One sample at one site.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Call {
-    /// Ascending, or nothing if it has no reads.
-    pub alleles: Option<[usize; 2]>,
-    pub depth: u32,
-    pub quality: u32,
-}
-
-impl Window {
-    pub fn new(caller: Caller, samples: usize, scratch_bytes: usize) -> Self {
-        let (encoded, ends, evidence, hints) = Default::default();
-        Self { caller, samples, scratch_bytes, encoded, ends, evidence, hints }
+impl<'a> Genotyper<'a> {
+    /// It holds about `memory_bytes`, or one candidate if that is more, and spills to `spill_dir`.
+    pub fn new(
+        genome: &'a Genome,
+        study: &'a Study,
+        model: Model,
+        memory_bytes: usize,
+        spill_dir: &'a Path,
+    ) -> Self {
+        let spool = Spool::new(memory_bytes / 4, spill_dir);
+        let batch_size = (memory_bytes / 2 / Candidate::bytes(study.samples.len())).clamp(1, 4096);
+        let (evidence, suggestions, batch) = Default::default();
+        Self { genome, study, model, spool, evidence, suggestions, batch, batch_size }
     }
 
-    /// Takes in the next window, and returns the number of reads that start in it.
-    pub fn load(&mut self, values: &mut Values) -> Result<u64> {
-        self.encoded.clear();
-        self.ends.clear();
-        let mut arrivals = 0;
-        while let Some(value) = values.next_value()? {
-            self.encoded.extend_from_slice(value);
-            self.ends.push(self.encoded.len());
-            self.evidence.decode_sites(value)?;
-            ensure!(
-                (self.evidence.sample as usize) < self.samples,
-                "evidence of an unknown sample"
-            );
-            arrivals += u64::from(self.evidence.arrivals);
-            self.gather_hints();
+    /// Genotypes the windows of one block.
+    pub fn genotype(&mut self, values: &mut Values, sink: &mut impl Sink) -> Result<()> {
+        let mut current = None;
+        while let Some(pair) = values.next_pair()? {
+            let window = u32::try_from(pair.order)?;
+            if let Some(last) = current.replace(window).filter(|&last| last != window) {
+                self.finish_window(last, sink)?;
+            }
+            self.load(pair.value)?;
+            sink.evidence(window, &self.evidence);
         }
-        Ok(arrivals)
+        current.map_or(Ok(()), |last| self.finish_window(last, sink))?;
+        self.call_batch(sink)
     }
 
-    /// Hands `emit` the variants of the window that was loaded, in order.
-    pub fn genotype(&mut self, mut emit: impl FnMut(Variant) -> Result<()>) -> Result<()> {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some(((offset, kind), hints)) = self.hints.pop_first() {
-            let alternates = self.shortlist(hints);
-            if !alternates.is_empty() {
-                let candidate = Candidate::new(offset, kind, alternates, self.samples);
-                batch_bytes += candidate.bytes();
-                batch.push(candidate);
-            }
-            if !batch.is_empty() && (self.hints.is_empty() || batch_bytes > self.scratch_bytes / 2)
-            {
-                self.fill(&mut batch)?;
-                let caller = self.caller;
-                batch.drain(..).filter_map(|site| site.call(caller)).try_for_each(&mut emit)?;
-                batch_bytes = 0;
+    fn load(&mut self, bytes: &[u8]) -> Result<()> {
+        self.evidence.decode(bytes)?;
+        let known = (self.evidence.sample as usize) < self.study.samples.len();
+        ensure!(known, "evidence of an unknown sample");
+        for (site, allele, decibels) in self.evidence.suggestions() {
+            let alleles = self.suggestions.entry((site.offset, site.kind)).or_default();
+            let sum = alleles.entry(allele.clone()).or_default();
+            *sum = sum.saturating_add(decibels);
+        }
+        self.spool.push(bytes)
+    }
+
+    fn finish_window(&mut self, window: u32, sink: &mut impl Sink) -> Result<()> {
+        let origin = grid::window_start(window);
+        let mut first_new = self.batch.len();
+        for ((offset, kind), alleles) in mem::take(&mut self.suggestions) {
+            let Some(locus) = self.shortlist(origin + u64::from(offset), kind, alleles) else {
+                continue;
+            };
+            let observations = vec![Observation::empty(); self.study.samples.len()];
+            self.batch.push(Candidate { locus, observations });
+            if self.batch.len() == self.batch_size {
+                self.observe(origin, mem::take(&mut first_new))?;
+                self.call_batch(sink)?;
             }
         }
+        self.observe(origin, first_new)?;
+        self.spool.clear();
         Ok(())
     }
 
-    fn gather_hints(&mut self) {
-        for site in &self.evidence.sites {
-            for (index, (allele, support)) in site.alleles.iter().enumerate() {
-                let strength = match self.caller {
-                    Caller::Builtin => {
-                        let rivals = site.alleles.iter().filter(|(other, _)| other != allele);
-                        let rival = rivals.map(|&(_, rival)| rival).max_by_key(|r| r.two_copies);
-                        support.advantage_over(rival.unwrap_or(Support::default())).max(0) as u32
-                    }
-                    Caller::Bcftools => {
-                        let called = site.verdict.filter(|v| v.alleles.contains(&(index as u32)));
-                        called.map_or(0, |_| WORTH_A_LOOK)
-                    }
-                };
-                if strength > 0 && *allele != Allele::Reference {
-                    let hints = self.hints.entry((site.offset, site.kind)).or_default();
-                    let sum = hints.entry(allele.clone()).or_default();
-                    *sum = sum.saturating_add(strength);
-                }
+    /// The locus with every allele that is worth genotyping, strongest first, if any is.
+    fn shortlist(&self, position: u64, kind: Kind, all: BTreeMap<Allele, u32>) -> Option<Locus> {
+        let mut strong: Vec<_> = all.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
+        if strong.is_empty() || self.study.targeted(position..position + 1) == 0 {
+            return None;
+        }
+        strong.sort_by_key(|&(_, sum)| Reverse(sum));
+        let alternates = strong.into_iter().map(|(allele, _)| allele);
+        let alleles = [Allele::Reference].into_iter().chain(alternates).collect();
+        let end = self.genome.contig_at(position).span.end.min(position + Locus::CONTEXT);
+        let mut reference = Vec::new();
+        self.genome.fetch(position..end, &mut reference);
+        Some(Locus { position, kind, alleles, reference })
+    }
+
+    /// Asks each sample about the batch from `first` on, which lies in the window at `origin`.
+    fn observe(&mut self, origin: u64, first: usize) -> Result<()> {
+        let (candidates, evidence) = (&mut self.batch[first..], &mut self.evidence);
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        self.spool.for_each(|bytes| {
+            evidence.decode(bytes)?;
+            for Candidate { locus, observations } in &mut *candidates {
+                let offset = (locus.position - origin) as u32;
+                observations[evidence.sample as usize] = evidence.observe(offset, locus);
             }
-        }
+            Ok(())
+        })
     }
 
-    /// The alleles worth genotyping, strongest first.
-    fn shortlist(&self, hints: BTreeMap<Allele, u32>) -> Vec<Allele> {
-        let mut strong: Vec<_> =
-            hints.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
-        strong.sort_by_key(|&(_, sum)| std::cmp::Reverse(sum));
-        if self.caller == Caller::Builtin {
-            strong.truncate(model::MOST_ALLELES - 1);
-        }
-        strong.into_iter().map(|(allele, _)| allele).collect()
-    }
-
-    fn fill(&mut self, batch: &mut [Candidate]) -> Result<()> {
-        let mut start = 0;
-        for &end in &self.ends {
-            self.evidence.decode(&self.encoded[start..end])?;
-            batch.iter_mut().for_each(|candidate| candidate.add(&self.evidence));
-            start = end;
-        }
-        Ok(())
+    fn call_batch(&mut self, sink: &mut impl Sink) -> Result<()> {
+        let settled = (self.model)(&self.batch, self.study)?;
+        let variants = self.batch.drain(..).zip(settled);
+        let mut variants = variants.filter_map(|(site, genotypes)| Variant::new(site, genotypes?));
+        variants.try_for_each(|variant| sink.variant(&variant))
     }
 }
 
 /// Less than this many decibels, over all samples, cannot outweigh the prior against a variant.
-const WORTH_A_LOOK: u32 = 30;
+const WORTH_A_LOOK: u32 = 20;

@@ -2,7 +2,7 @@
 //!
 //! Both run through the contigs laid end to end, so nothing costs more for having many contigs.
 //! Reads are shuffled by sample and region. Evidence is shuffled by window, which is smaller:
-//! a reducer holds one window of every sample at once.
+//! a reducer holds one window of every sample at once. A block of windows shares a key.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -30,11 +30,23 @@ pub enum ReadKey {
     Tally { sample: u32 },
 }
 
-/// A key of the second shuffle. Windows sort in the genome's order.
+/// Groups windows into blocks, which are the keys of the second shuffle.
+///
+/// A block's records are compressed on their own, so the VCF has the same bytes wherever the keys
+/// are cut into parts. The fewer the samples, the more windows it takes to compress well.
+#[derive(Clone, Copy, Debug)]
+pub struct Blocks {
+    windows: u32,
+}
+
+/// A key of the second shuffle. Blocks sort in the genome's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKey {
-    Window(u32),
-    Tally { sample: u32 },
+    /// Named by its first window. A pair's order is the number of its own window.
+    Block(u32),
+    Tally {
+        sample: u32,
+    },
 }
 
 impl Regions {
@@ -58,6 +70,17 @@ impl Regions {
     /// The start of the read with this [`order`](Self::order).
     pub fn start(self, region: u32, order: u64) -> u64 {
         ((order >> 4) + self.span(region).start).saturating_sub(LONGEST_SPAN + self.padding)
+    }
+}
+
+impl Blocks {
+    pub fn new(samples: usize) -> Self {
+        Self { windows: (256 / samples.next_power_of_two()).clamp(1, 64) as u32 }
+    }
+
+    /// The key of the block that holds `window`.
+    pub fn key(self, window: u32) -> EvidenceKey {
+        EvidenceKey::Block(window - window % self.windows)
     }
 }
 
@@ -85,14 +108,14 @@ impl ReadKey {
 impl EvidenceKey {
     pub fn encode(self) -> Vec<u8> {
         match self {
-            Self::Window(window) => window.to_be_bytes().to_vec(),
+            Self::Block(window) => window.to_be_bytes().to_vec(),
             Self::Tally { sample } => join(TALLY, sample).to_vec(),
         }
     }
 
     pub fn decode(key: &[u8]) -> Result<Self> {
         Ok(match key.try_into() {
-            Ok(window) => Self::Window(u32::from_be_bytes(window)),
+            Ok(window) => Self::Block(u32::from_be_bytes(window)),
             Err(_) => Self::Tally { sample: split(key)?.1 },
         })
     }

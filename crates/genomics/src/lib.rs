@@ -12,6 +12,7 @@
 
 mod align;
 mod allele;
+mod annotation;
 mod bcftools;
 mod campaign;
 mod coverage;
@@ -25,6 +26,7 @@ mod pileup;
 mod read;
 pub mod sheet;
 mod sieve;
+mod study;
 mod summary;
 mod vcf;
 

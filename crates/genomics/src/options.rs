@@ -1,5 +1,7 @@
 //! What the user decides about a campaign, apart from its files.
 
+use std::path::PathBuf;
+
 use logstep_api::Setting;
 
 use crate::Caller;
@@ -14,6 +16,15 @@ pub struct Options {
     /// Count pairs with the same two ends as different molecules. Amplicon panels need this
     #[arg(long)]
     pub keep_duplicates: bool,
+
+    /// Call only the variants whose position is in these intervals, with no padding
+    #[arg(long, value_name = "BED")]
+    pub targets: Option<PathBuf>,
+
+    /// The stretches of X that are diploid in XY samples. Those of GRCh37, GRCh38 and T2T-CHM13
+    /// are built in
+    #[arg(long, value_name = "BED")]
+    pub par: Option<PathBuf>,
 }
 
 impl Options {

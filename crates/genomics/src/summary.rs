@@ -101,8 +101,7 @@ impl Summary {
     }
 
     pub fn add_variant(&mut self, variant: &Variant) {
-        let carried = variant.calls.iter().map(|call| call.alleles.is_some_and(|a| a != [0, 0]));
-        self.count_variants(carried.map(u64::from));
+        self.count_variants(variant.calls.iter().map(|call| call.is_carrier().into()));
     }
 
     pub fn merge(&mut self, other: Self) {

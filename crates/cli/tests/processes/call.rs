@@ -44,7 +44,10 @@ fn so_it_does_with_bcftools_as_the_caller() {
         let (job, _data) = campaign(COHORT);
         let job = job.args(["--caller", "bcftools"]);
         job.run("--serial").assert_success();
-        job.sh("gzip -dc out/cohort.vcf.gz >expected && grep -q 'caller bcftools' expected");
+        job.sh(&format!(
+            "(cd out && {}) >expected && grep -q 'caller bcftools' expected",
+            job.answer
+        ));
         job.reset();
         assert_one_answer(&job);
     }

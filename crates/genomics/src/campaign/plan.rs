@@ -3,16 +3,19 @@
 use std::path::Path;
 
 use anyhow::Result;
+use logstep_align::Genome;
 use logstep_api::{Input, Layout, Plan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, tasks::Tasks};
-use crate::{bcftools, index, sheet::Sheet};
+use crate::{Options, bcftools, index, sheet::Sheet, study::Study};
 
-pub fn make(reference: &Path, sheet: &Path, caller: Caller) -> Result<Plan> {
+pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let manifest = index::check(reference)?;
     let sheet = Sheet::read(sheet)?;
     hint_at_splitting(&sheet);
+    let (study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
+    warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
 
     let tasks = sheet.lanes.len() as u64;
     let lanes = || (0..tasks).zip(&sheet.lanes);
@@ -28,7 +31,7 @@ pub fn make(reference: &Path, sheet: &Path, caller: Caller) -> Result<Plan> {
     let mut inputs =
         vec![of_all("the reference", genome), of_all("the sheet's list of samples", roster)];
     inputs.push(of_all("the list of ALT contigs", index::check_alt_contigs(reference)?));
-    if caller == Caller::Bcftools {
+    if options.caller == Caller::Bcftools {
         inputs.push(of_all("bcftools", bcftools::version()?));
     }
     // One for each file, even of a pattern, so that mending a file undoes no other's work.
@@ -43,8 +46,9 @@ pub fn make(reference: &Path, sheet: &Path, caller: Caller) -> Result<Plan> {
         stages: 2,
         inputs,
         shared: index::shared_files(reference),
+        settings: study.settings()?,
         layout: Layout::Joined(Campaign::VCF.into()),
-        data: Tasks::encode(&sheet)?,
+        data: Tasks::encode(&study, &sheet.lanes)?,
         ..Plan::new(tasks)
     })
 }

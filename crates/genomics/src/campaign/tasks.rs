@@ -1,6 +1,6 @@
 //! The table of tasks, laid out so that a node can look one up without reading the rest.
 //!
-//! It is the offset of each entry, then the entries: the samples' names, and each page of lanes.
+//! It is the offset of each entry, then the entries: the study, and each page of lanes.
 //! Every host holds it, and neighbouring lanes have much in common, so the pages are compressed.
 
 use anyhow::{Context, Result};
@@ -8,7 +8,7 @@ use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use logstep_api::TaskId;
 use serde::Deserialize;
 
-use crate::sheet::{Lane, Sheet};
+use crate::{sheet::Lane, study::Study};
 
 const LANES_A_PAGE: usize = 64;
 
@@ -18,11 +18,11 @@ const DAMAGED: &str = "the plan is damaged";
 pub struct Tasks<'a>(pub &'a [u8]);
 
 impl<'a> Tasks<'a> {
-    pub fn encode(sheet: &Sheet) -> Result<Vec<u8>> {
-        let pages = sheet.lanes.chunks(LANES_A_PAGE);
+    pub fn encode(study: &Study, lanes: &[Lane]) -> Result<Vec<u8>> {
+        let pages = lanes.chunks(LANES_A_PAGE);
         let offsets = vec![0; (pages.len() + 1) * 8];
         let mut starts = vec![offsets.len()];
-        let mut table = postcard::to_extend(&sheet.samples, offsets)?;
+        let mut table = postcard::to_extend(study, offsets)?;
         let mut compressor = Compressor::new(CompressionLvl::default());
         for lanes in pages {
             let page = postcard::to_stdvec(lanes)?;
@@ -37,7 +37,7 @@ impl<'a> Tasks<'a> {
         Ok(table)
     }
 
-    pub fn samples(self) -> Result<Vec<&'a str>> {
+    pub fn study(self) -> Result<Study> {
         self.entry(0)
     }
 
@@ -74,12 +74,10 @@ mod tests {
             };
             Lane { sample: task as u32 / 400, files: [1, 2].map(file).into() }
         };
-        let samples = vec!["a".to_owned(), "b".to_owned()];
-        let lanes = (0..count).map(lane).collect();
-        let sheet = Sheet { lanes, patients: vec![], sexes: vec![], samples };
-        let table = Tasks::encode(&sheet).unwrap();
-        assert_eq!(Tasks(&table).samples().unwrap(), ["a", "b"]);
-        for (task, lane) in (0..).zip(&sheet.lanes) {
+        let lanes: Vec<_> = (0..count).map(lane).collect();
+        let table = Tasks::encode(&Study::default(), &lanes).unwrap();
+        assert!(Tasks(&table).study().is_ok());
+        for (task, lane) in (0..).zip(&lanes) {
             let found = Tasks(&table).lane(TaskId(task)).unwrap();
             assert_eq!((found.sample, &found.files), (lane.sample, &lane.files));
         }

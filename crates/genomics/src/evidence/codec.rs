@@ -3,8 +3,9 @@
 use anyhow::Result;
 
 use super::{
-    Evidence, Site, Step, Stray, Support, Verdict,
+    Evidence, Site, Step, Stray, Support,
     bits::{Reader, Writer},
+    genotypes,
 };
 use crate::{
     allele::{self, Allele, BASES, Kind},
@@ -47,7 +48,10 @@ impl Evidence {
 
     /// Becomes the evidence in `bytes`.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<()> {
-        let mut bits = self.decode_head(bytes)?;
+        let mut bits = Reader::new(bytes);
+        self.sample = bits.number(8)?;
+        self.arrivals = bits.number(6)?;
+        read_list(&mut bits, &mut self.sites, read_site)?;
         read_list(&mut bits, &mut self.strays, |bits, offset| {
             let both = bits.fixed(6)? as u8;
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
@@ -62,19 +66,6 @@ impl Evidence {
                 Ok(Step { offset: offset as u16, depth })
             })
         })
-    }
-
-    /// As [`decode`](Self::decode), but stops after the sites, which are a small part.
-    pub fn decode_sites(&mut self, bytes: &[u8]) -> Result<()> {
-        self.decode_head(bytes).map(drop)
-    }
-
-    fn decode_head<'b>(&mut self, bytes: &'b [u8]) -> Result<Reader<'b>> {
-        let mut bits = Reader::new(bytes);
-        self.sample = bits.number(8)?;
-        self.arrivals = bits.number(6)?;
-        read_list(&mut bits, &mut self.sites, read_site)?;
-        Ok(bits)
     }
 }
 
@@ -115,40 +106,42 @@ fn read_list<T>(
 
 fn write_site(out: &mut Writer, site: &Site) {
     out.fixed(u32::from(site.kind == Kind::Indel), 1);
-    out.number(site.alleles.len() as u32, 2);
-    for (allele, support) in &site.alleles {
-        write_allele(out, allele);
-        let [two, one] = [support.two_copies, support.one_copy]
-            .map(|sum| (sum + Support::DECIBEL / 2) / Support::DECIBEL);
-        out.number(support.reads, 3);
-        out.number(one, 8);
-        out.number(two - one, 5);
+    out.number(site.alleles.len() as u32 - 1, 1);
+    site.alleles[1..].iter().for_each(|(allele, _)| write_allele(out, allele));
+    for (_, support) in &site.alleles {
+        out.number(support.forward, 3);
+        out.number(support.reverse, 3);
+        out.number(support.reads - support.known(), 0);
+        // Nearly all reads have the best mapping quality.
+        out.number((support.known() * BEST_MAPQ_SQUARED).saturating_sub(support.mapq_squares), 0);
     }
-    out.fixed(site.verdict.is_some().into(), 1);
-    if let Some(verdict) = site.verdict {
-        verdict.alleles.iter().for_each(|&allele| out.number(allele, 1));
-        out.number(verdict.genotype_quality, 7);
-        out.number(verdict.site_quality, 8);
-    }
+    out.number(site.depth.saturating_sub(site.reads()), 0);
+    site.likelihoods.iter().for_each(|&likelihood| out.number(likelihood.into(), 8));
 }
 
 fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
     let kind = if bits.fixed(1)? == 0 { Kind::Snp } else { Kind::Indel };
-    let mut site = Site { offset, kind, alleles: Vec::new(), verdict: None };
-    for _ in 0..bits.number(2)? {
-        let allele = read_allele(bits)?;
-        let (reads, one, more) = (bits.number(3)?, bits.number(8)?, bits.number(5)?);
-        let [two_copies, one_copy] =
-            [one.saturating_add(more), one].map(|sum| sum.saturating_mul(Support::DECIBEL));
-        site.alleles.push((allele, Support { reads, two_copies, one_copy }));
+    let mut alleles = vec![(Allele::Reference, Support::default())];
+    for _ in 0..bits.number(1)? {
+        alleles.push((read_allele(bits)?, Support::default()));
     }
-    if bits.fixed(1)? == 1 {
-        let alleles = [bits.number(1)?, bits.number(1)?];
-        let (genotype_quality, site_quality) = (bits.number(7)?, bits.number(8)?);
-        site.verdict = Some(Verdict { alleles, genotype_quality, site_quality });
+    // No count is this large unless the bytes are damaged, and then it must not overflow.
+    let count = |bits: &mut Reader, order| bits.number(order).map(|count| count.min(0xffff));
+    for (_, support) in &mut alleles {
+        (support.forward, support.reverse) = (count(bits, 3)?, count(bits, 3)?);
+        support.reads = support.known() + count(bits, 0)?;
+        support.mapq_squares =
+            (support.known() * BEST_MAPQ_SQUARED).saturating_sub(bits.number(0)?);
+    }
+    let mut site = Site { offset, kind, alleles, depth: 0, likelihoods: Vec::new() };
+    site.depth = site.reads().saturating_add(count(bits, 0)?);
+    for _ in genotypes(site.alleles.len() + 1) {
+        site.likelihoods.push(count(bits, 8)? as u16);
     }
     Ok(site)
 }
+
+const BEST_MAPQ_SQUARED: u32 = 60 * 60;
 
 fn write_allele(out: &mut Writer, allele: &Allele) {
     match allele {

@@ -1,13 +1,9 @@
 //! What a caller found in one sample's region, and its cutting into windows.
 
 use anyhow::Result;
-use logstep_api::Emit;
 
 use super::{Evidence, Site, Stray};
-use crate::{
-    coverage::Coverage,
-    grid::{EvidenceKey, WINDOW},
-};
+use crate::{coverage::Coverage, grid::WINDOW};
 
 /// Offsets count from the region's start, and lie where there is coverage.
 pub struct Findings {
@@ -18,22 +14,21 @@ pub struct Findings {
     /// By offset.
     pub strays: Vec<Stray>,
     evidence: Evidence,
-    bytes: Vec<u8>,
 }
 
 impl Findings {
     pub fn new(region_size: u64) -> Self {
-        let (sites, strays, evidence, bytes) = Default::default();
-        Self { coverage: Coverage::new(region_size), sites, strays, evidence, bytes }
+        let (sites, strays, evidence) = Default::default();
+        Self { coverage: Coverage::new(region_size), sites, strays, evidence }
     }
 
-    /// Emits each window that has reads, and makes ready for the next region.
+    /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.
     pub fn emit(
         &mut self,
         sample: u32,
         origin: u64,
         arrivals: &[u32],
-        out: &mut dyn Emit,
+        mut emit: impl FnMut(u32, &Evidence) -> Result<()>,
     ) -> Result<()> {
         self.sites.sort_by_key(|site| (site.offset, site.kind));
         self.sites.dedup_by_key(|site| (site.offset, site.kind));
@@ -53,9 +48,7 @@ impl Findings {
             }
             self.coverage.steps(window, &mut evidence.depth);
             if evidence.depth.iter().any(|steps| !steps.is_empty()) {
-                evidence.encode(&mut self.bytes);
-                let key = EvidenceKey::Window((origin / WINDOW as u64) as u32 + window as u32);
-                out.emit(&key.encode(), &self.bytes)?;
+                emit((origin / WINDOW as u64) as u32 + window as u32, evidence)?;
             }
         }
         self.coverage.clear();

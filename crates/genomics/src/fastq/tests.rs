@@ -5,7 +5,7 @@ use logstep_api::NodeContext;
 use tempfile::TempDir;
 
 use super::*;
-use crate::vcf::{END_OF_FILE, bgzf};
+use crate::vcf::END_OF_FILE;
 
 /// Reads files named `file0` and `file1`, and gives each read as a line.
 fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
@@ -62,9 +62,9 @@ fn gzip(text: &[u8]) -> Vec<u8> {
 }
 
 fn bgzip(text: &[u8]) -> Vec<u8> {
-    let mut writer = bgzf::Writer::new(Vec::new());
+    let mut writer = noodles_bgzf::io::Writer::new(Vec::new());
     writer.write_all(text).unwrap();
-    [writer.finish().unwrap(), END_OF_FILE.to_vec()].concat()
+    writer.finish().unwrap()
 }
 
 #[test]

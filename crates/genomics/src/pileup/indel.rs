@@ -11,7 +11,7 @@ use logstep_align::Genome;
 use super::{Gap, Pileup, REGION, Read};
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Findings, Site, Support},
+    evidence::{Findings, Site, Support, Weight},
 };
 
 pub fn weigh(pileup: &mut Pileup, genome: &Genome, origin: u64, findings: &mut Findings) {
@@ -31,9 +31,10 @@ pub fn weigh(pileup: &mut Pileup, genome: &Genome, origin: u64, findings: &mut F
         // One beyond the border is the next region's to report.
         if REGION.contains(&locus.anchor) {
             let alleles = gaps.iter().map(|gap| gap.allele.clone()).zip(alternates);
-            let alleles = alleles.chain([(Allele::Reference, reference)]).collect();
-            let offset = locus.anchor as u32;
-            findings.sites.push(Site { offset, kind: Kind::Indel, alleles, verdict: None });
+            let alleles = [(Allele::Reference, reference)].into_iter().chain(alleles);
+            let counted = |reads| Support { reads, ..Support::default() };
+            let alleles = alleles.map(|(allele, weight)| (allele, counted(weight.reads), weight));
+            findings.sites.push(Site::from_weights(locus.anchor as u32, Kind::Indel, alleles));
         }
     }
     for (index, sure) in artefacts {
@@ -79,18 +80,18 @@ impl<'a> Locus<'a> {
         Self { gaps, anchor, end: anchor + 1 + reach as i32, quality }
     }
 
-    fn weigh(&self, pileup: &Pileup) -> (Support, Vec<Support>) {
-        let (mut reference, mut elsewhere) = (Support::default(), Support::default());
-        let mut alternates = vec![Support::default(); self.gaps.len()];
+    fn weigh(&self, pileup: &Pileup) -> (Weight, Vec<Weight>) {
+        let (mut reference, mut elsewhere) = (Weight::default(), Weight::default());
+        let mut alternates = vec![Weight::default(); self.gaps.len()];
         let near = self.anchor - TAIL..self.end + TAIL;
         for read in pileup.over(self.anchor..self.anchor + 1) {
             let quality = self.quality.min(read.mapping_quality);
             if let Some(index) = self.gap_of(pileup, read) {
-                alternates[index] += Support::of(1, quality);
+                alternates[index] += Weight::of(1, quality);
             } else if let Some(clarity) = self.clarity(pileup, read) {
                 let has_another = pileup.gaps(read).iter().any(|gap| near.contains(&gap.anchor));
                 let side = if has_another { &mut elsewhere } else { &mut reference };
-                *side += Support::of(1, quality.min(clarity));
+                *side += Weight::of(1, quality.min(clarity));
             }
         }
         // An error beside an indel can move its gap. A few such reads do not speak against it.

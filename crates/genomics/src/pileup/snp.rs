@@ -3,7 +3,7 @@
 use super::{Mismatch, Pileup, REGION, Read};
 use crate::{
     allele::{self, Allele, BASES, Kind},
-    evidence::{Findings, Site, Stray, Support},
+    evidence::{Findings, Site, Stray, Support, Weight},
 };
 
 pub fn weigh(pileup: &Pileup, findings: &mut Findings) {
@@ -36,17 +36,18 @@ const STRAND_ARTEFACT: i32 = 70;
 fn is_plausible(mismatches: impl ExactSizeIterator<Item = Stray>, others: u32) -> bool {
     // Lone errors are many, and only one with little against it can matter.
     let needed = if mismatches.len() == 1 { 30 } else { 5 };
-    let mut supports = [Support::default(); 4];
+    let mut supports = [Weight::default(); 4];
     for stray in mismatches {
-        supports[usize::from(allele::code(stray.base))] += Support::of(1, stray.quality);
+        supports[usize::from(allele::code(stray.base))] += Weight::of(1, stray.quality);
     }
-    let reference = Support::of(others, u8::MAX);
+    let reference = Weight::of(others, u8::MAX);
     supports.iter().any(|support| support.advantage_over(reference) >= needed)
 }
 
 fn weigh_column(pileup: &Pileup, offset: i32) -> Site {
     // For each strand, the four bases and then the reference.
-    let mut strands = [[Support::default(); 5]; 2];
+    let mut strands = [[Weight::default(); 5]; 2];
+    let mut supports = [Support::default(); 5];
     for read in pileup.over(offset..offset + 1) {
         let (allele, quality) = match pileup.mismatches(read).iter().find(|m| m.offset == offset) {
             Some(Mismatch { masked: true, .. }) => continue,
@@ -54,7 +55,8 @@ fn weigh_column(pileup: &Pileup, offset: i32) -> Site {
             None if pileup.gaps(read).iter().any(|gap| gap.deleted().contains(&offset)) => continue,
             None => (4, quality_of_match(pileup, read, offset)),
         };
-        strands[usize::from(read.reverse)][usize::from(allele)] += Support::of(1, quality);
+        strands[usize::from(read.reverse)][usize::from(allele)] += Weight::of(1, quality);
+        supports[usize::from(allele)].add_read(read.reverse, read.mapping_quality);
     }
     let both = |allele: usize| strands[0][allele] + strands[1][allele];
     let bases = BASES.into_iter().enumerate().map(|(allele, base)| {
@@ -63,11 +65,11 @@ fn weigh_column(pileup: &Pileup, offset: i32) -> Site {
             weaker @ ..0 => both(allele).advantage_over(both(4)) - (weaker + STRAND_ARTEFACT),
             _ => 0,
         };
-        (Allele::Base(base), both(allele).less(excess.max(0) as u32))
+        (Allele::Base(base), supports[allele], both(allele).less(excess.max(0) as u32))
     });
-    let alleles = bases.chain([(Allele::Reference, both(4))]);
-    let alleles = alleles.filter(|(_, support)| support.reads > 0).collect();
-    Site { offset: offset as u32, kind: Kind::Snp, alleles, verdict: None }
+    let seen = bases.filter(|(_, support, _)| support.reads > 0);
+    let alleles = [(Allele::Reference, supports[4], both(4))].into_iter().chain(seen);
+    Site::from_weights(offset as u32, Kind::Snp, alleles)
 }
 
 fn quality_of_match(pileup: &Pileup, read: &Read, offset: i32) -> u8 {

@@ -1,6 +1,6 @@
 //! A read with every base and quality, for bcftools, which realigns them.
 
-use std::{io::Write, ops::Range};
+use std::io::Write;
 
 use anyhow::Result;
 use logstep_align::Operation;
@@ -59,15 +59,6 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
         Ok(postcard::from_bytes(bytes)?)
-    }
-
-    /// The stretches of the reference that its bases face, if it starts at `start`.
-    pub fn matched(&self, mut start: i32) -> impl Iterator<Item = Range<i32>> {
-        let steps = self.cigar.iter().filter(|(_, letter)| b"MD".contains(letter));
-        steps.filter_map(move |&(length, letter)| {
-            start += length as i32;
-            (letter == b'M').then_some(start - length as i32..start)
-        })
     }
 
     /// Writes its line of SAM, at `position` of `contig`.

@@ -23,6 +23,10 @@ pub struct Cohort {
 impl Cohort {
     /// A random genome with these sequences written into it, and contigs that end at `ends`.
     pub fn new(ends: &[usize], planted: &[(usize, &str)]) -> Self {
+        Self::with_names(&["c0", "c1", "c2"], ends, planted)
+    }
+
+    pub fn with_names(names: &[&str], ends: &[usize], planted: &[(usize, &str)]) -> Self {
         let mut rng = fastrand::Rng::with_seed(1);
         let bases = (0..ends[ends.len() - 1]).filter_map(|_| rng.choice(['A', 'C', 'G', 'T']));
         let mut genome: String = bases.collect();
@@ -30,8 +34,8 @@ impl Cohort {
             genome.replace_range(position..position + bases.len(), bases);
         }
         let (mut fasta, mut start) = (String::new(), 0);
-        for (number, &end) in ends.iter().enumerate() {
-            writeln!(fasta, ">c{number}\n{}", &genome[start..end]).unwrap();
+        for (name, &end) in names.iter().zip(ends) {
+            writeln!(fasta, ">{name}\n{}", &genome[start..end]).unwrap();
             start = end;
         }
         let cohort =
@@ -78,9 +82,12 @@ impl Cohort {
         self.add_lane(sample, &[first.collect(), second.collect()]);
     }
 
+    /// A sample whose name starts with `man` or `woman` has that sex in the sheet.
     pub fn add_lane(&mut self, sample: &str, files: &[Vec<String>]) {
         self.lanes += 1;
-        write!(self.rows, "{sample},{sample},{}", self.lanes).unwrap();
+        let sexes = [("man", "XY"), ("woman", "XX")];
+        let sex = sexes.iter().find(|(word, _)| sample.starts_with(word)).map_or("NA", |it| it.1);
+        write!(self.rows, "{sample},{sex},{sample},{}", self.lanes).unwrap();
         for (mate, reads) in files.iter().enumerate() {
             let (name, mut text) = (format!("{}_{mate}.fq", self.lanes), String::new());
             for (number, bases) in reads.iter().enumerate() {
@@ -103,7 +110,8 @@ impl Cohort {
             cluster: ClusterOptions,
         }
         let sheet = self.path("samples.csv");
-        fs::write(&sheet, format!("patient,sample,lane,fastq_1,fastq_2\n{}", self.rows)).unwrap();
+        fs::write(&sheet, format!("patient,sex,sample,lane,fastq_1,fastq_2\n{}", self.rows))
+            .unwrap();
         let _ = fs::remove_dir_all(self.path("out"));
         let words = format!("test --serial --caller {caller} {options}");
         let command = Command::parse_from(words.split_whitespace());
@@ -123,12 +131,16 @@ impl Cohort {
 
     /// Each record as `CHROM POS REF ALT GT...`.
     pub fn genotypes(&self, caller: Caller) -> Vec<String> {
+        self.genotypes_with(caller, "")
+    }
+
+    pub fn genotypes_with(&self, caller: Caller, options: &str) -> Vec<String> {
         let brief = |fields: Vec<String>| {
             let site = [0, 1, 3, 4].map(|column| fields[column].as_str());
-            let genotypes = fields[9..].iter().map(|call| &call[..3]);
+            let genotypes = fields[9..].iter().filter_map(|call| call.split(':').next());
             site.into_iter().chain(genotypes).collect::<Vec<_>>().join(" ")
         };
-        self.call(caller, "").into_iter().map(brief).collect()
+        self.call(caller, options).into_iter().map(brief).collect()
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod alt;
 mod cohort;
+mod joint;
 
 use std::process::Command;
 
@@ -42,9 +43,14 @@ fn a_covered_non_carrier_is_reference_and_a_sample_without_reads_is_missing() {
     assert_calls(&cohort, &["c0 1501 T G 0/1 0/0 ./. ./."]);
     for caller in callers() {
         let record = cohort.call(caller, "").remove(0);
-        assert_eq!(record[7..10], ["AC=1;AN=4;DP=60", "GT:DP:AD:GQ", "0/1:40:20,20:99"]);
-        assert!(record[10].starts_with("0/0:20:20,0:6"), "{record:?}");
-        assert_eq!(record[11], "./.:0:0,0:0");
+        assert!(record[7].starts_with("AC=1;AF=0.25;AN=4;DP=60;FS=0;MQ=60;QD="), "{record:?}");
+        assert_eq!([&record[6], &record[8]], ["PASS", "GT:DP:AD:GQ:PL"]);
+        assert!(record[9].starts_with("0/1:40:20,20:99:"), "{record:?}");
+        assert!(
+            record[10].starts_with("0/0:20:20,0:6") && record[10].contains(":0,60,"),
+            "{record:?}"
+        );
+        assert_eq!(record[11], "./.:0:0,0:0:.");
     }
 }
 
@@ -85,7 +91,12 @@ fn variants_on_a_border_are_called_exactly_once() {
         "c0 262145 A T 0/0 1/1 0/0 0/0",
         "c0 262145 A ACT 0/0 0/0 0/0 1/1",
     ];
-    assert_calls(&cohort, &expected);
+    for caller in callers() {
+        // mpileup trusts no base beside the deletion, so for bcftools that sample has no reads.
+        let calls = cohort.genotypes(caller).join("\n");
+        let calls = if caller == Bcftools { calls.replace("./.", "0/0") } else { calls };
+        assert_eq!(calls, expected.join("\n"), "{caller}");
+    }
 }
 
 #[test]

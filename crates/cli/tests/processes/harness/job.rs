@@ -24,7 +24,7 @@ pub struct Job {
     command: Vec<String>,
     output: PathBuf,
     /// A shell command that prints the answer, run in the output folder.
-    answer: &'static str,
+    pub answer: &'static str,
     hosts_started: AtomicUsize,
 }
 
@@ -102,11 +102,12 @@ impl Job {
         let data = data.to_str().unwrap();
         let (reference, samples) = (format!("{data}/ref.fa"), format!("{data}/samples.csv"));
         let mut job = Self::new();
-        job.answer = "gzip -dc cohort.vcf.gz";
+        job.answer = "gzip -dc cohort.vcf.gz && cksum cohort.* | sed 's/^/#/'";
         job.sh(&format!(
             "logstep simulate --output '{data}' {simulate_options} && logstep index '{reference}' &&
              logstep call --reference '{reference}' --samples '{samples}' --output serial --serial &&
-             gzip -dc serial/cohort.vcf.gz >expected"
+             (cd serial && {}) >expected",
+            job.answer
         ));
         job.args(["logstep", "call", "--reference", &reference, "--samples", &samples])
     }

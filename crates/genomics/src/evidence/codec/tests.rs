@@ -15,13 +15,12 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             Allele::Deletion(rng.u32(1..999)),
             Allele::Insertion(inserted),
         ];
-        let (one_copy, more) =
-            (rng.u32(..9999) * Support::DECIBEL, rng.u32(..999) * Support::DECIBEL);
-        let support = Support { reads: rng.u32(..999), two_copies: one_copy + more, one_copy };
-        let verdict =
-            Verdict { alleles: [1, 3], genotype_quality: 99, site_quality: rng.u32(..999) };
+        let (forward, reverse) = (rng.u32(..300), rng.u32(..300));
+        let (reads, mapq_squares) = (forward + reverse + 2, rng.u32(..=3600 * forward));
+        let support = Support { reads, forward, reverse, mapq_squares };
         let alleles = alleles.map(|allele| (allele, support)).into();
-        Site { offset, kind: Kind::Indel, alleles, verdict: rng.bool().then_some(verdict) }
+        let likelihoods = genotypes(5).map(|_| rng.u16(..)).collect();
+        Site { offset, kind: Kind::Indel, alleles, depth: 4 * reads + rng.u32(..9), likelihoods }
     };
     let steps = |rng: &mut Rng| {
         let mut depth = 0;

@@ -1,13 +1,34 @@
 use super::*;
+use crate::{
+    allele::{Allele, Kind},
+    evidence::{Evidence, Locus, Site, Support, Weight},
+};
 
 /// Genotypes samples that have so many good reads of each allele.
-fn genotypes<const ALLELES: usize>(samples: &[[u32; ALLELES]]) -> Option<Vec<String>> {
-    let supports: Vec<_> = samples.iter().flatten().map(|&reads| Support::of(reads, 30)).collect();
-    let empty = |reads: &[u32; ALLELES]| Call { depth: reads.iter().sum(), ..Call::default() };
-    let mut calls: Vec<_> = samples.iter().map(empty).collect();
-    call(&supports, Kind::Snp, &mut calls)?;
-    let show = |call: &Call| call.alleles.map_or("./.".into(), |[a, b]| format!("{a}/{b}"));
-    Some(calls.iter().map(show).collect())
+fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<String>> {
+    let deletions = (1..samples[0].as_ref().len() as u32).map(Allele::Deletion);
+    let alleles: Vec<_> = [Allele::Reference].into_iter().chain(deletions).collect();
+    let locus = Locus { position: 0, kind: Kind::Snp, alleles, reference: b"ACGT".into() };
+    let observe = |reads: &[u32]| {
+        let all = locus.alleles.iter().cloned().zip(reads.iter().copied());
+        let seen = all.filter(|(allele, reads)| *reads > 0 || *allele == Allele::Reference);
+        let weigh = |(allele, reads)| {
+            (allele, Support { reads, ..Support::default() }, Weight::of(reads, 30))
+        };
+        let sites = vec![Site::from_weights(0, locus.kind, seen.map(weigh))];
+        Evidence { sites, ..Evidence::default() }.observe(0, &locus)
+    };
+    let observations = samples.iter().map(|reads| observe(reads.as_ref())).collect();
+    let called = call(&Candidate { locus, observations }, vec![ploidy; samples.len()])?;
+    let show = |call: &Call| match call.copies() {
+        [] => "./.".into(),
+        copies => copies.iter().map(u32::to_string).collect::<Vec<_>>().join("/"),
+    };
+    Some(called.calls.iter().map(show).collect())
+}
+
+fn genotypes(samples: &[impl AsRef<[u32]>]) -> Option<Vec<String>> {
+    genotypes_of(samples, Ploidy::Diploid)
 }
 
 #[test]
@@ -49,4 +70,20 @@ fn nobody_is_given_a_common_allele_without_a_read() {
 #[test]
 fn a_weak_third_allele_is_left_out() {
     assert_eq!(genotypes(&[[15, 15, 0], [4, 0, 1]]).unwrap(), ["0/1", "0/0"]);
+}
+
+#[test]
+fn a_thousand_samples_keep_all_of_a_hundred_alleles() {
+    let pair = |sample: usize| [sample % 7, 7 + sample % 93];
+    let reads = |sample| (0..100).map(|a| 12 * u32::from(pair(sample).contains(&a))).collect();
+    let calls = genotypes(&(0..1000).map(reads).collect::<Vec<Vec<_>>>()).unwrap();
+    for (sample, call) in calls.iter().enumerate() {
+        assert_eq!(*call, format!("{}/{}", pair(sample)[0], pair(sample)[1]));
+    }
+}
+
+#[test]
+fn a_haploid_sample_has_one_allele_whatever_its_reads() {
+    let calls = genotypes_of(&[[15, 0], [0, 15], [4, 11]], Ploidy::Haploid);
+    assert_eq!(calls.unwrap(), ["0", "1", "1"]);
 }

@@ -8,11 +8,13 @@ use std::{
     sync::LazyLock,
 };
 
+use super::genotypes;
+
 /// The reads of one sample that show one allele.
 ///
 /// The sums are log-likelihood ratios against a genotype without the allele, in tenths of a decibel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Support {
+pub struct Weight {
     pub reads: u32,
     /// For a genotype with two copies of it.
     pub two_copies: u32,
@@ -20,7 +22,7 @@ pub struct Support {
     pub one_copy: u32,
 }
 
-impl Support {
+impl Weight {
     /// The units of the sums in a decibel.
     pub const DECIBEL: u32 = 10;
 
@@ -43,7 +45,7 @@ impl Support {
     }
 }
 
-impl Add for Support {
+impl Add for Weight {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -55,10 +57,24 @@ impl Add for Support {
     }
 }
 
-impl AddAssign for Support {
+impl AddAssign for Weight {
     fn add_assign(&mut self, other: Self) {
         *self = *self + other;
     }
+}
+
+/// The likelihoods of a site whose alleles have these `weights`, as [`Site::likelihoods`] has them.
+///
+/// [`Site::likelihoods`]: super::Site::likelihoods
+pub fn likelihoods(weights: &[Weight]) -> impl Iterator<Item = u16> {
+    let weight = |allele: usize| weights.get(allele).copied().unwrap_or_default();
+    let units = genotypes(weights.len() + 1).map(move |[a, b]| match a == b {
+        true => weight(a).two_copies,
+        false => weight(a).one_copy + weight(b).one_copy,
+    });
+    let best = units.clone().max().unwrap_or(0);
+    let decibels = move |units| (best - units + Weight::DECIBEL / 2) / Weight::DECIBEL;
+    units.map(move |units| u16::try_from(decibels(units)).unwrap_or(u16::MAX))
 }
 
 /// No one read is believed more.
@@ -68,7 +84,7 @@ static WEIGHTS: LazyLock<[[u32; 2]; BEST_QUALITY as usize + 1]> = LazyLock::new(
     std::array::from_fn(|quality| {
         let wrong = libm::exp10(quality as f64 / -10.0).min(0.75);
         let odds = (1.0 - wrong) / (wrong / 3.0);
-        let units = |ratio: f64| (10.0 * libm::log10(ratio) * f64::from(Support::DECIBEL)).round();
+        let units = |ratio: f64| (10.0 * libm::log10(ratio) * f64::from(Weight::DECIBEL)).round();
         [units(odds) as u32, units((odds + 1.0) / 2.0) as u32]
     })
 });

@@ -1,0 +1,123 @@
+//! The figures that analysts filter variants on, and the default filters. They follow GATK's.
+
+use std::sync::LazyLock;
+
+use crate::{allele::Kind, genotype::Variant};
+
+/// What the carriers' reads say about a variant's trustworthiness.
+#[derive(Clone, Copy, Debug)]
+pub struct Annotations {
+    /// `QD`: its quality over the carriers' reads.
+    pub quality_by_depth: f64,
+    /// `MQ`: the root mean square of their mapping qualities, where any is known.
+    pub mapping_quality: Option<f64>,
+    /// `FS`: the Phred-scaled chance that their alleles divide so unevenly between the strands.
+    pub strand_bias: f64,
+}
+
+/// A reason why a record is not `PASS`.
+pub struct Filter {
+    pub name: &'static str,
+    pub description: &'static str,
+    fails: fn(&Variant, &Annotations) -> bool,
+}
+
+impl Filter {
+    /// For the built-in caller.
+    pub const ALL: &[Self] = &[Self::LOW_QUAL, Self::LOW_MQ, Self::STRAND_BIAS, Self::LOW_QD];
+
+    /// For bcftools, whose qualities stop growing with depth.
+    pub const WITHOUT_QD: &[Self] = &[Self::LOW_QUAL, Self::LOW_MQ, Self::STRAND_BIAS];
+
+    const LOW_QUAL: Self = Self {
+        name: "LowQual",
+        description: "QUAL < 20",
+        fails: |variant, _| variant.quality.round() < 20.0,
+    };
+    const LOW_MQ: Self = Self {
+        name: "LowMQ",
+        description: "MQ < 20",
+        fails: |_, figures| figures.mapping_quality.is_some_and(|quality| quality < 20.0),
+    };
+    const STRAND_BIAS: Self = Self {
+        name: "StrandBias",
+        description: "FS > 60 for a SNP, or FS > 200 for an indel",
+        fails: |variant, figures| match variant.locus.kind {
+            Kind::Snp => figures.strand_bias > 60.0,
+            Kind::Indel => figures.strand_bias > 200.0,
+        },
+    };
+    const LOW_QD: Self = Self {
+        name: "LowQD",
+        description: "QD < 1",
+        fails: |_, figures| figures.quality_by_depth < 1.0,
+    };
+
+    pub fn rejects(&self, variant: &Variant, figures: &Annotations) -> bool {
+        (self.fails)(variant, figures)
+    }
+}
+
+impl Annotations {
+    /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
+    pub fn of(variant: &Variant) -> Self {
+        let (mut reads, mut squares, mut strands) = (0, 0, [[0; 2]; 2]);
+        let carriers = variant.samples().filter(|(_, call)| call.is_carrier());
+        for &(number, support) in carriers.flat_map(|(observation, _)| &observation.alleles) {
+            reads += u64::from(support.reads);
+            squares += u64::from(support.mapq_squares);
+            let [forward, reverse] = &mut strands[usize::from(number > 0)];
+            *forward += u64::from(support.forward);
+            *reverse += u64::from(support.reverse);
+        }
+        let known: u64 = strands.as_flattened().iter().sum();
+        let rounded = |value: f64| (value * 100.0).round() / 100.0;
+        Self {
+            quality_by_depth: rounded(variant.quality / reads.max(1) as f64),
+            mapping_quality: (known > 0).then(|| rounded((squares as f64 / known as f64).sqrt())),
+            strand_bias: rounded(fisher_strand(strands)),
+        }
+    }
+}
+
+/// A larger table is scaled down to this, or in a large cohort the slightest bias would be proof.
+const TABLE_READS: u64 = 200;
+
+/// Fisher's exact test, two-sided, as a Phred score.
+fn fisher_strand(table: [[u64; 2]; 2]) -> f64 {
+    static LOG_FACTORIALS: LazyLock<[f64; TABLE_READS as usize + 1]> =
+        LazyLock::new(|| std::array::from_fn(|n| libm::lgamma(n as f64 + 1.0)));
+    let total = table.as_flattened().iter().sum::<u64>().max(TABLE_READS);
+    let [[a, b], [c, d]] = table.map(|row| row.map(|n| (n * TABLE_READS / total) as usize));
+
+    // The tables with the same margins, each by its first cell, and their chances over this one's.
+    let log_chance = |first: usize| {
+        let cells = [first, a + b - first, a + c - first, d + first - a];
+        -cells.iter().map(|&cell| LOG_FACTORIALS[cell]).sum::<f64>()
+    };
+    let (mut as_extreme, mut all) = (0.0, 0.0);
+    for first in a.saturating_sub(d)..=a + b.min(c) {
+        let chance = libm::exp(log_chance(first) - log_chance(a));
+        all += chance;
+        as_extreme += if chance <= 1.0 + 1e-7 { chance } else { 0.0 };
+    }
+    10.0 * libm::log10(all / as_extreme)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strand_bias_is_fishers_exact_test() {
+        // The chances are 1, 1, 0.4857 (Fisher's tea tasting) and 0.002759.
+        let tables = [[[0, 0], [0, 0]], [[0, 0], [30, 0]], [[3, 1], [1, 3]], [[1, 9], [11, 3]]];
+        let scores = tables.map(|table| format!("{:.2}", fisher_strand(table)));
+        assert_eq!(scores, ["0.00", "0.00", "3.14", "25.59"]);
+    }
+
+    #[test]
+    fn a_slight_bias_in_many_reads_is_no_proof() {
+        assert!(fisher_strand([[15_000, 15_000], [16_000, 14_000]]) < 3.0);
+    }
+}

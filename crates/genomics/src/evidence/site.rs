@@ -1,0 +1,85 @@
+//! A place where one sample's reads were weighed: a record of a gVCF, in effect.
+
+use super::{Weight, weight};
+use crate::allele::{Allele, Kind};
+
+/// One sample's alleles at one place, and the likelihood of each genotype.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub offset: u32,
+    pub kind: Kind,
+    /// The reference's allele, then each other that the reads show.
+    pub alleles: Vec<(Allele, Support)>,
+    /// All reads, including those that show none of the alleles clearly.
+    pub depth: u32,
+    /// Phred-scaled, with the best at 0, for the diploid [`genotypes`] over `alleles` and one more
+    /// allele, which stands for any that the reads don't show. A haploid genotype's likelihood is
+    /// that of the homozygote.
+    pub likelihoods: Vec<u16>,
+}
+
+/// The reads of one sample that show one allele.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Support {
+    pub reads: u32,
+    /// These two count only the reads that were looked at, and not those inferred from the depth.
+    pub forward: u32,
+    pub reverse: u32,
+    /// The sum of those reads' squared mapping qualities.
+    pub mapq_squares: u32,
+}
+
+impl Site {
+    /// A site whose reads each show one allele. The reference's comes first.
+    pub fn from_weights(
+        offset: u32,
+        kind: Kind,
+        alleles: impl Iterator<Item = (Allele, Support, Weight)>,
+    ) -> Self {
+        let (alleles, weights): (Vec<_>, Vec<_>) =
+            alleles.map(|(allele, support, weight)| ((allele, support), weight)).unzip();
+        let likelihoods = weight::likelihoods(&weights).collect();
+        let site = Self { offset, kind, alleles, depth: 0, likelihoods };
+        Self { depth: site.reads(), ..site }
+    }
+
+    /// The reads that show one of its alleles.
+    pub fn reads(&self) -> u32 {
+        self.alleles.iter().fold(0, |sum, (_, support)| sum.saturating_add(support.reads))
+    }
+
+    /// How much likelier the best genotype with allele `index` is than the best without, in decibels.
+    pub fn evidence_for(&self, index: usize) -> i32 {
+        let mut best = [u16::MAX; 2];
+        for (pair, &likelihood) in genotypes(self.alleles.len()).zip(&self.likelihoods) {
+            let best = &mut best[usize::from(pair.contains(&index))];
+            *best = likelihood.min(*best);
+        }
+        i32::from(best[0]) - i32::from(best[1])
+    }
+}
+
+impl Support {
+    pub fn add_read(&mut self, reverse: bool, mapping_quality: u8) {
+        self.reads += 1;
+        self.forward += u32::from(!reverse);
+        self.reverse += u32::from(reverse);
+        self.mapq_squares += u32::from(mapping_quality.min(60)).pow(2);
+    }
+
+    /// The reads whose strand and mapping quality are known.
+    pub fn known(self) -> u32 {
+        self.forward + self.reverse
+    }
+}
+
+/// The diploid genotypes over so many alleles, in the VCF's order: 0/0, 0/1, 1/1, 0/2 and so on.
+pub fn genotypes(alleles: usize) -> impl Iterator<Item = [usize; 2]> + Clone {
+    (0..alleles).flat_map(|high| (0..high + 1).map(move |low| [low, high]))
+}
+
+/// The place of a genotype among [`genotypes`].
+pub fn genotype_index([a, b]: [usize; 2]) -> usize {
+    let (low, high) = (a.min(b), a.max(b));
+    high * (high + 1) / 2 + low
+}

@@ -1,0 +1,92 @@
+//! What a campaign knows before it reads a base: its samples, their ploidy, and where to call.
+
+mod bed;
+mod intervals;
+mod karyotype;
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use logstep_align::Genome;
+use logstep_api::Setting;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::{
+    intervals::Intervals,
+    karyotype::{Inheritance, Karyotype, Ploidy},
+};
+use crate::{
+    Options,
+    sheet::{Sex, Sheet},
+};
+
+/// The planner makes it, and every node gets it with the plan.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Study {
+    /// In the order of the VCF's columns.
+    pub samples: Vec<Sample>,
+    pub karyotype: Karyotype,
+    /// Without any, the whole genome is called.
+    pub targets: Option<Intervals>,
+}
+
+/// One column of the VCF.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub name: String,
+    pub patient: String,
+    pub sex: Sex,
+}
+
+impl Study {
+    /// Reads the BED files of `--targets` and `--par`. Also returns warnings of what is doubtful.
+    pub fn new(sheet: &Sheet, genome: &Genome, options: &Options) -> Result<(Self, Vec<String>)> {
+        let mut warnings = Vec::new();
+        let read_targets = |path| bed::read_targets(path, genome, &mut warnings);
+        let targets =
+            options.targets.as_deref().map(read_targets).transpose().context("--targets")?;
+        let par = options.par.as_deref().map(bed::read).transpose().context("--par")?;
+        let (karyotype, doubt) = Karyotype::new(genome, par.as_deref());
+        warnings.extend(doubt.filter(|_| sheet.sexes.contains(&Sex::Male)));
+
+        let columns = sheet.samples.iter().zip(&sheet.patients).zip(&sheet.sexes);
+        let sample = |((name, patient), &sex): ((&String, &String), _)| Sample {
+            name: name.clone(),
+            patient: patient.clone(),
+            sex,
+        };
+        Ok((Self { samples: columns.map(sample).collect(), karyotype, targets }, warnings))
+    }
+
+    /// What must stay the same for saved work to count. Only the last stage asks about ploidy.
+    pub fn settings(&self) -> Result<Vec<Setting>> {
+        let people: Vec<_> = self.samples.iter().map(|it| (&it.patient, it.sex)).collect();
+        let men = people.iter().filter(|(_, sex)| *sex == Sex::Male).count();
+        let people = format!("{men} XY ({})", digest(&people)?);
+        Ok(vec![
+            Setting::new("--targets", self.targets.as_ref().map_or(Ok("none".into()), describe)?),
+            Setting::new("--par", describe(&self.karyotype.par)?).for_last_reduce(),
+            Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
+        ])
+    }
+
+    /// Each sample's ploidy at `position`.
+    pub fn ploidies(&self, position: u64) -> impl Iterator<Item = Ploidy> {
+        let inheritance = self.karyotype.at(position);
+        self.samples.iter().map(move |sample| inheritance.ploidy(sample.sex))
+    }
+
+    /// How many positions of `span` are to be called.
+    pub fn targeted(&self, span: Range<u64>) -> u64 {
+        self.targets.as_ref().map_or(span.end - span.start, |targets| targets.overlap(span))
+    }
+}
+
+fn describe(intervals: &Intervals) -> Result<String> {
+    Ok(format!("{} bases ({})", intervals.overlap(0..u64::MAX), digest(intervals)?))
+}
+
+fn digest(value: &impl Serialize) -> Result<String> {
+    Ok(format!("{:016x}", xxh3_64(&postcard::to_stdvec(value)?)))
+}

@@ -1,0 +1,138 @@
+//! The cohort VCF's header and records.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use logstep_align::Genome;
+
+use super::{
+    Writer,
+    fields::{self, Fields},
+};
+use crate::{
+    annotation::{Annotations, Filter},
+    evidence::Observation,
+    genotype::{Call, Variant},
+    study::Study,
+};
+
+/// A variant, and how it fared with the filters.
+pub struct Record<'a> {
+    pub variant: &'a Variant,
+    annotations: Annotations,
+    failed: Vec<&'static str>,
+}
+
+/// The compressed header of a VCF that `source` makes.
+pub fn header(genome: &Genome, study: &Study, source: &str, filters: &[Filter]) -> Result<Vec<u8>> {
+    let mut definitions = format!("##source={source}\n{PASS}\n");
+    for Filter { name, description, .. } in filters {
+        definitions += &format!("##FILTER=<ID={name},Description=\"{description}\">\n");
+    }
+    let mut out = Writer::new(Vec::new());
+    let names = study.samples.iter().map(|sample| sample.name.as_str());
+    out.header(genome, &(definitions + FIELDS), names)?;
+    Ok(out.finish()?.0)
+}
+
+impl<'a> Record<'a> {
+    pub fn new(variant: &'a Variant, filters: &[Filter]) -> Self {
+        let annotations = Annotations::of(variant);
+        let failed = filters.iter().filter(|filter| filter.rejects(variant, &annotations));
+        Self { variant, annotations, failed: failed.map(|filter| filter.name).collect() }
+    }
+
+    pub fn passes(&self) -> bool {
+        self.failed.is_empty()
+    }
+
+    pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
+        let Variant { locus, quality, .. } = self.variant;
+        let (span, mut reference) =
+            (fields::reference_span(locus.position, &locus.alleles), vec![]);
+        genome.fetch(span.clone(), &mut reference);
+        out.record(genome, span, |out| {
+            let mut fields = Fields::default();
+            fields.alleles(&reference, &locus.alleles[1..]);
+            let filter = if self.passes() { "PASS".to_owned() } else { self.failed.join(";") };
+            write!(fields.0, "\t{}\t{filter}\t", quality.round())?;
+            self.info(&mut fields)?;
+
+            let is_local = self.needs_local_alleles();
+            fields.text(if is_local { "\tGT:DP:AD:GQ:LAA:LPL" } else { "\tGT:DP:AD:GQ:PL" });
+            let mut indexes = Vec::new();
+            for (reads, call) in self.variant.samples() {
+                self.sample(&mut fields, reads, call, is_local, &mut indexes);
+                // A record of many samples and alleles is never held whole.
+                if fields.0.len() > 16 << 10 {
+                    out.write_all(&fields.0)?;
+                    fields.0.clear();
+                }
+            }
+            out.write_all(&fields.0)
+        })
+    }
+
+    /// PL grows with the square of the alleles: 50 of them in 1,000 samples would take 5 MB.
+    fn needs_local_alleles(&self) -> bool {
+        let (alleles, samples) = (self.variant.locus.alleles.len(), self.variant.calls.len());
+        alleles > 16 && alleles * (alleles + 1) / 2 * samples > 100_000
+    }
+
+    fn info(&self, fields: &mut Fields) -> io::Result<()> {
+        let Variant { copies, observations, .. } = self.variant;
+        let total: u32 = copies.iter().sum();
+        fields.text("AC=").numbers(copies[1..].iter().copied());
+        for (index, &count) in copies[1..].iter().enumerate() {
+            let frequency = (f64::from(count) / f64::from(total) * 1e6).round() / 1e6;
+            write!(fields.0, "{}{frequency}", if index == 0 { ";AF=" } else { "," })?;
+        }
+        let depth: u64 = observations.iter().map(|reads| u64::from(reads.depth)).sum();
+        let Annotations { quality_by_depth, mapping_quality, strand_bias } = self.annotations;
+        write!(fields.0, ";AN={total};DP={depth};FS={strand_bias}")?;
+        mapping_quality.map_or(Ok(()), |quality| write!(fields.0, ";MQ={quality}"))?;
+        write!(fields.0, ";QD={quality_by_depth}")
+    }
+
+    fn sample(
+        &self,
+        fields: &mut Fields,
+        reads: &Observation,
+        call: &Call,
+        is_local: bool,
+        indexes: &mut Vec<usize>,
+    ) {
+        let numbers = 0..self.variant.locus.alleles.len() as u32;
+        fields.text("\t").genotype(call).text(":").number(reads.depth).text(":");
+        fields.numbers(numbers.clone().map(|number| reads.support(number).reads));
+        fields.text(":").number(call.quality).text(":");
+        indexes.clear();
+        if is_local {
+            fields.numbers(reads.alleles[1..].iter().map(|&(number, _)| number)).text(":");
+            indexes.extend(0..reads.alleles.len());
+        } else {
+            indexes.extend(numbers.map(|number| reads.local(number)));
+        }
+        match call.alleles {
+            Some(_) => fields.likelihoods(reads, indexes, call.ploidy),
+            None => fields.text("."),
+        };
+    }
+}
+
+const PASS: &str = r#"##FILTER=<ID=PASS,Description="All filters passed">"#;
+
+const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies of each alternate allele in the genotypes">
+##INFO=<ID=AF,Number=A,Type=Float,Description="Frequency of each alternate allele in the genotypes">
+##INFO=<ID=AN,Number=1,Type=Integer,Description="Alleles in the called genotypes">
+##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads of all samples">
+##INFO=<ID=FS,Number=1,Type=Float,Description="Phred-scaled p-value of Fisher's exact test for strand bias in the carriers' reads">
+##INFO=<ID=MQ,Number=1,Type=Float,Description="Root mean square mapping quality of the carriers' reads">
+##INFO=<ID=QD,Number=1,Type=Float,Description="QUAL over the number of the carriers' reads">
+##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, or missing where there are no reads">
+##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
+##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
+##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="Phred-scaled chance that the genotype is wrong">
+##FORMAT=<ID=PL,Number=G,Type=Integer,Description="Phred-scaled likelihood of each genotype">
+##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="At sites with too many alleles for PL: the alternate alleles that the sample's reads show">
+##FORMAT=<ID=LPL,Number=.,Type=Integer,Description="At sites with too many alleles for PL: PL over the reference's allele and those of LAA">"#;

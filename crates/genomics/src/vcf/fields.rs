@@ -1,0 +1,69 @@
+//! The text of a record's fields.
+
+use crate::{
+    allele::Allele,
+    evidence::{Observation, genotypes},
+    genotype::Call,
+    study::Ploidy,
+};
+
+/// A piece of a record that is being put together.
+#[derive(Default)]
+pub struct Fields(pub Vec<u8>);
+
+impl Fields {
+    pub fn text(&mut self, text: &str) -> &mut Self {
+        self.0.extend_from_slice(text.as_bytes());
+        self
+    }
+
+    pub fn number(&mut self, number: impl itoa::Integer) -> &mut Self {
+        self.text(itoa::Buffer::new().format(number))
+    }
+
+    /// A list with commas, or `.` if it is empty.
+    pub fn numbers(&mut self, mut numbers: impl Iterator<Item = u32>) -> &mut Self {
+        let Some(first) = numbers.next() else { return self.text(".") };
+        numbers.fold(self.number(first), |fields, number| fields.text(",").number(number))
+    }
+
+    /// REF and ALT. `reference` is the anchor and as many bases as the longest deletion removes.
+    pub fn alleles(&mut self, reference: &[u8], alternates: &[Allele]) -> &mut Self {
+        self.0.extend_from_slice(reference);
+        for (index, allele) in alternates.iter().enumerate() {
+            self.0.push(if index == 0 { b'\t' } else { b',' });
+            self.0.push(if let Allele::Base(base) = allele { *base } else { reference[0] });
+            self.0.extend_from_slice(allele.inserted());
+            self.0.extend_from_slice(&reference[1 + allele.deleted()..]);
+        }
+        self
+    }
+
+    /// GT
+    pub fn genotype(&mut self, call: &Call) -> &mut Self {
+        match (call.ploidy, call.alleles) {
+            (Ploidy::Diploid, Some([low, high])) => self.number(low).text("/").number(high),
+            (Ploidy::Diploid, None) => self.text("./."),
+            (Ploidy::Haploid, Some([only, _])) => self.number(only),
+            _ => self.text("."),
+        }
+    }
+
+    /// PL, for the genotypes over the `local` indexes of some of the observation's alleles.
+    pub fn likelihoods(
+        &mut self,
+        reads: &Observation,
+        local: &[usize],
+        ploidy: Ploidy,
+    ) -> &mut Self {
+        let possible = genotypes(local.len()).filter(|[a, b]| ploidy == Ploidy::Diploid || a == b);
+        let all = possible.map(|pair| reads.local_likelihood(pair.map(|allele| local[allele])));
+        let best = all.clone().min().unwrap_or(0);
+        self.numbers(all.map(|likelihood| u32::from(likelihood - best)))
+    }
+}
+
+/// The positions that a record's REF covers.
+pub fn reference_span(position: u64, alleles: &[Allele]) -> std::ops::Range<u64> {
+    position..position + 1 + alleles.iter().map(Allele::deleted).max().unwrap_or(0) as u64
+}

@@ -138,7 +138,7 @@ def damage(job):
     rng = job.rng
 
     def files():
-        return sorted([*job.state.glob("runs/*"), *job.state.glob("out/*.part")])
+        return sorted([*job.state.glob("runs/*/*/*"), *job.state.glob("manifests/*/*"), *job.state.glob("out/*/*/*.part")])
 
     wait_until(lambda: files() or not job.running(), 10)
     with contextlib.suppress(OSError, IndexError):

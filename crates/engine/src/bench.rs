@@ -167,7 +167,7 @@ impl Workload for Trial {
             Ok(SharedFile { name: SHARED_NAME.into(), path: path::absolute(path)?, stamp })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;
-        Ok(Launch { id, unix_ms: 0, reducer: 0, settings, tasks: 0, shared })
+        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared })
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

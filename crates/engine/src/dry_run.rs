@@ -24,7 +24,7 @@ use logstep_store::storage::sync_dir;
 use crate::{
     JobSpec,
     host::secret,
-    launch::{self, resume},
+    launch::{self, plans::Dependencies, resume},
     output,
     state::{commit_log::CommitLog, files},
 };
@@ -32,17 +32,13 @@ use crate::{
 /// Prints the plan for the hosts of `--hosts` or of the allocation, or else for this one. The hosts
 /// need not exist: each is taken to be like this machine.
 pub fn run(spec: &JobSpec) -> Result<()> {
-    let JobSpec { output, state, options, .. } = spec;
+    let JobSpec { state, options, .. } = spec;
     if secret::find(state)?.is_none() {
         files::check_state_is_free(state)?;
     }
     let (plan, dependencies, shared) = launch::plan(spec)?;
     let commit_log = CommitLog::open(state, "dry-run")?;
-    let (saved, sealed) = standing(&commit_log)?;
-    resume::check(state, &commit_log, commit_log.count()?, &dependencies)?;
-    if !sealed {
-        launch::check_output_is_free(output)?;
-    }
+    let saved = saved_tasks(spec, &commit_log, &dependencies)?;
     let place = state.ancestors().find(|dir| dir.is_dir()).unwrap_or(state);
     let commit_time = try_file_system(place)?;
     let free = rustix::fs::statvfs(place).map(|space| space.f_bavail * space.f_frsize)?;
@@ -72,7 +68,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     };
     let rows = [
         ("input", format!("{input}, and {shared} of shared files")),
-        ("tasks", format!("{tasks}, of which {} are saved; groups: {groups}", saved.saved_tasks)),
+        ("tasks", format!("{tasks}, of which {} are saved; groups: {groups}", saved)),
         ("nodes", format!("{nodes}; hosts: {hosts}; threads a node: {threads}")),
         ("memory", format!("{memory} a node, and up to {a_host} a host")),
         ("shuffle", shuffle),
@@ -88,15 +84,22 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 
-/// What is saved, and whether the output is sealed.
-fn standing(commit_log: &CommitLog) -> Result<(Progress, bool)> {
-    let (mut saved, mut sealed) = (Progress::default(), false);
-    commit_log.replay(0..commit_log.count()?, |record| match record {
-        Record::Phase(phase) => saved = phase.progress,
-        Record::Sealed(seal) => sealed = !output::is_withdrawn(&seal),
-        Record::Epoch(_) | Record::Halt(_) => {}
+/// Makes the checks that a launch would, and gives the number of tasks that are saved.
+fn saved_tasks(spec: &JobSpec, commit_log: &CommitLog, new: &Dependencies) -> Result<u64> {
+    let (records, mut launch, mut is_sealed) = (commit_log.count()?, 0, false);
+    commit_log.replay(0..records, |record| match record {
+        Record::Epoch(opening) => launch = opening.launch.id,
+        Record::Sealed(sealed) => is_sealed = !output::is_withdrawn(&sealed),
+        Record::Phase(_) | Record::Halt(_) => {}
     })?;
-    Ok((saved, sealed))
+    let mut ledger = commit_log.ledger(records)?;
+    if is_sealed {
+        resume::check_finished(&spec.state, launch, new)?;
+    } else {
+        ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, new)).transpose()?;
+        launch::check_output_is_free(&spec.output)?;
+    }
+    Ok(ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks))
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

@@ -79,7 +79,7 @@ pub trait Workload: Send + Sync + 'static {
     }
 
     /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
-    fn finish(&self, _sealed: &Sealed) -> Result<bool> {
+    fn finish(&self, _launch: &Launch, _sealed: &Sealed) -> Result<bool> {
         Ok(true)
     }
 }

@@ -36,7 +36,9 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     check_output_is_free(output)?;
     let (plan, dependencies, mut shared) = plan(spec)?;
     let commit_log = CommitLog::open(state, "planner")?;
-    resume::check(state, &commit_log, commit_log.count()?, &dependencies)?;
+    if let Some(ledger) = commit_log.ledger(commit_log.count()?)? {
+        resume::check(state, ledger, &dependencies)?;
+    }
 
     let out = out_folder(output, state)?;
     Folders::new(state, &out, Arc::default()).create()?;
@@ -50,8 +52,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
         out,
     };
     shared.push(plans::write(state, id, &dependencies, &node_plan, &plan.data)?);
-    let (settings, reducer) = (settings(spec), dependencies.reducer());
-    Ok(Launch { id, unix_ms, settings, reducer, tasks: plan.tasks, shared })
+    Ok(Launch { id, unix_ms, settings: settings(spec), tasks: plan.tasks, shared })
 }
 
 /// Refuses to join a launch that was started with another command.
@@ -74,10 +75,10 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
 /// that has been withdrawn.
-pub fn finish(spec: &JobSpec, sealed: &Sealed) -> Result<bool> {
+pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> {
     let state = &spec.state;
     let commit_log = CommitLog::open(state, "finisher")?;
-    resume::check(state, &commit_log, commit_log.count()?, &plan(spec)?.1)?;
+    resume::check_finished(state, launch.id, &plan(spec)?.1)?;
     let published = output::finish_for_leader(state, &commit_log, sealed)? == Fate::Published;
     if published {
         shared::sweep(state, &[]);

@@ -20,6 +20,7 @@ mod pair_reader;
 mod parking;
 mod reducer;
 mod runtime;
+mod saved_pieces;
 mod steps;
 
 use std::{

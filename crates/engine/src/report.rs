@@ -9,8 +9,8 @@ use std::{fs, io::Write, path::Path, time::Duration};
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Input, Setting, Table};
 use logstep_protocol::message::{
+    entry::Entry,
     record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
-    saved::Change,
     usage::Usage,
 };
 use serde::Serialize;
@@ -260,13 +260,12 @@ impl Reader {
     fn phase(&mut self, phase: SavedPhase) {
         self.add_usage(&phase.usage);
         self.saved_tasks = phase.progress.saved_tasks;
-        let kind = match phase.change {
-            Change::Mapped { tasks, saved_runs } => EventKind::Save {
-                tasks: tasks.len(),
-                bytes: saved_runs.pieces.iter().map(|p| p.run.bytes).sum(),
-            },
-            Change::Discarded(files) => EventKind::Repair { files },
-            Change::Reduced(wave) => {
+        let kind = match phase.entry {
+            Entry::Mapped { tasks, manifest } => {
+                EventKind::Save { tasks: tasks.len(), bytes: manifest.map_or(0, |it| it.bytes) }
+            }
+            Entry::Discarded(loss) => EventKind::Repair { files: loss.files },
+            Entry::Reduced(wave) => {
                 let measures = wave.measures;
                 let [plan_seconds, shuffle_seconds, reduce_seconds] =
                     [measures.planning, measures.shuffling, measures.reducing]

@@ -65,7 +65,7 @@ impl Workload for JobSpec {
         launch::check_can_resume(self, launch)
     }
 
-    fn finish(&self, sealed: &Sealed) -> Result<bool> {
-        launch::finish(self, sealed)
+    fn finish(&self, launch: &Launch, sealed: &Sealed) -> Result<bool> {
+        launch::finish(self, launch, sealed)
     }
 }

@@ -1,4 +1,6 @@
 //! The state folder: the commit log, and the files that it names.
 
+pub mod cleanup;
 pub mod commit_log;
 pub mod files;
+pub mod manifests;

@@ -42,7 +42,7 @@ use crate::{
         progress::Progress,
         record::Halt,
         report::{Answer, Damage, Demand, Report},
-        saved::{Change, Content, SavedPart},
+        saved::{Change, Content},
     },
 };
 
@@ -63,9 +63,9 @@ const CONSUMED_STRETCHES: usize = 16;
 pub struct Coordinator {
     members: Members,
     save_every: Duration,
-    /// Includes the change being committed, if any, which is why nothing new starts meanwhile.
+    /// What is durable. It lacks any change that is being committed, so nothing new starts then.
     ledger: Ledger,
-    /// What is durable.
+    /// Its counts.
     announced: Progress,
     scheduler: Scheduler,
     throttle: Throttle,
@@ -102,17 +102,13 @@ pub enum Effect {
     Commit {
         /// The phase.
         change: Change,
-        /// Where the job stands with it.
+        /// Where the job stands before it.
         progress: Progress,
-        /// The files.
-        superseded: Vec<String>,
     },
     /// Make the folder that will become the output, and divide the work of filling it.
     PrepareOutput {
         /// Names the folder.
         write_id: WriteId,
-        /// All parts, in key order.
-        parts: Vec<SavedPart>,
     },
     /// Append the record that decides the output, and put it in place. This ends the job, unless
     /// the last check finds damage.
@@ -129,8 +125,10 @@ pub enum Effect {
 /// What came of an [`Effect`] after which the epoch goes on.
 #[derive(Debug)]
 pub enum Outcome {
-    /// The phase is durable.
-    Committed,
+    /// The phase is durable, and this is all that is saved with it.
+    Committed(Box<Ledger>),
+    /// The output cannot be prepared, since a manifest of its parts seems damaged.
+    Damaged(Vec<Damage>),
     /// The folder is ready for these operations.
     Staged(Vec<AssemblyOp>),
     /// The sealed folder of this name was damaged in this way, and is not to be the output.
@@ -245,13 +243,10 @@ impl Coordinator {
             return None;
         }
         let effect = match self.changes.pop_front() {
-            Some(change) => {
-                let superseded = self.ledger.apply(change.clone());
-                Effect::Commit { change, progress: self.standing(), superseded }
-            }
+            Some(change) => Effect::Commit { change, progress: self.progress() },
             None => match self.effect.take()? {
                 // A save that was under way may have been committed since the seal was decided.
-                Effect::Seal { files, .. } => Effect::Seal { files, progress: self.standing() },
+                Effect::Seal { files, .. } => Effect::Seal { files, progress: self.progress() },
                 effect => effect,
             },
         };
@@ -280,13 +275,21 @@ impl Coordinator {
     pub fn handle_outcome(&mut self, outcome: Outcome) {
         self.awaiting_outcome = false;
         match (outcome, &self.work) {
-            (Outcome::Committed, _) => self.settle(),
+            (Outcome::Committed(ledger), _) => {
+                let released = mem::replace(&mut self.ledger, *ledger).released_by(&self.ledger);
+                self.commands.extend((!released.is_empty()).then_some(Command::Release(released)));
+                self.settle();
+            }
+            (Outcome::Damaged(damage), Activity::Staging(_)) => {
+                self.work = Activity::Nothing;
+                self.handle_damage(&damage);
+            }
             (Outcome::Staged(assembly), &Activity::Staging(write_id)) => {
                 let assembly = self.members.assign(assembly);
                 self.commands.push(Command::Step(Step::Assemble { write_id, assembly }));
                 self.work = Activity::Assembling(Box::default());
             }
-            (Outcome::Staged(_), _) => {}
+            (Outcome::Staged(_) | Outcome::Damaged(_), _) => {}
             (Outcome::Withdrawn(folder, problem), _) => {
                 self.work = Activity::Nothing;
                 self.repairs += 1;
@@ -337,20 +340,11 @@ impl Coordinator {
         self.silent == 0 && matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
     }
 
-    fn standing(&self) -> Progress {
-        Progress {
-            saved_phases: self.ledger.phases(),
-            saved_tasks: self.ledger.saved_tasks().len(),
-            total_tasks: self.ledger.shape().tasks().len(),
-            ..self.progress()
-        }
-    }
-
     /// Tells everyone what has become durable.
     fn settle(&mut self) {
         let saved = self.ledger.saved_tasks();
         self.scheduler.handle_saved(&saved);
-        self.announced = self.standing();
+        self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {
             self.ledger.consumed(stage).ranges().iter().take(CONSUMED_STRETCHES).cloned().collect()
         };
@@ -390,13 +384,14 @@ impl Coordinator {
     fn handle_save(&mut self, report: &mut Report, now: Duration) {
         let Some(save) = &mut self.save else { return };
         let Some(saved) = save.handle_report(report, self.members.nodes()) else { return };
-        let is_void = self.save.take().is_some_and(|save| save.is_void);
+        let (write_id, is_void) = (save.id, save.is_void);
+        self.save = None;
         self.last_partial_save = matches!(saved, Saved::Part(_)).then_some(now);
         match saved {
             Saved::All(Answer { tasks, saved_runs, .. })
             | Saved::Part(Answer { tasks, saved_runs, .. }) => {
                 if !is_void && !tasks.is_empty() {
-                    self.changes.push_back(Change::Mapped { tasks, saved_runs });
+                    self.changes.push_back(Change::Mapped { write_id, tasks, saved_runs });
                 }
             }
             Saved::Failed(failure) => {
@@ -413,8 +408,8 @@ impl Coordinator {
                 self.changes.push_back(change);
             }
             Activity::Nothing if self.ledger.is_finished() => {
-                let (write_id, parts) = (self.write_id.advance(), self.ledger.parts().to_vec());
-                self.effect = Some(Effect::PrepareOutput { write_id, parts });
+                let write_id = self.write_id.advance();
+                self.effect = Some(Effect::PrepareOutput { write_id });
                 self.work = Activity::Staging(write_id);
             }
             Activity::Nothing if self.ending.is_none() && self.silent == 0 => {
@@ -495,7 +490,7 @@ impl Coordinator {
             }
             _ => {
                 self.effect =
-                    Some(Effect::Seal { files: answers.assembled, progress: self.standing() });
+                    Some(Effect::Seal { files: answers.assembled, progress: self.progress() });
                 self.work = Activity::Over;
             }
         }

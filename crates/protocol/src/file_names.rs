@@ -1,6 +1,13 @@
-//! The names of the files that a node writes alone.
+//! The names of the files that nodes write.
+
+use std::fmt;
 
 use logstep_collective::view::{Epoch, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Numbers the commands of an epoch that write files, so that no two write the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriteId(pub u32);
 
 /// What a file of one node's own holds.
 #[derive(Clone, Copy)]
@@ -11,6 +18,20 @@ pub enum Own {
     Large,
     /// A part of the output.
     Part,
+}
+
+impl WriteId {
+    /// Gives the next number, and counts it as used.
+    pub fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
+impl fmt::Display for WriteId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 /// The file that a node numbers `serial`.
@@ -26,4 +47,9 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
 /// The node in a name that [`own_name`] gave.
 pub fn writer_of(name: &str) -> Option<&str> {
     name.split('-').nth(1)
+}
+
+/// Whether a file is one that all nodes of a host wrote together, in one phase.
+pub fn is_pack(name: &str) -> bool {
+    name.ends_with(".pack")
 }

@@ -1,4 +1,4 @@
-//! What the commit log adds up to: the work that is saved, and where it lies.
+//! What the commit log adds up to: the work that is saved, and the manifests that say where it lies.
 //!
 //! For each stage the ledger knows which units have their pairs on storage. Everything else
 //! follows from that: a group is reduced if the next stage has its pairs or is past needing them.
@@ -13,40 +13,61 @@ use std::collections::BTreeSet;
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    message::saved::{Change, Reduced, SavedPart, SavedRuns},
+    manifest::{Manifest, ManifestId},
+    message::{
+        entry::{Entry, Loss, SavedWave},
+        progress::Progress,
+    },
     shape::Shape,
 };
 
 /// The saved work of a job.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
+    /// The launch whose plan the work is numbered by.
+    launch: u64,
     shape: Shape,
     stages: Vec<StageLedger>,
-    parts: Vec<SavedPart>,
+    /// The manifests of the output's parts, in key order.
+    parts: Vec<Manifest>,
     /// Whether the parts cover the whole last stage.
     finished: bool,
-    /// Identifies the settings that the parts were reduced with.
-    reducer: u64,
     phases: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct StageLedger {
-    /// Units all of whose pairs are in the run set.
+    /// Units all of whose pairs are in the manifests.
     stored: RangeSet,
     /// Their pairs, and those so far of the group that is open in the stage before.
-    saved_runs: SavedRuns,
+    manifests: Vec<Manifest>,
     /// A group that is reduced up to a key.
     open: Option<(u64, Vec<u8>)>,
 }
 
 impl Ledger {
-    /// A job with nothing saved.
-    pub fn new(shape: Shape) -> Self {
+    /// A launch with nothing saved.
+    pub fn new(launch: u64, shape: Shape) -> Self {
         let stages = shape.stages().map(|_| StageLedger::default()).collect();
-        Self { shape, stages, parts: Vec::new(), finished: false, reducer: 0, phases: 0 }
+        Self { launch, shape, stages, parts: Vec::new(), finished: false, phases: 0 }
+    }
+
+    /// Carries the work over to a later launch. The caller has made sure that the new plan numbers
+    /// all saved work as the old one did.
+    #[must_use]
+    pub fn resumed_by(self, launch: u64, shape: Shape) -> Self {
+        match self.has_work() {
+            true => Self { launch, shape, ..self },
+            false => Self { phases: self.phases, ..Self::new(launch, shape) },
+        }
+    }
+
+    /// The launch whose plan the work is numbered by.
+    pub fn launch(&self) -> u64 {
+        self.launch
     }
 
     /// The job's numbering.
@@ -54,14 +75,30 @@ impl Ledger {
         &self.shape
     }
 
-    /// The changes applied so far.
+    /// The entries applied so far.
     pub fn phases(&self) -> u64 {
         self.phases
+    }
+
+    /// Whether anything is saved that a new plan would have to agree with.
+    pub fn has_work(&self) -> bool {
+        self.finished || !self.saved_tasks().is_empty()
     }
 
     /// Tasks that need not run again.
     pub fn saved_tasks(&self) -> RangeSet {
         self.covered(Stage::FIRST)
+    }
+
+    /// The task numbers that saved work has read, or has counted on there being no task for. A later
+    /// launch may neither change such a task, nor add one.
+    pub fn settled_tasks(&self) -> RangeSet {
+        // Once keys of all groups have been reduced together, saved work depends on every input.
+        if self.finished || !self.parts.is_empty() {
+            return (0..u64::MAX).into();
+        }
+        let open = self.open(Stage::FIRST).map(|(group, _)| self.shape.tasks_of(group..group + 1));
+        self.saved_tasks().plus(&open.unwrap_or_default().into())
     }
 
     /// The units of a stage that need not be made again.
@@ -88,14 +125,25 @@ impl Ledger {
         self.stage(stage).open.as_ref().map(|(group, key)| (*group, key.as_slice()))
     }
 
-    /// The pairs of a stage that are on storage.
-    pub fn saved_runs(&self, stage: Stage) -> &SavedRuns {
-        &self.stage(stage).saved_runs
+    /// The manifests of a stage's pairs.
+    pub fn manifests(&self, stage: Stage) -> &[Manifest] {
+        &self.stage(stage).manifests
     }
 
-    /// The parts of the output so far, in key order.
-    pub fn parts(&self) -> &[SavedPart] {
+    /// The manifests of the output's parts so far, in key order.
+    pub fn parts(&self) -> &[Manifest] {
         &self.parts
+    }
+
+    /// Every manifest that saved work lies in.
+    pub fn all_manifests(&self) -> impl Iterator<Item = &Manifest> {
+        self.stages.iter().flat_map(|stage| &stage.manifests).chain(&self.parts)
+    }
+
+    /// The manifests that it has and a later ledger lacks.
+    pub fn released_by(&self, later: &Self) -> Vec<ManifestId> {
+        let kept: BTreeSet<_> = later.all_manifests().map(|manifest| manifest.id).collect();
+        self.all_manifests().map(|manifest| manifest.id).filter(|id| !kept.contains(id)).collect()
     }
 
     /// Whether only the output remains to be assembled.
@@ -103,54 +151,60 @@ impl Ledger {
         self.finished
     }
 
-    /// Every file that saved work lies in.
-    pub fn files(&self) -> BTreeSet<&String> {
-        let runs =
-            self.stages.iter().flat_map(|stage| stage.saved_runs.files()).map(|(file, _)| file);
-        runs.chain(self.parts.iter().map(|part| &part.content.file)).collect()
-    }
-
-    /// Takes the reducer of a launch. If it is a new one, the parts of the old one are dropped.
-    pub fn set_reducer(&mut self, reducer: u64) {
-        if std::mem::replace(&mut self.reducer, reducer) != reducer
-            && let Some(last) = self.shape.stages().next_back()
-        {
-            self.restart_last_stage(last);
+    /// Fills in the counts of saved work.
+    pub fn progress(&self, unsaved: Progress) -> Progress {
+        Progress {
+            saved_phases: self.phases,
+            saved_tasks: self.saved_tasks().len(),
+            total_tasks: self.shape.tasks().len(),
+            ..unsaved
         }
     }
 
-    /// Applies a change, and gives the files of pairs that nothing needs once it is durable.
-    pub fn apply(&mut self, change: Change) -> Vec<String> {
+    /// Whether a ledger that was read from storage is safe to use.
+    pub fn is_well_formed(&self) -> bool {
+        self.shape.is_well_formed() && self.stages.len() == self.shape.stages().count()
+    }
+
+    /// Applies an entry, and gives the manifests whose files nothing needs once it is durable.
+    pub fn apply(&mut self, entry: Entry) -> Vec<Manifest> {
         self.phases += 1;
-        match change {
-            Change::Mapped { tasks, saved_runs } => {
+        match entry {
+            Entry::Mapped { tasks, manifest } => {
                 let first = self.stage_mut(Stage::FIRST);
                 first.stored.add(&tasks);
-                first.saved_runs.append(saved_runs);
+                first.manifests.extend(manifest);
                 // A wave may have reduced some of these tasks while they were being written.
                 self.release(Stage::FIRST)
             }
-            Change::Reduced(wave) => self.advance(*wave),
-            Change::Discarded(files) => {
-                self.discard(&files);
+            Entry::Reduced(wave) => self.advance(*wave),
+            Entry::Discarded(loss) => {
+                self.discard(&loss);
                 Vec::new()
             }
         }
     }
 
-    fn advance(&mut self, wave: Reduced) -> Vec<String> {
-        let Reduced { stage, groups, until, saved_runs, parts, .. } = wave;
+    /// Drops the parts of the output, so that the last stage is reduced again from its first key.
+    pub fn restart_last_stage(&mut self) {
+        self.stages.last_mut().into_iter().for_each(|last| last.open = None);
+        self.parts.clear();
+        self.finished = false;
+    }
+
+    fn advance(&mut self, wave: SavedWave) -> Vec<Manifest> {
+        let SavedWave { stage, groups, until, manifest, .. } = wave;
         if usize::from(stage.0) >= self.stages.len() {
             return Vec::new();
         }
         let whole = until.is_none();
         self.stage_mut(stage).open = groups.first().zip(until);
         if self.shape.is_last(stage) {
-            self.parts.extend(parts);
+            self.parts.extend(manifest);
             self.finished = whole;
         } else {
             let next = self.stage_mut(stage.next());
-            next.saved_runs.append(saved_runs);
+            next.manifests.extend(manifest);
             if whole {
                 next.stored.add(&groups);
             }
@@ -160,54 +214,36 @@ impl Ledger {
 
     /// Lets go of the pairs of reduced groups. Those of the last stage are kept to the end, in
     /// case a part has to be made again.
-    fn release(&mut self, stage: Stage) -> Vec<String> {
+    fn release(&mut self, stage: Stage) -> Vec<Manifest> {
         if self.shape.is_last(stage) {
             return Vec::new();
         }
         let consumed = self.consumed(stage);
-        let StageLedger { stored, saved_runs, .. } = self.stage_mut(stage);
-        let mut files: BTreeSet<_> = saved_runs.files().map(|(file, _)| file.clone()).collect();
-        stored.remove(&consumed);
-        saved_runs.remove(&consumed);
-        saved_runs.files().for_each(|(file, _)| _ = files.remove(file));
-        files.into_iter().collect()
+        self.stage_mut(stage).remove(&consumed)
     }
 
-    fn discard(&mut self, files: &[String]) {
-        let files: BTreeSet<_> = files.iter().collect();
-        for stage in self.shape.stages() {
-            let damaged = self.saved_runs(stage).files().filter(|(file, _)| files.contains(file));
-            let lost: RangeSet = damaged.map(|(_, units)| units).collect();
-            self.forget(stage, &lost);
-            if self.shape.is_last(stage)
-                && self.parts.iter().any(|part| files.contains(&part.content.file))
-            {
-                self.restart_last_stage(stage);
-            }
+    fn discard(&mut self, loss: &Loss) {
+        for (stage, units) in self.shape.stages().zip(&loss.units) {
+            self.forget(stage, units);
+        }
+        if loss.parts {
+            self.restart_last_stage();
         }
     }
 
     /// Takes away all pairs of some units, with any half-done work on either side of them.
     fn forget(&mut self, stage: Stage, units: &RangeSet) {
-        let own = self.stage_mut(stage);
-        own.stored.remove(units);
-        own.saved_runs.remove(units);
+        self.stage_mut(stage).remove(units);
         if let Some(previous) = stage.previous() {
             self.stage_mut(previous).open.take_if(|(group, _)| units.contains(*group));
         }
         // A job need not emit the same pairs twice, and a group's keys must all see one attempt.
         let fed = self.shape.groups_fed_by(stage, units);
         match self.stage_mut(stage).open.take_if(|(group, _)| fed.contains(*group)) {
-            Some(_) if self.shape.is_last(stage) => self.restart_last_stage(stage),
+            Some(_) if self.shape.is_last(stage) => self.restart_last_stage(),
             Some((group, _)) => self.forget(stage.next(), &group.into()),
             None => {}
         }
-    }
-
-    fn restart_last_stage(&mut self, last: Stage) {
-        self.stage_mut(last).open = None;
-        self.parts.clear();
-        self.finished = false;
     }
 
     fn stage(&self, stage: Stage) -> &StageLedger {
@@ -216,5 +252,17 @@ impl Ledger {
 
     fn stage_mut(&mut self, stage: Stage) -> &mut StageLedger {
         &mut self.stages[usize::from(stage.0)]
+    }
+}
+
+impl StageLedger {
+    /// Leaves out the pairs of some units, and gives the manifests that have no others.
+    fn remove(&mut self, units: &RangeSet) -> Vec<Manifest> {
+        self.stored.remove(units);
+        let is_emptied = |manifest: &mut Manifest| {
+            manifest.units.remove(units);
+            manifest.units.is_empty()
+        };
+        self.manifests.extract_if(.., is_emptied).collect()
     }
 }

@@ -9,6 +9,8 @@ pub mod budget;
 pub mod coordinator;
 pub mod file_names;
 pub mod ledger;
+pub mod manifest;
 pub mod message;
 pub mod run_set;
 pub mod shape;
+pub mod snapshot;

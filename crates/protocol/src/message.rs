@@ -1,5 +1,6 @@
 //! What the engine's processes tell each other and write down.
 
+pub mod entry;
 pub mod heartbeat;
 pub mod local;
 pub mod orders;

@@ -40,6 +40,12 @@ impl Shape {
         Ok(Self { tasks, group_starts, stages })
     }
 
+    /// Whether a shape that was read from storage is one that a plan could have.
+    pub fn is_well_formed(&self) -> bool {
+        let (groups, stages) = (self.group_starts.clone(), self.stages);
+        Self::of(&Plan { groups, stages, ..Plan::new(self.tasks) }).is_ok_and(|it| it == *self)
+    }
+
     /// Every stage, in order.
     pub fn stages(&self) -> impl DoubleEndedIterator<Item = Stage> + use<> {
         (0..self.stages).map(Stage)

@@ -12,10 +12,10 @@ use std::{
 
 use logstep_collective::view::{Host, NodeId};
 use logstep_protocol::message::{
+    entry::{Entry, Loss},
     local::{Ending, ToHost, ToNode},
     progress::Progress,
     record::{EpochRecord, Halt, Launch, Record, SavedPhase, Sealed},
-    saved::Change,
     usage::Usage,
 };
 use logstep_store::log::{Appended, Protocol};
@@ -53,14 +53,7 @@ struct Shift {
 
 impl NodeSide for Clockwork {
     fn prepare(world: &mut World<Self>, _: Pid) -> Launch {
-        Launch {
-            id: world.rng.u64(..),
-            unix_ms: 0,
-            reducer: 0,
-            settings: vec![],
-            tasks: 1,
-            shared: vec![],
-        }
+        Launch { id: world.rng.u64(..), unix_ms: 0, settings: vec![], tasks: 1, shared: vec![] }
     }
 
     fn handle(world: &mut World<Self>, pid: Pid, message: ToNode) {
@@ -126,8 +119,10 @@ impl Shift {
             }))
         } else {
             // No two leaders write the same record.
-            let change = Change::Discarded(vec![self.opening.view.epoch.to_string()]);
-            let phase = Record::Phase(SavedPhase { change, usage, progress, unix_ms });
+            let files = vec![self.opening.view.epoch.to_string()];
+            let entry = Entry::Discarded(Loss { files, ..Loss::default() });
+            let phase =
+                Record::Phase(SavedPhase { entry, snapshot: None, usage, progress, unix_ms });
             self.ticks.is_multiple_of(TICKS_PER_PHASE).then_some(phase)
         }
     }

@@ -18,7 +18,7 @@ use std::{
 pub trait Storage {
     /// Creates a file that must not exist yet. Its content is durable on return, its name is not.
     async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-    /// Gives a file a second name, unless that name is taken.
+    /// Gives a file a second name, unless that name is taken. It may lie in a new subfolder.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
     /// Makes a name durable, whoever created it.
     async fn sync_name(&self, name: &str) -> io::Result<()>;
@@ -88,6 +88,9 @@ impl Storage for Folder {
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        if let Some((subfolder, _)) = to.split_once('/') {
+            fs::create_dir_all(self.path(subfolder))?;
+        }
         fs::hard_link(self.path(from), self.path(to))
     }
 
@@ -97,6 +100,9 @@ impl Storage for Folder {
         let file = File::open(self.path(name))?;
         let _ = file.set_permissions(file.metadata()?.permissions());
         sync(&file)?;
+        if let Some((subfolder, _)) = name.split_once('/') {
+            sync_dir(&self.path(subfolder))?;
+        }
         sync_dir(&self.path)
     }
 

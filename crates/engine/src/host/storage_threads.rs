@@ -219,7 +219,8 @@ impl LogClient {
             self.workload.check_can_resume(&opened.opening.launch)?;
         }
         if let Some(sealed) = self.epoch_log.sealed()
-            && !self.call(|workload| workload.finish(sealed))?
+            && let Some(opened) = self.epoch_log.opened()
+            && !self.call(|workload| workload.finish(&opened.opening.launch, sealed))?
         {
             self.epoch_log.void_seal();
         }

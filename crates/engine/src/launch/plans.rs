@@ -13,7 +13,7 @@ use logstep_protocol::{message::record::SharedFile, shape::Shape};
 use logstep_store::storage::sync_dir;
 use memmap2::Mmap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
@@ -87,13 +87,6 @@ pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, PlanData)> {
 }
 
 impl Dependencies {
-    /// See [`Launch::reducer`](logstep_protocol::message::record::Launch::reducer).
-    pub fn reducer(&self) -> u64 {
-        let settings = self.settings.iter().filter(|setting| setting.last_reduce_only);
-        let fields = settings.flat_map(|setting| [&setting.name, &setting.value]);
-        fields.fold(0, |digest, field| xxh3_64_with_seed(field.as_bytes(), digest))
-    }
-
     /// The size of the inputs, apart from the shared files among them.
     pub fn input_bytes(&self, shared: &[SharedFile]) -> u64 {
         let is_shared =

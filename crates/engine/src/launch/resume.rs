@@ -8,35 +8,38 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow};
 use logstep_api::{Input, Setting, Stage};
-use logstep_protocol::{
-    ledger::Ledger,
-    message::{record::Record, saved::Change},
-};
+use logstep_protocol::{ledger::Ledger, message::record::Record};
 use logstep_store::ranges::RangeSet;
 
 use super::plans::{self, Dependencies};
-use crate::{output, state::commit_log::CommitLog};
+use crate::state::commit_log::CommitLog;
 
 /// Differences that a refusal spells out.
 const SHOWN: usize = 5;
 
-/// Refuses a plan under which anything saved in the log's first `records` would have come out
-/// differently. Inputs that no saved task has read may change, which is how a bad file is mended.
-pub fn check(state: &Path, commit_log: &CommitLog, records: u64, new: &Dependencies) -> Result<()> {
-    let Some(launch) = last_launch_to_save(commit_log, records)? else { return Ok(()) };
-    compare(state, commit_log, records, &plans::read_dependencies(state, launch)?, new)
+const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
+
+/// Gives the saved work that a new plan can go on from, or refuses a plan under which any of it
+/// would have come out differently.
+pub fn check(state: &Path, ledger: Ledger, new: &Dependencies) -> Result<Ledger> {
+    if !ledger.has_work() {
+        return Ok(ledger);
+    }
+    let old = plans::read_dependencies(state, ledger.launch())?;
+    compare(ledger, &old, new).map_err(|differences| refusal(state, differences))
 }
 
-/// The same for a launch that has been planned. Its plan, which names every input, is read only
-/// until it has saved something of its own, and only if there is earlier work.
-pub fn check_launch(state: &Path, commit_log: &CommitLog, records: u64, launch: u64) -> Result<()> {
-    let earlier = last_launch_to_save(commit_log, records)?.filter(|&last| last != launch);
-    let Some(earlier) = earlier else { return Ok(()) };
-    let (old, new) =
-        (plans::read_dependencies(state, earlier)?, plans::read_dependencies(state, launch)?);
-    compare(state, commit_log, records, &old, &new)
+/// Refuses any change to a job that `launch` has finished.
+pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
+    let old = plans::read_dependencies(state, launch)?;
+    let mut differences = changed_settings(&old.settings, &new.settings, |_| true);
+    differences.extend(changed_inputs(&old.inputs, &new.inputs, &(0..u64::MAX).into()));
+    if differences.is_empty() && old.shape != new.shape {
+        differences.push(RENUMBERED.to_owned());
+    }
+    refuse(state, differences)
 }
 
 /// Describes each difference between two lists of settings, among those that are `relevant`.
@@ -77,15 +80,16 @@ pub fn has_saved_tasks(commit_log: &CommitLog) -> Result<bool> {
 }
 
 /// Fails unless there are no differences.
-pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
-    if differences.is_empty() {
-        return Ok(());
-    }
+pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
+    if differences.is_empty() { Ok(()) } else { Err(refusal(state, differences)) }
+}
+
+fn refusal(state: &Path, mut differences: Vec<String>) -> Error {
     if differences.len() > SHOWN {
         let more = differences.split_off(SHOWN).len();
         differences.push(format!("and {more} more"));
     }
-    bail!(
+    anyhow!(
         "cannot resume from {}, because the job has changed:\n  {}\n\
          Undo that, or start again with another --output and --state, or with that folder removed.",
         state.display(),
@@ -93,65 +97,32 @@ pub fn refuse(state: &Path, mut differences: Vec<String>) -> Result<()> {
     )
 }
 
+/// Gives what is left of the saved work, or the differences that rule it out. Inputs that no saved
+/// task has read may change, which is how a bad file is mended.
 fn compare(
-    state: &Path,
-    commit_log: &CommitLog,
-    records: u64,
+    mut ledger: Ledger,
     old: &Dependencies,
     new: &Dependencies,
-) -> Result<()> {
-    if old == new {
-        return Ok(());
+) -> Result<Ledger, Vec<String>> {
+    let changed = |last_reduce_only| {
+        changed_settings(&old.settings, &new.settings, |it| it.last_reduce_only == last_reduce_only)
+    };
+    if !changed(true).is_empty() {
+        ledger.restart_last_stage();
     }
-    let mut ledger = Ledger::new(old.shape.clone());
-    // Every record will be read under the new numbering, even those that damage has undone.
-    let mut ever_saved = ledger.clone();
-    let mut seal = None;
-    commit_log.replay(0..records, |record| match record {
-        Record::Epoch(opening) => {
-            seal = None;
-            ledger.set_reducer(opening.launch.reducer);
-            ever_saved.set_reducer(opening.launch.reducer);
-        }
-        Record::Phase(phase) => {
-            seal = None;
-            if !matches!(phase.change, Change::Discarded(_)) {
-                ever_saved.apply(phase.change.clone());
-            }
-            ledger.apply(phase.change);
-        }
-        Record::Sealed(sealed) => seal = Some(sealed),
-        Record::Halt(_) => {}
-    })?;
-    let is_sealed = seal.is_some_and(|sealed| !output::is_withdrawn(&sealed));
-    if !is_sealed {
-        ledger.set_reducer(new.reducer());
-        ever_saved.set_reducer(new.reducer());
+    if !ledger.has_work() {
+        return Ok(ledger);
     }
-    let has_work = !ledger.saved_tasks().is_empty() || ledger.is_finished();
-    let binds = |setting: &Setting| is_sealed || has_work && !setting.last_reduce_only;
-    let mut differences = changed_settings(&old.settings, &new.settings, binds);
-    differences.extend(changed_inputs(&old.inputs, &new.inputs, &ledger));
-    if differences.is_empty() && !is_numbered_alike(&ever_saved, new) {
-        differences.push("the input is cut into other tasks or groups than it was".to_owned());
+    let mut differences = changed(false);
+    differences.extend(changed_inputs(&old.inputs, &new.inputs, &ledger.settled_tasks()));
+    if differences.is_empty() && !is_numbered_alike(&ledger, new) {
+        differences.push(RENUMBERED.to_owned());
     }
-    refuse(state, differences)
+    if differences.is_empty() { Ok(ledger) } else { Err(differences) }
 }
 
-/// Each launch was checked against the one before, so the last that saved anything speaks for all.
-fn last_launch_to_save(commit_log: &CommitLog, records: u64) -> Result<Option<u64>> {
-    let mut saved = false;
-    for position in (0..records).rev() {
-        match commit_log.read(position)? {
-            Record::Phase(_) | Record::Sealed(_) => saved = true,
-            Record::Epoch(opening) if saved => return Ok(Some(opening.launch.id)),
-            Record::Epoch(_) | Record::Halt(_) => {}
-        }
-    }
-    Ok(None)
-}
-
-fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> {
+/// Describes each difference between two lists of inputs that concerns the `saved` tasks.
+fn changed_inputs(old: &[Input], new: &[Input], saved: &RangeSet) -> Vec<String> {
     fn by_name(inputs: &[Input]) -> HashMap<&str, (&str, RangeSet)> {
         inputs.iter().fold(HashMap::new(), |mut named, input| {
             let (_, tasks) =
@@ -160,14 +131,11 @@ fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> 
             named
         })
     }
-    // Once keys of all groups have been reduced together, saved work depends on every input.
-    let last_started = ledger.is_finished() || !ledger.parts().is_empty();
-    let saved = if last_started { (0..u64::MAX).into() } else { ledger.saved_tasks() };
     // Which piece of its input a task reads depends on where the input's tasks begin.
     let up_to_saved = RangeSet::from(0..saved.last().map_or(0, |last| last + 1));
     let (was, is) = (by_name(old), by_name(new));
     let (mut changed, mut moved) = (Vec::new(), Vec::new());
-    for (name, (version, tasks)) in was.iter().filter(|(_, (_, tasks))| tasks.meets(&saved)) {
+    for (name, (version, tasks)) in was.iter().filter(|(_, (_, tasks))| tasks.meets(saved)) {
         match is.get(name) {
             None => changed.push(format!("{name} is no longer an input")),
             Some((now, _)) if now != version => {
@@ -179,10 +147,10 @@ fn changed_inputs(old: &[Input], new: &[Input], ledger: &Ledger) -> Vec<String> 
             Some(_) => {}
         }
     }
-    for (name, (version, _)) in is.iter().filter(|(_, (_, tasks))| tasks.meets(&saved)) {
+    for (name, (version, _)) in is.iter().filter(|(_, (_, tasks))| tasks.meets(saved)) {
         match was.get(name) {
             None => changed.push(format!("{name} is a new input")),
-            Some((_, tasks)) if tasks.meets(&saved) => {}
+            Some((_, tasks)) if tasks.meets(saved) => {}
             Some((then, _)) if then != version => {
                 changed.push(format!("{name} was {then}, and is now {version}"))
             }

@@ -11,7 +11,6 @@ use std::{
 };
 
 use committer::Committer;
-pub use committer::LedgerCache;
 use latency_probe::LatencyProbe;
 use logstep_protocol::{
     coordinator::{Coordinator, Effect, Members, Outcome},

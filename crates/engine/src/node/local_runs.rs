@@ -5,6 +5,7 @@ use std::sync::Arc;
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
+    manifest::ManifestId,
     message::{
         orders::WriteId,
         saved::{SavedPiece, SavedRuns},
@@ -54,5 +55,6 @@ pub(super) fn save(
         file.keep();
         saved_runs.large.push((file.name().to_owned(), units));
     }
+    node_state.own_pieces.remember(ManifestId { epoch, write_id }, &saved_runs.pieces);
     Ok(saved_runs)
 }

@@ -82,7 +82,7 @@ pub async fn take_part(
         let Some(mesh) = &mut mesh else { return Ok(()) };
         mesh.connect().await?;
         let runtime = node_state.runtime.wait().await.clone();
-        Steps::new(runtime, view.epoch, me).serve(mesh, ordered, answers).await
+        Steps::new(runtime, opening.clone(), me).serve(mesh, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
     let reporting = async {
@@ -269,6 +269,7 @@ impl Member<'_> {
                     });
                     map_output.release_copies(&consumed);
                 }
+                Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
                     let tasks = map_output.tasks_in(&files);
                     task_queue.handle_lost(&tasks);

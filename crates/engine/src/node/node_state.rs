@@ -18,8 +18,8 @@ use logstep_store::run::Traffic;
 use tokio::sync::{Notify, SetOnce, mpsc::UnboundedSender};
 
 use super::{
-    leader::LedgerCache, map_output::MapOutputStore, mapper::Mapper, pack::PendingWrites,
-    runtime::JobRuntime,
+    map_output::MapOutputStore, mapper::Mapper, pack::PendingWrites, runtime::JobRuntime,
+    saved_pieces::OwnPieces,
 };
 use crate::JobSpec;
 
@@ -33,7 +33,7 @@ pub struct NodeState {
     pub budget: Budget,
     pub mapper: Mapper,
     pub map_output: MapOutputStore,
-    pub ledger_cache: Mutex<Option<LedgerCache>>,
+    pub own_pieces: OwnPieces,
     /// Set once the host has the shared files.
     pub runtime: SetOnce<Arc<JobRuntime>>,
     /// Tells the event loop that it may have something to report.
@@ -59,7 +59,7 @@ impl NodeState {
             budget,
             mapper: Mapper::new(budget.threads, spec.options.suspect_after),
             map_output: MapOutputStore::new(budget.map_output),
-            ledger_cache: Mutex::default(),
+            own_pieces: OwnPieces::default(),
             runtime: SetOnce::new(),
             news: Notify::new(),
             traffic: Arc::default(),

@@ -62,7 +62,7 @@ impl JobRuntime {
     /// Joins the host's file of a phase.
     pub fn pack(&self, epoch: Epoch, write_id: WriteId) -> Appender {
         let name = files::pack_name(epoch, write_id, self.node_state.id.host);
-        let pack = Pack::new(self.node_state.clone(), self.folders.runs.path().join(&name));
+        let pack = Pack::new(self.node_state.clone(), self.folders.runs.path_of(&name));
         self.folders.runs.write_through(name, pack)
     }
 

@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
-use logstep_api::Context;
-use logstep_collective::view::{Epoch, Rank};
+use logstep_api::{Context, Stage};
+use logstep_collective::view::Rank;
 use logstep_net::{BrokenLink, Mesh};
-use logstep_protocol::message::{
-    orders::{AssemblyOp, Step, WriteId},
-    report::{Answer, Damage},
-    splitters::Splitters,
+use logstep_protocol::{
+    manifest::{Manifest, Scan},
+    message::{
+        orders::{AssemblyOp, Step, WriteId},
+        record::EpochRecord,
+        report::{Answer, Damage},
+        splitters::Splitters,
+    },
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{self, Resolution},
+    run::{self, KeyRange, Resolution},
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -24,6 +28,7 @@ use super::{
     outbox::Outbox,
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
+    saved_pieces::Share,
 };
 use crate::{output::assembly, parallel, state::files};
 
@@ -33,7 +38,7 @@ pub type Order = (Step, RangeSet, LocalRuns);
 /// Takes the steps of one epoch.
 pub struct Steps {
     runtime: Arc<JobRuntime>,
-    epoch: Epoch,
+    opening: Arc<EpochRecord>,
     me: Rank,
     /// Of all calls into the job. They are cancelled when the epoch ends.
     cx: Context,
@@ -44,11 +49,11 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, epoch: Epoch, me: Rank) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, opening: Arc<EpochRecord>, me: Rank) -> Self {
         Self {
             cx: runtime.context(),
             runtime,
-            epoch,
+            opening,
             me,
             outbox: None,
             delivery: None,
@@ -71,15 +76,13 @@ impl Steps {
             };
             let Some((step, tasks, unsaved)) = order else { return Ok(()) };
             let answer = match step {
-                Step::Survey { stage, keys, saved, .. } => {
-                    let saved = saved
-                        .into_iter()
-                        .flat_map(|(_, piece)| runtime.node_state.map_output.recall(piece));
-                    self.delivery = None;
-                    let pieces = saved.chain(unsaved.pieces).collect();
-                    let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &runtime));
-                    let groups = outbox.scope().groups.clone();
-                    self.sketch(tasks, None).await.map(|answer| Answer { groups, ..answer })
+                Step::Survey { stage, keys, manifests, scans, .. } => {
+                    match self.saved_share(manifests, scans).await {
+                        Ok(saved) => self.survey(stage, keys, tasks, unsaved, saved).await,
+                        Err(errors) => {
+                            Ok(failed(&runtime.node_state, errors.into_iter().map(Into::into)))
+                        }
+                    }
                 }
                 Step::Sample(scope, resolution) => {
                     self.outbox
@@ -100,6 +103,36 @@ impl Steps {
                 answers.send(answer.unwrap_or_else(|error| failed(&runtime.node_state, [error])));
             runtime.node_state.news.notify_one();
         }
+    }
+
+    async fn saved_share(
+        &mut self,
+        manifests: Vec<Manifest>,
+        scans: Vec<(Rank, Scan)>,
+    ) -> Result<Share, Vec<run::Error>> {
+        let (runtime, opening) = (self.runtime.clone(), self.opening.clone());
+        let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
+        blocking(move || {
+            let (own, members) = (&runtime.node_state.own_pieces, opening.view.node_ids());
+            own.share(&manifests, &scans, members, &runtime.folders)
+        })
+        .await
+    }
+
+    async fn survey(
+        &mut self,
+        stage: Stage,
+        keys: KeyRange,
+        tasks: RangeSet,
+        unsaved: LocalRuns,
+        saved: Share,
+    ) -> Result<Answer> {
+        self.delivery = None;
+        let recall = |piece| self.runtime.node_state.map_output.recall(piece);
+        let pieces = saved.pieces.into_iter().flat_map(recall).chain(unsaved.pieces).collect();
+        let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &self.runtime));
+        let (groups, piece_count) = (outbox.scope().groups.clone(), saved.count);
+        self.sketch(tasks, None).await.map(|answer| Answer { groups, piece_count, ..answer })
     }
 
     async fn sketch(&mut self, tasks: RangeSet, resolution: Option<Resolution>) -> Result<Answer> {
@@ -155,7 +188,7 @@ impl Steps {
 
     async fn reduce(&mut self, write_id: WriteId, even_if_empty: bool) -> Result<Answer> {
         let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
-        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
+        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.opening.view.epoch);
         blocking(move || {
             Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }.run(delivery)
         })
@@ -168,7 +201,7 @@ impl Steps {
         assembly: Vec<(Rank, AssemblyOp)>,
     ) -> Result<Answer> {
         let folders = self.runtime.folders.clone();
-        let staging = folders.out.child(&files::staging_name(self.epoch, write_id));
+        let staging = folders.out.child(&files::staging_name(self.opening.view.epoch, write_id));
         let threads = self.runtime.node_state.budget.threads;
         let run = move |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &folders, &staging);
         let (mut assembled, mut errors) = (Vec::new(), Vec::new());

@@ -70,7 +70,7 @@ pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Conten
                 return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.bytes())));
             }
             let path = staging.path().join(&name);
-            match fs::hard_link(folders.out.path().join(&part.file), &path) {
+            match fs::hard_link(folders.out.path_of(&part.file), &path) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => {
                     Err(folders.out.damaged(&part.file, Flaw::Missing))
                 }

@@ -23,6 +23,7 @@ use super::{inspection::inspect, named};
 use crate::{
     launch, report,
     state::{
+        cleanup,
         commit_log::CommitLog,
         files::{self, Folders},
     },
@@ -58,7 +59,7 @@ pub fn publish(
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         if is_withdrawn(sealed) {
-            folders.sync()?;
+            folders.sync_staging()?;
             files::delete_all(&files::list(&withdrawn(sealed), |_| true));
             return Ok(Fate::Withdrawn(error.to_string()));
         }
@@ -69,7 +70,7 @@ pub fn publish(
     }
     sync_dir(parent(output))
         .with_context(|| format!("cannot sync {}", parent(output).display()))?;
-    folders.remove();
+    cleanup::remove_all(&folders);
     Ok(Fate::Published)
 }
 
@@ -99,7 +100,7 @@ fn put_in_place(
 ) -> Result<()> {
     let Sealed { staging, output, files, .. } = sealed;
     // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
-    let parts = files::list(parent(staging), |name| name.ends_with(".part"));
+    let parts = cleanup::parts_in(parent(staging));
     let unreadable = || format!("cannot read {}", staging.display());
     fs::read_dir(staging).with_context(unreadable)?;
     // No second name may lead to the output's bytes after their last check.

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use logstep_protocol::message::record::Record;
+use logstep_protocol::{ledger::Ledger, message::record::Record, snapshot::Recovery};
 use logstep_store::log::{Appended, Log};
 
 use crate::parallel;
@@ -56,6 +56,27 @@ impl CommitLog {
         Ok(())
     }
 
+    /// What the first `records` add up to, if they saved anything. Only those since the last
+    /// snapshot are read.
+    pub fn ledger(&self, records: u64) -> Result<Option<Ledger>> {
+        let (mut recovery, mut unread) = (Recovery::default(), (0..records).rev());
+        // Ever more at once, so that neither a short tail nor a long one takes many round trips.
+        let mut batch_size = 2;
+        while !recovery.is_complete() {
+            let batch: Vec<_> = unread.by_ref().take(batch_size).collect();
+            if batch.is_empty() {
+                break;
+            }
+            for record in parallel::map(&batch, |&position| self.read(position)) {
+                if !recovery.is_complete() {
+                    recovery.handle_earlier(record?);
+                }
+            }
+            batch_size = (2 * batch_size).min(8);
+        }
+        Ok(recovery.finish()?)
+    }
+
     /// Makes a record durable, unless another has its position. Says whether it did.
     pub fn append(&self, position: u64, record: &Record) -> Result<bool> {
         Ok(matches!(self.0.append(position, &postcard::to_stdvec(record)?)?, Appended::Won))
@@ -73,8 +94,8 @@ impl CommitLog {
 #[cfg(test)]
 mod tests {
     use logstep_protocol::message::{
+        entry::Entry,
         record::{Halt, SavedPhase},
-        saved::Change,
     };
 
     use super::*;
@@ -83,9 +104,13 @@ mod tests {
     fn a_halt_goes_past_the_leaders_own_phase_and_past_nothing_else() {
         let dir = tempfile::tempdir().unwrap();
         let commit_log = CommitLog::open(dir.path(), "leader").unwrap();
-        let (change, (usage, progress, unix_ms)) = (Change::Discarded(vec![]), Default::default());
+        let (entry, (usage, progress, unix_ms)) =
+            (Entry::Discarded(Default::default()), Default::default());
         commit_log
-            .append(0, &Record::Phase(SavedPhase { change, usage, progress, unix_ms }))
+            .append(
+                0,
+                &Record::Phase(SavedPhase { entry, snapshot: None, usage, progress, unix_ms }),
+            )
             .unwrap();
         assert!(commit_log.append_last(0, &Record::Halt(Halt::Stopped)).unwrap());
         assert!(!commit_log.append_last(1, &Record::Halt(Halt::Failed(String::new()))).unwrap());

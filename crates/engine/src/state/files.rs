@@ -1,11 +1,21 @@
-//! Where a job's files lie, what they are called, and when they may be deleted.
+//! Where a job's files lie, and what they are called.
 //!
 //! Every name starts with the epoch in which its file was made, and is never used twice. So a node
 //! that wakes late can write only files that no record will name, and delete only those that were
 //! past use when it fell asleep.
+//!
+//! A name also tells its subfolder, so that no folder grows with hosts times phases:
+//!
+//! ```text
+//! manifests/EPOCH/EPOCH-PHASE.manifest
+//! runs/EPOCH/PHASE/EPOCH-PHASE-HOST.pack
+//! runs/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.spill
+//! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
+//! out/EPOCH-PHASE.staging/
+//! ```
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::BTreeSet,
     ffi::OsStr,
     fs, io,
     path::{Path, PathBuf},
@@ -13,8 +23,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_collective::view::{Epoch, HostId, View};
-use logstep_protocol::{file_names::writer_of, message::orders::WriteId};
+use logstep_collective::view::{Epoch, HostId};
+use logstep_protocol::{file_names::WriteId, manifest::ManifestId};
 use logstep_store::{
     log::Log,
     run::{Folder, Traffic},
@@ -26,61 +36,83 @@ use crate::parallel;
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
-/// The two folders that a job writes in.
+/// An epoch with more phases than this gets a further folder for each so many.
+const PHASES_A_FOLDER: u32 = 2048;
+
+/// The folders that a job writes its work in.
 #[derive(Clone)]
-pub(crate) struct Folders {
+pub struct Folders {
     /// Runs, spills, and the parts of a joined file.
     pub runs: Folder,
     /// Parts that will be linked into the output, and the folder that will become it. It is on the
     /// output's file system.
     pub out: Folder,
+    /// The lists of what each phase wrote.
+    pub manifests: Folder,
 }
 
 impl Folders {
+    /// Touches nothing.
     pub fn new(state: &Path, out: &Path, traffic: Arc<Traffic>) -> Self {
+        let folder = |path: &Path| Folder::new(path, traffic.clone());
         Self {
-            runs: Folder::new(&state.join("runs"), traffic.clone()),
-            out: Folder::new(out, traffic),
+            runs: folder(&state.join("runs")).nested(writers_folder),
+            out: folder(out).nested(writers_folder),
+            manifests: folder(&state.join("manifests")).nested(epochs_folder),
         }
     }
 
+    /// Makes them, durably.
     pub fn create(&self) -> Result<()> {
-        self.paths().into_iter().try_for_each(|path| {
+        self.roots().into_iter().try_for_each(|path| {
             let made =
                 fs::create_dir_all(path).and_then(|()| path.parent().map_or(Ok(()), sync_dir));
             made.with_context(|| format!("cannot create {}", path.display()))
         })
     }
 
-    /// Makes the names of new files durable. Their writers have done so for their bytes.
-    pub fn sync(&self) -> Result<()> {
-        let sync =
-            |path: &Path| sync_dir(path).with_context(|| format!("cannot sync {}", path.display()));
-        self.paths().into_iter().try_for_each(sync)
+    /// Where a file of any kind lies.
+    pub fn path_of(&self, name: &str) -> PathBuf {
+        match name.rsplit_once('.') {
+            Some((_, "part")) => self.out.path_of(name),
+            Some((_, "manifest")) => self.manifests.path_of(name),
+            _ => self.runs.path_of(name),
+        }
     }
 
-    /// Deletes files of pairs that a durable record has superseded.
-    pub fn delete(&self, runs: &[String]) {
-        parallel::map(runs, |name| _ = fs::remove_file(self.runs.path().join(name)));
+    /// The folder of one phase's packs.
+    pub fn packs_of(&self, id: ManifestId) -> PathBuf {
+        self.runs.path().join(writers_folder(&id.to_string()))
     }
 
-    /// Deletes the [`litter`] of earlier epochs.
-    pub fn sweep(&self, view: &View, saved: &BTreeSet<String>) {
-        self.delete_if(litter(view, saved));
+    /// Makes the names of some new files durable. Their writers have done so for their bytes.
+    pub fn sync_names<'a>(&self, names: impl Iterator<Item = &'a String>) -> Result<()> {
+        let mut folders = BTreeSet::new();
+        for path in names.map(|name| self.path_of(name)) {
+            let is_ours = |folder: &&Path| self.roots().iter().any(|root| folder.starts_with(root));
+            for folder in path.ancestors().skip(1).take_while(is_ours) {
+                if !folders.insert(folder.to_owned()) {
+                    break;
+                }
+            }
+        }
+        let sync = |folder: &PathBuf| match sync_dir(folder) {
+            // Its files are lost, or this host has a bad mount. Whoever reads them finds out which.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            synced => synced.with_context(|| format!("cannot sync {}", folder.display())),
+        };
+        parallel::map(&Vec::from_iter(folders), sync).into_iter().collect()
     }
 
-    /// Deletes both folders, once the output is in place.
-    pub fn remove(&self) {
-        self.delete_if(|name| epoch_of(name).is_some());
-        self.paths().into_iter().for_each(|path| _ = fs::remove_dir(path));
+    /// Makes durable what has happened to staging folders.
+    pub fn sync_staging(&self) -> Result<()> {
+        let out = self.out.path();
+        sync_dir(out).with_context(|| format!("cannot sync {}", out.display()))
     }
 
-    fn delete_if(&self, doomed: impl Fn(&str) -> bool) {
-        delete_all(&self.paths().map(|folder| list(folder, &doomed)).concat());
-    }
-
-    fn paths(&self) -> [&Path; 2] {
-        [self.runs.path(), self.out.path()]
+    /// The folders themselves.
+    pub fn roots(&self) -> [&Path; 3] {
+        [self.manifests.path(), self.out.path(), self.runs.path()]
     }
 }
 
@@ -96,25 +128,13 @@ pub(crate) fn delete_all(paths: &[PathBuf]) {
     parallel::map(paths, |path| _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)));
 }
 
-/// Tells the names that earlier epochs left, that are not `saved` at the start of this one, and that
-/// none of its members can still be holding. No record will ever name such a file.
-pub fn litter(view: &View, saved: &BTreeSet<String>) -> impl Fn(&str) -> bool {
-    let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
-    move |name| {
-        let old = epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
-        let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
-        let held =
-            outlives_epochs && writer_of(name).is_some_and(|writer| members.contains(writer));
-        old && !held && !name.ends_with(WITHDRAWN) && !saved.contains(name)
-    }
-}
-
 /// Refuses to make a state folder of one in which the job would overwrite or delete something.
 pub fn check_state_is_free(state: &Path) -> Result<()> {
-    const OURS: [&str; 11] = [
+    const OURS: [&str; 12] = [
         "hosts",
         "log",
         "logstep_mqc.json",
+        "manifests",
         "out",
         "plans",
         "provenance.json",
@@ -159,11 +179,52 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId) -> String {
     format!("{epoch}-{write_id}.staging")
 }
 
-/// The epoch that made a file, unless its name is none of ours.
-fn epoch_of(name: &str) -> Option<Epoch> {
-    let (_, extension) = name.rsplit_once('.')?;
-    let epoch = name.split('-').next()?.parse().ok()?;
-    ["pack", "spill", "large", "part", "staging", WITHDRAWN]
-        .contains(&extension)
-        .then_some(Epoch(epoch))
+/// The epoch that made a file or a subfolder, unless its name is none of ours.
+pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
+    const EXTENSIONS: [&str; 2] = ["staging", WITHDRAWN];
+    let is_ours =
+        name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
+    name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)
+}
+
+/// Whether the second field of a name is a host's id. That has sixteen digits, and a phase fewer.
+pub(super) fn is_host(field: &str) -> bool {
+    field.len() == 16 && !field.contains('.')
+}
+
+fn epochs_folder(name: &str) -> PathBuf {
+    let (epoch, writer) = first_fields(name);
+    match writer.parse::<u32>().ok().filter(|_| !is_host(writer)).unwrap_or(0) / PHASES_A_FOLDER {
+        0 => epoch.into(),
+        later => format!("{epoch}+{later}").into(),
+    }
+}
+
+fn writers_folder(name: &str) -> PathBuf {
+    epochs_folder(name).join(first_fields(name).1)
+}
+
+/// The epoch in a name, and the phase or host after it.
+fn first_fields(name: &str) -> (&str, &str) {
+    let mut fields = name.split(['-', '.']);
+    (fields.next().unwrap_or_default(), fields.next().unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_leads_to_the_folder_of_its_phase_or_its_host() {
+        let folders = Folders::new("s".as_ref(), "o".as_ref(), Arc::default());
+        let folder_of = |name| folders.path_of(name).with_file_name("");
+        assert_eq!(folder_of("3-17-00000000000000ab.pack"), Path::new("s/runs/3/17"));
+        assert_eq!(folder_of("3-5000-00000000000000ab.pack"), Path::new("s/runs/3+2/5000"));
+        assert_eq!(folder_of("3-5000.manifest"), Path::new("s/manifests/3+2"));
+        assert_eq!(folder_of("3-0000000000005000.1-9.part"), Path::new("o/3/0000000000005000"));
+        assert_eq!(
+            ["3+2", "3-1.staging", "3.txt"].map(epoch_of),
+            [3, 3, 0].map(|it| (it > 0).then_some(Epoch(it)))
+        );
+    }
 }

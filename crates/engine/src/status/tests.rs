@@ -3,8 +3,8 @@ use std::{net::Ipv4Addr, time::Duration};
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_net::Endpoint;
 use logstep_protocol::message::{
+    entry::Entry,
     record::{Launch, SavedPhase},
-    saved::Change,
     usage::Usage,
 };
 use tempfile::TempDir;
@@ -38,14 +38,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
     };
     Record::Epoch(EpochRecord {
         view: View::new(Epoch(epoch), vec![host]),
-        launch: Launch {
-            id: 9,
-            unix_ms: 0,
-            reducer: 0,
-            settings: Vec::new(),
-            tasks: 100,
-            shared: Vec::new(),
-        },
+        launch: Launch { id: 9, unix_ms: 0, settings: Vec::new(), tasks: 100, shared: Vec::new() },
         missing: "h[2-3]".into(),
         excluded: Vec::new(),
         unix_ms: 0,
@@ -58,7 +51,8 @@ fn progress(saved_phases: u64, saved_tasks: u64) -> Progress {
 
 fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
     Record::Phase(SavedPhase {
-        change: Change::Discarded(Vec::new()),
+        entry: Entry::Discarded(Default::default()),
+        snapshot: None,
         usage: Usage::default(),
         progress: progress(saved_phases, saved_tasks),
         unix_ms: 0,

@@ -109,16 +109,21 @@ impl Branch {
             }
             Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
-            Command::Forget(_) | Command::Save(_) => command.clone(),
+            Command::Release(_) | Command::Forget(_) | Command::Save(_) => command.clone(),
         }
     }
 
     fn pass_step(&mut self, step: &Step) -> Step {
         match step {
-            Step::Survey { stage, keys, unsaved, saved } => {
+            Step::Survey { stage, keys, unsaved, manifests, scans } => {
                 self.groups = RangeSet::default();
-                let (unsaved, saved) = (self.tasks.within(unsaved), self.addressed(saved));
-                Step::Survey { stage: *stage, keys: keys.clone(), unsaved, saved }
+                Step::Survey {
+                    stage: *stage,
+                    keys: keys.clone(),
+                    unsaved: self.tasks.within(unsaved),
+                    manifests: manifests.clone(),
+                    scans: self.addressed(scans),
+                }
             }
             Step::Sample(Scope { stage, groups, keys }, resolution) => {
                 self.groups = self.groups.within(groups);

@@ -123,7 +123,13 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
         ..Report::default()
     };
     combine(&mut aggregator, [having(0..9), having(0..9)], NOW);
-    let survey = Step::Survey { stage, keys: keys.clone(), unsaved: <_>::default(), saved: vec![] };
+    let survey = Step::Survey {
+        stage,
+        keys: keys.clone(),
+        unsaved: <_>::default(),
+        manifests: vec![],
+        scans: vec![],
+    };
     command(&mut aggregator, Command::Step(survey));
     combine(&mut aggregator, [having(0..2), having(3..4)], NOW);
     combine(&mut aggregator, [Report::default(), having(4..7)], NOW);

@@ -6,12 +6,13 @@ use std::{
     ops::Range,
 };
 
-use logstep_collective::view::{HostId, NodeId, Rank, View};
+use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 
 use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
 
 /// The nodes of an epoch.
 pub struct Members {
+    epoch: Epoch,
     ranks: HashMap<NodeId, Rank>,
     /// Worker threads, by rank.
     threads: Vec<u16>,
@@ -35,6 +36,7 @@ impl Members {
     pub fn of(view: &View) -> Self {
         let budgets = || view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
         Self {
+            epoch: view.epoch,
             ranks: view.node_ids().zip((0..).map(Rank)).collect(),
             threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
             bytes_a_reducer: budgets()
@@ -53,6 +55,10 @@ impl Members {
     /// In the order of their ranks.
     pub(super) fn hosts(&self) -> &[MemberHost] {
         &self.hosts
+    }
+
+    pub(super) fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     pub(super) fn nodes(&self) -> u32 {
@@ -74,10 +80,6 @@ impl Members {
 
     pub(super) fn plan_bytes(&self) -> usize {
         self.plan_bytes
-    }
-
-    pub(super) fn rank_of(&self, node: NodeId) -> Option<Rank> {
-        self.ranks.get(&node).copied()
     }
 
     /// If many nodes seem slow, it is their tasks that differ.

@@ -9,7 +9,7 @@ use crate::message::{
 
 /// A save that is under way.
 pub struct Save {
-    id: WriteId,
+    pub id: WriteId,
     /// Of the orders that asked for it.
     sequence: u64,
     /// All that were held when it was ordered.

@@ -8,7 +8,7 @@ use logstep_collective::{
 use super::*;
 use crate::{
     file_names::{Own, own_name},
-    ledger::fixtures::{saved_runs, shape},
+    ledger::fixtures::{entry_for, saved_runs, shape},
     message::{
         orders::Supply,
         report::{Claims, Demand},
@@ -29,7 +29,7 @@ impl Bench {
         let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
         let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
         let members = Members::of(&View::new(Epoch(1), vec![host]));
-        let coordinator = Coordinator::new(members, Ledger::new(shape(stages)), SAVE_EVERY);
+        let coordinator = Coordinator::new(members, Ledger::new(1, shape(stages)), SAVE_EVERY);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
 
@@ -75,8 +75,15 @@ impl Bench {
     /// Makes the next change durable, if there is one.
     fn commit(&mut self) -> Option<Change> {
         let Effect::Commit { change, .. } = self.coordinator.poll_effect()? else { return None };
-        self.coordinator.handle_outcome(Outcome::Committed);
+        self.confirm(&change);
         Some(change)
+    }
+
+    /// Tells the coordinator that a change is durable.
+    fn confirm(&mut self, change: &Change) {
+        let mut ledger = self.coordinator.ledger.clone();
+        ledger.apply(entry_for(change));
+        self.coordinator.handle_outcome(Outcome::Committed(Box::new(ledger)));
     }
 
     fn failure(&mut self) -> String {
@@ -134,10 +141,10 @@ fn a_save_is_announced_only_once_it_is_durable() {
     bench.finish(0..5);
     bench.await_save();
     bench.answer_save("pack", 0..5);
-    assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::Commit { .. })));
+    let Some(Effect::Commit { change, .. }) = bench.coordinator.poll_effect() else { panic!() };
     assert!(bench.tick(Report::default()).commands.is_empty());
     assert_eq!(bench.coordinator.progress().saved_tasks, 0);
-    bench.coordinator.handle_outcome(Outcome::Committed);
+    bench.confirm(&change);
     assert_eq!(bench.coordinator.progress().saved_tasks, 5);
 }
 

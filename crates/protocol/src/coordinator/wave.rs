@@ -1,6 +1,6 @@
 //! One wave: as many keys as the cluster's memory holds, taken from survey to reduced.
 
-use std::{mem, time::Duration};
+use std::{iter, mem, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::{ranges::RangeSet, run::Resolution};
@@ -8,10 +8,11 @@ use logstep_store::{ranges::RangeSet, run::Resolution};
 use super::{Members, splitters};
 use crate::{
     ledger::Ledger,
+    manifest::{Manifest, Scan},
     message::{
         orders::{Scope, Step, WriteId},
         report::Answer,
-        saved::{Reduced, SavedPiece, WaveMeasures},
+        saved::{Reduced, WaveMeasures},
         splitters::Splitters,
     },
 };
@@ -37,6 +38,10 @@ pub struct Wave {
     /// Where the next wave goes on in that group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
+    /// In the manifests that it reads.
+    pieces: u64,
+    /// Of its last step.
+    write_id: WriteId,
     since: Duration,
     measures: WaveMeasures,
 }
@@ -74,20 +79,17 @@ impl Wave {
         let scope = Scope { stage, groups, keys };
         let unsaved = if stage == Stage::FIRST { held.within(&units) } else { RangeSet::default() };
 
-        let (mut saved, mut orphans) = (Vec::new(), Vec::new());
-        for piece in
-            ledger.saved_runs(stage).pieces.iter().filter(|piece| piece.units.meets(&units))
-        {
-            let piece = SavedPiece { units: piece.units.within(&units), ..piece.clone() };
-            match members.rank_of(piece.writer) {
-                Some(rank) => saved.push((rank, piece)),
-                None => orphans.push(piece),
-            }
-        }
-        saved.extend(members.spread(orphans));
+        let narrowed = |all: &Manifest| Manifest { units: all.units.within(&units), ..all.clone() };
+        let mut manifests: Vec<_> = ledger.manifests(stage).iter().map(narrowed).collect();
+        manifests.retain(|manifest| !manifest.units.is_empty());
+        let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
+        // Whoever has written a piece in this epoch is still here to send it.
+        let earlier = manifests.iter().filter(|manifest| manifest.id.epoch < members.epoch());
+        let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
+        let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
 
-        let step =
-            Step::Survey { stage, keys: scope.keys.clone(), unsaved: unsaved.clone(), saved };
+        let (keys, scans) = (scope.keys.clone(), scans.collect());
+        let step = Step::Survey { stage, keys, unsaved: unsaved.clone(), manifests, scans };
         let measures = WaveMeasures { nodes: members.nodes(), ..WaveMeasures::default() };
         let answers = Answer::default();
         (
@@ -98,6 +100,8 @@ impl Wave {
                 partial: false,
                 until: None,
                 unsaved,
+                pieces,
+                write_id: WriteId::default(),
                 since: now,
                 measures,
             },
@@ -142,6 +146,9 @@ impl Wave {
             Kind::Survey if !answers.used_exactly(&self.unsaved) => {
                 Next::AuditFailed("the tasks of a wave")
             }
+            Kind::Survey if answers.piece_count != self.pieces => {
+                Next::AuditFailed("the saved pairs of a wave")
+            }
             Kind::Survey => {
                 (self.step, self.measures.planning) = (Kind::Sample, took);
                 Next::Step(self.narrow(&answers, ledger, members))
@@ -164,7 +171,8 @@ impl Wave {
                 // `wc -l` has something to say about nothing.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
-                Next::Step(Step::Reduce { write_id: write_id.advance(), even_if_empty })
+                self.write_id = write_id.advance();
+                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty })
             }
             Kind::Reduce => {
                 let Answer { saved_runs, mut parts, .. } = answers;
@@ -173,6 +181,7 @@ impl Wave {
                 let (stage, groups, until) =
                     (self.scope.stage, self.scope.groups.clone(), self.until.take());
                 Next::Commit(Box::new(Reduced {
+                    write_id: self.write_id,
                     stage,
                     groups,
                     until,

@@ -1,62 +1,65 @@
 use super::{fixtures::*, *};
 
+const FIRST: Stage = Stage::FIRST;
 const SECOND: Stage = Stage(1);
-
-fn ledger<const N: usize>(stages: u8, changes: [Change; N]) -> Ledger {
-    let mut ledger = Ledger::new(shape(stages));
-    changes.into_iter().for_each(|change| drop(ledger.apply(change)));
-    ledger
-}
 
 #[test]
 fn a_reduced_group_is_saved_though_its_pairs_never_were() {
-    let ledger = ledger(2, [reduced(Stage::FIRST, 1..2, None, "wave")]);
+    let ledger = ledger(shape(2), [reduced(FIRST, 1..2, None, 1)]);
     assert_eq!(ledger.saved_tasks(), (10..20).into());
 }
 
 #[test]
-fn a_file_is_superseded_with_the_last_group_that_needs_it() {
-    let mut ledger = ledger(2, [mapped("save", 5..15)]);
-    assert!(ledger.apply(reduced(Stage::FIRST, 0..1, None, "first")).is_empty());
-    assert!(ledger.apply(reduced(Stage::FIRST, 1..2, Some("k"), "half")).is_empty());
-    assert_eq!(ledger.apply(reduced(Stage::FIRST, 1..2, None, "rest")), ["save"]);
+fn a_manifest_is_released_with_the_last_group_that_needs_it() {
+    let mut ledger = ledger(shape(2), [mapped(1, 5..15)]);
+    assert!(ledger.apply(reduced(FIRST, 0..1, None, 2)).is_empty());
+    assert!(ledger.apply(reduced(FIRST, 1..2, Some("k"), 3)).is_empty());
+    let released = ledger.apply(reduced(FIRST, 1..2, None, 4));
+    assert_eq!(released.iter().map(Manifest::file).collect::<Vec<_>>(), ["1-1.manifest"]);
 }
 
 #[test]
-fn a_save_that_a_wave_has_overtaken_is_superseded_at_once() {
-    let mut ledger = ledger(2, [reduced(Stage::FIRST, 0..1, None, "wave")]);
-    assert_eq!(ledger.apply(mapped("late", 0..10)), ["late"]);
-    assert!(ledger.saved_runs(Stage::FIRST).pieces.is_empty());
+fn a_save_that_a_wave_has_overtaken_is_released_at_once() {
+    let mut ledger = ledger(shape(2), [reduced(FIRST, 0..1, None, 1)]);
+    assert_eq!(ledger.apply(mapped(2, 0..10)).len(), 1);
+    assert!(ledger.manifests(FIRST).is_empty());
 }
 
 #[test]
 fn damage_costs_only_the_work_that_lay_in_the_file() {
-    let waves = [reduced(Stage::FIRST, 0..1, None, "a"), reduced(Stage::FIRST, 1..2, None, "b")];
-    let mut ledger = ledger(2, waves);
-    ledger.apply(mapped("c", 20..25));
-    ledger.apply(discarded("a"));
+    let waves = [reduced(FIRST, 0..1, None, 1), reduced(FIRST, 1..2, None, 2)];
+    let mut ledger = ledger(shape(2), waves);
+    ledger.apply(mapped(3, 20..28));
+    ledger.apply(discarded(SECOND, 0..1));
+    assert_eq!(ledger.saved_tasks(), (10..28).into());
+    ledger.apply(discarded(FIRST, 25..28));
     assert_eq!(ledger.saved_tasks(), (10..25).into());
-    ledger.apply(discarded("c"));
-    assert_eq!(ledger.saved_tasks(), (10..20).into());
+    assert_eq!(ledger.manifests(FIRST)[0].units, (20..25).into());
 }
 
 #[test]
 fn a_half_reduced_group_starts_again_when_either_side_of_it_is_damaged() {
-    for (file, saved) in [("early", 5..10), ("half", 0..10)] {
-        let half = reduced(Stage::FIRST, 0..1, Some("k"), "half");
-        let ledger =
-            ledger(2, [mapped("early", 0..5), mapped("late", 5..10), half, discarded(file)]);
-        assert_eq!((ledger.open(Stage::FIRST), ledger.saved_tasks()), (None, saved.into()));
-        assert!(ledger.saved_runs(SECOND).pieces.is_empty());
+    for (damage, saved) in [(discarded(FIRST, 0..5), 5..10), (discarded(SECOND, 0..1), 0..10)] {
+        let half = reduced(FIRST, 0..1, Some("k"), 3);
+        let ledger = ledger(shape(2), [mapped(1, 0..5), mapped(2, 5..10), half, damage]);
+        assert_eq!((ledger.open(FIRST), ledger.saved_tasks()), (None, saved.into()));
+        assert!(ledger.manifests(SECOND).is_empty());
     }
 }
 
 #[test]
 fn a_damaged_part_is_reduced_again_from_the_pairs_that_were_kept() {
-    let waves = [reduced(Stage::FIRST, 0..3, None, "pairs"), reduced(SECOND, 0..1, None, "part")];
-    let mut ledger = ledger(2, waves);
+    let waves = [reduced(FIRST, 0..3, None, 1), reduced(SECOND, 0..1, None, 2)];
+    let mut ledger = ledger(shape(2), waves);
     assert!(ledger.is_finished());
-    ledger.apply(discarded("part"));
+    ledger.apply(Entry::Discarded(Loss { parts: true, ..Loss::default() }));
     assert!(!ledger.is_finished() && ledger.parts().is_empty());
     assert_eq!(ledger.saved_tasks(), (0..30).into());
+}
+
+#[test]
+fn work_lost_to_damage_does_not_come_back_under_another_numbering() {
+    let lost = [mapped(1, 0..10), reduced(FIRST, 0..1, None, 2), discarded(SECOND, 0..1)];
+    let ledger = ledger(shape(2), lost).resumed_by(2, shape(1));
+    assert!(!ledger.has_work() && ledger.all_manifests().next().is_none());
 }

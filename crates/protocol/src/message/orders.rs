@@ -3,7 +3,6 @@
 //! Every set and list in them holds only what concerns the nodes that they are for.
 
 use std::{
-    fmt,
     ops::Range,
     time::{Duration, SystemTime},
 };
@@ -16,11 +15,9 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    report::Damage,
-    saved::{Content, SavedPiece},
-    splitters::Splitters,
-};
+use super::{report::Damage, saved::Content, splitters::Splitters};
+pub use crate::file_names::WriteId;
+use crate::manifest::{Manifest, ManifestId, Scan};
 
 /// What a node sends to a child.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,10 +89,6 @@ pub enum Supply {
     Closed,
 }
 
-/// Numbers the commands of an epoch that write files, so that no two write the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WriteId(pub u32);
-
 /// Something for every node to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -106,6 +99,8 @@ pub enum Command {
         /// For each stage, the lowest units whose pairs will not be read again.
         consumed: Vec<RangeSet>,
     },
+    /// These manifests will not be read again.
+    Release(Vec<ManifestId>),
     /// Let go of unsaved tasks whose pairs lie in these damaged files.
     Forget(Vec<String>),
     /// Write the pairs of all accepted, unsaved tasks to storage, and answer.
@@ -127,8 +122,10 @@ pub enum Step {
         keys: KeyRange,
         /// Its tasks whose pairs are in nodes' hands only.
         unsaved: RangeSet,
-        /// The pairs on storage, each with the node that is to send them.
-        saved: Vec<(Rank, SavedPiece)>,
+        /// Its pairs on storage. Each node sends the pieces that it wrote itself.
+        manifests: Vec<Manifest>,
+        /// Who is to look where for the pieces whose writers take no part in the wave.
+        scans: Vec<(Rank, Scan)>,
     },
     /// Sketch finely the keys that the wave does cover.
     Sample(Scope, Resolution),
@@ -200,19 +197,5 @@ impl Pace {
     pub fn bounded(self) -> Self {
         let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));
         Self { pause: self.pause.min(Duration::from_secs(1)), task_time, ..self }
-    }
-}
-
-impl WriteId {
-    /// Gives the next number, and counts it as used.
-    pub fn advance(&mut self) -> Self {
-        self.0 += 1;
-        *self
-    }
-}
-
-impl fmt::Display for WriteId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }

@@ -6,11 +6,8 @@ use logstep_api::{FileStamp, Setting, Table};
 use logstep_collective::view::View;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    progress::Progress,
-    saved::{Change, Content},
-    usage::Usage,
-};
+use super::{entry::Entry, progress::Progress, saved::Content, usage::Usage};
+use crate::ledger::Ledger;
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.
@@ -59,9 +56,6 @@ pub struct Launch {
     pub unix_ms: u64,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
-    /// A digest of the settings that only the last reduce depends on. Saved parts count only while
-    /// it stays the same.
-    pub reducer: u64,
     /// The number of map tasks.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.
@@ -83,7 +77,9 @@ pub struct SharedFile {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedPhase {
     /// What is saved.
-    pub change: Change,
+    pub entry: Entry,
+    /// Now and then, all that is saved with it. See [`snapshot`](crate::snapshot).
+    pub snapshot: Option<Box<Ledger>>,
     /// What the nodes have used since the last record.
     pub usage: Usage,
     /// Where the job stands with this phase, so that one record tells its status.

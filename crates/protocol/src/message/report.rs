@@ -97,6 +97,8 @@ pub struct Answer {
     pub tasks: RangeSet,
     /// The same, counted by each node and added up, which would show a task used twice.
     pub task_count: u64,
+    /// The pieces of a survey's manifests that they took, which would show one that nobody did.
+    pub piece_count: u64,
     /// The groups that they have pairs of. Only the answer to a survey has any.
     pub groups: RangeSet,
     /// Their keys.
@@ -211,6 +213,7 @@ impl Answer {
         self.nodes = self.nodes.saturating_add(other.nodes);
         self.tasks.add(&other.tasks);
         self.task_count = self.task_count.saturating_add(other.task_count);
+        self.piece_count = self.piece_count.saturating_add(other.piece_count);
         self.groups.add(&other.groups);
         self.resolution = self.resolution.or(other.resolution);
         self.sketch = add_sketches(&self.sketch, &other.sketch, self.resolution, seed);

@@ -10,13 +10,18 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::file_names::WriteId;
 use crate::run_set::{HasUnits, RunSet};
 
-/// What one phase does to the saved work.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What one phase is to do to the saved work. The log records it as an [`Entry`].
+///
+/// [`Entry`]: super::entry::Entry
+#[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// The pairs of these tasks are on storage.
     Mapped {
+        /// The command that saved them.
+        write_id: WriteId,
         /// The tasks, including any that emitted nothing.
         tasks: RangeSet,
         /// Their pairs.
@@ -29,8 +34,10 @@ pub enum Change {
 }
 
 /// The result of one wave.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Reduced {
+    /// The command that reduced it.
+    pub write_id: WriteId,
     /// The stage whose keys were reduced.
     pub stage: Stage,
     /// Their groups.
@@ -96,6 +103,19 @@ pub struct WaveMeasures {
     pub nodes: u32,
     /// The bytes that nodes received, ascending: every node's, or an even choice with both ends.
     pub loads: Vec<u64>,
+}
+
+impl Change {
+    /// Each file that it saves, perhaps more than once.
+    pub fn files(&self) -> impl Iterator<Item = &String> {
+        let (runs, parts) = match self {
+            Self::Mapped { saved_runs, .. } => (Some(saved_runs), &[][..]),
+            Self::Reduced(wave) => (Some(&wave.saved_runs), &wave.parts[..]),
+            Self::Discarded(_) => (None, &[][..]),
+        };
+        let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
+        runs.chain(parts.iter().map(|part| &part.content.file))
+    }
 }
 
 impl SavedRuns {

@@ -11,13 +11,17 @@ use logstep_protocol::{
         Coordinator, Effect, Members, Outcome,
         task_queue::{Batch, TaskQueue},
     },
-    ledger::{Ledger, fixtures::saved_runs},
+    ledger::{
+        Ledger,
+        fixtures::{entry_for, saved_runs},
+    },
     message::{
         orders::{Command, Orders, Step, ToChild},
-        record::{Record, SavedPhase},
+        record::Record,
         report::{Answer, Report},
     },
     shape::Shape,
+    snapshot::{PhaseWriter, Recovery},
 };
 use logstep_store::log::{Log, LogError};
 
@@ -44,22 +48,18 @@ impl Sample {
         let host = Host { id: HostId(1), address, threads: 2, memory_bytes: 1 << 19, nodes };
         let view = View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() };
         let mut sample = Self { shape, view, log: Vec::new(), ticks: Vec::new() };
-        let mut coordinator = sample.coordinator(Ledger::new(sample.shape.clone()));
+        let mut leader = sample.leader(Ledger::new(1, sample.shape.clone()));
         let (mut task_queue, mut report) = (TaskQueue::new(2, SUSPECT_AFTER), Report::default());
         for now in (0..).map(|tick| TICK * tick) {
             report.claims = task_queue.poll_claims(Rank(0), true, now);
-            let (orders, effect) = decide(&mut coordinator, report.clone(), now);
+            let (orders, effect) = leader.decide(report.clone(), now);
             let next = obey(&orders, &mut task_queue, now);
             sample.ticks.push((now, std::mem::replace(&mut report, next), orders));
-            match effect {
-                Some(Effect::Commit { change, progress, .. }) => {
-                    let phase = SavedPhase { change, usage: <_>::default(), progress, unix_ms: 0 };
-                    sample.log.push(Record::Phase(phase));
-                }
-                Some(Effect::Seal { .. } | Effect::Halt(_)) => break,
-                _ => {}
+            if matches!(effect, Some(Effect::Seal { .. } | Effect::Halt(_))) {
+                break;
             }
         }
+        sample.log = leader.log;
         sample
     }
 
@@ -67,42 +67,50 @@ impl Sample {
         rng.choice(&*SAMPLES).unwrap()
     }
 
-    fn coordinator(&self, ledger: Ledger) -> Coordinator {
-        Coordinator::new(Members::of(&self.view), ledger, SAVE_EVERY)
+    fn leader(&self, ledger: Ledger) -> Leader {
+        let coordinator = Coordinator::new(Members::of(&self.view), ledger.clone(), SAVE_EVERY);
+        Leader { coordinator, phases: PhaseWriter::new(ledger), log: Vec::new() }
     }
 
     /// Plays the reports to a coordinator, each at its time, and gives its last effect.
     fn direct(&self, ledger: Ledger, mut meddle: impl FnMut(&Report) -> Report) -> Option<Effect> {
-        let (mut coordinator, mut aggregator, mut last) =
-            (self.coordinator(ledger), aggregator(), None);
+        let (mut leader, mut aggregator, mut last) = (self.leader(ledger), aggregator(), None);
         for (now, report, _) in &self.ticks {
             aggregator.handle_report(0, meddle(report));
             let sum = aggregator.combine(Report { seen: u64::MAX, ..Report::default() }, *now);
-            let (orders, effect) = decide(&mut coordinator, sum, *now);
+            let (orders, effect) = leader.decide(sum, *now);
             aggregator.split(ToChild::Orders(orders), *now);
-            coordinator.progress();
+            leader.coordinator.progress();
             last = effect.or(last);
         }
         last
     }
 }
 
-/// One tick of a leader whose storage answers at once.
-fn decide(
-    coordinator: &mut Coordinator,
-    report: Report,
-    now: Duration,
-) -> (Orders, Option<Effect>) {
-    coordinator.handle_report(report, now);
-    let (orders, effect) = (coordinator.poll_orders(now), coordinator.poll_effect());
-    match effect {
-        Some(Effect::PrepareOutput { .. }) => {
-            coordinator.handle_outcome(Outcome::Staged(Vec::new()))
+/// A leader whose storage answers at once.
+struct Leader {
+    coordinator: Coordinator,
+    phases: PhaseWriter,
+    log: Vec<Record>,
+}
+
+impl Leader {
+    fn decide(&mut self, report: Report, now: Duration) -> (Orders, Option<Effect>) {
+        let Self { coordinator, phases, log } = self;
+        coordinator.handle_report(report, now);
+        let (orders, effect) = (coordinator.poll_orders(now), coordinator.poll_effect());
+        match &effect {
+            Some(Effect::PrepareOutput { .. }) => {
+                coordinator.handle_outcome(Outcome::Staged(Vec::new()))
+            }
+            Some(Effect::Commit { change, progress }) => {
+                log.push(phases.record(entry_for(change), progress.clone(), <_>::default(), 0).0);
+                coordinator.handle_outcome(Outcome::Committed(Box::new(phases.ledger().clone())));
+            }
+            _ => {}
         }
-        Some(Effect::Commit { .. }) => coordinator.handle_outcome(Outcome::Committed),
-        _ => {}
+        (orders, effect)
     }
-    (orders, effect)
 }
 
 /// Gives the answers to the commands.
@@ -119,8 +127,9 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                 (report.save, report.save_id) =
                     (Answer { saved_runs, ..Answer::using(held) }, *write_id);
             }
-            Command::Step(Step::Survey { unsaved, .. }) => {
-                report.step = Answer { sketch, ..Answer::using(held.within(unsaved)) };
+            Command::Step(Step::Survey { unsaved, manifests, .. }) => {
+                let piece_count = manifests.iter().map(|manifest| manifest.pieces).sum();
+                report.step = Answer { sketch, piece_count, ..Answer::using(held.within(unsaved)) };
             }
             Command::Step(_) => report.step = Answer { sketch, ..Answer::using(<_>::default()) },
             _ => {}
@@ -135,7 +144,7 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
 #[test]
 fn the_reports_lead_to_the_output_unless_they_are_garbled() {
     for sample in &*SAMPLES {
-        let last = sample.direct(Ledger::new(sample.shape.clone()), Report::clone);
+        let last = sample.direct(Ledger::new(1, sample.shape.clone()), Report::clone);
         assert!(matches!(last, Some(Effect::Seal { .. })));
     }
 }
@@ -159,15 +168,17 @@ fn a_garbled_record_file_is_refused_by_name() {
 fn a_coordinator_can_start_from_garbled_records() {
     fuzz(3000, |rng| {
         let sample = Sample::any(rng);
-        let mut ledger = Ledger::new(sample.shape.clone());
-        for record in &sample.log[..rng.usize(1..=sample.log.len())] {
-            match if rng.u8(..4) == 0 { garble(record, rng) } else { record.clone() } {
-                Record::Phase(phase) => drop(ledger.apply(phase.change)),
-                Record::Epoch(opening) => drop(Members::of(&opening.view)),
-                Record::Halt(_) | Record::Sealed(_) => {}
+        let mut recovery = Recovery::default();
+        for record in sample.log[..rng.usize(1..=sample.log.len())].iter().rev() {
+            let record = if rng.u8(..4) == 0 { garble(record, rng) } else { record.clone() };
+            if let Record::Epoch(opening) = &record {
+                Members::of(&opening.view);
             }
+            recovery.handle_earlier(record);
         }
-        sample.direct(ledger, Report::clone);
+        if let Ok(Some(ledger)) = recovery.finish() {
+            sample.direct(ledger, Report::clone);
+        }
     });
 }
 
@@ -175,7 +186,7 @@ fn a_coordinator_can_start_from_garbled_records() {
 fn a_coordinator_outlives_garbled_reports() {
     fuzz(5000, |rng| {
         let sample = Sample::any(rng);
-        sample.direct(Ledger::new(sample.shape.clone()), |report| {
+        sample.direct(Ledger::new(1, sample.shape.clone()), |report| {
             let mut report = report.clone();
             match rng.u8(..60) {
                 0 => report = garble(&report, rng),

@@ -14,6 +14,8 @@ use crate::storage::Storage;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LAST_PAUSE: Duration = Duration::from_secs(6);
 
+const RECORDS_A_FOLDER: u64 = 4096;
+
 /// One writer's access to the log.
 #[derive(Debug)]
 pub struct Protocol<S> {
@@ -166,6 +168,10 @@ impl LogError {
     }
 }
 
+/// The first records lie in the log's own folder, and later ones in subfolders.
 fn name(position: u64) -> String {
-    format!("{position:010}")
+    match position / RECORDS_A_FOLDER {
+        0 => format!("{position:010}"),
+        folder => format!("part-{folder:06}/{position:010}"),
+    }
 }

@@ -19,6 +19,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::storage::{is_local, refresh};
 
+/// The most levels of subfolders in a [nested](Folder::nested) folder.
+const NESTING: usize = 2;
+
 /// Why a run could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -72,6 +75,8 @@ pub enum Flaw {
 #[derive(Clone)]
 pub struct Folder {
     path: Arc<Path>,
+    /// Gives the subfolder that a file lies in, from its name.
+    subfolder: fn(&str) -> PathBuf,
     traffic: Arc<Traffic>,
 }
 
@@ -135,10 +140,19 @@ pub struct OwnedFile {
     kept: AtomicBool,
 }
 
-/// Starts a file, or joins its other writers.
+/// Starts a file, or joins its other writers. Its subfolders are made if they are missing.
 pub fn open_to_write(path: &Path) -> io::Result<File> {
     let open = || OpenOptions::new().write(true).create(true).truncate(false).open(path);
-    match open() {
+    let opened = open().or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound => {
+            let folders: Vec<_> = path.ancestors().skip(1).take(NESTING).collect();
+            // Others may be making the same. If one is still missing, opening says so.
+            folders.into_iter().rev().for_each(|folder| _ = fs::create_dir(folder));
+            open()
+        }
+        _ => Err(error),
+    });
+    match opened {
         // A client may look for the name, then ask for it, and lose to another host in between.
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => open(),
         opened => opened,
@@ -148,7 +162,18 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
 impl Folder {
     /// A folder that exists already.
     pub fn new(path: &Path, traffic: Arc<Traffic>) -> Self {
-        Self { path: path.into(), traffic }
+        Self { path: path.into(), subfolder: |_| PathBuf::new(), traffic }
+    }
+
+    /// Keeps each file in the subfolder that its name leads to, which is made when it is needed.
+    #[must_use]
+    pub fn nested(self, subfolder: fn(&str) -> PathBuf) -> Self {
+        Self { subfolder, ..self }
+    }
+
+    /// Where a file lies.
+    pub fn path_of(&self, name: &str) -> PathBuf {
+        self.path.join((self.subfolder)(name)).join(name)
     }
 
     /// Where it is.
@@ -164,7 +189,7 @@ impl Folder {
 
     /// Starts or joins a file, to write a stretch of it that nobody else does.
     pub fn write_from(&self, name: String, offset: u64) -> Result<Appender, Error> {
-        let file = open_to_write(&self.path.join(&name)).map_err(self.failed("create", &name))?;
+        let file = open_to_write(&self.path_of(&name)).map_err(self.failed("create", &name))?;
         Ok(self.write_through(name, Stretch { file, end: AtomicU64::new(offset) }))
     }
 
@@ -181,18 +206,20 @@ impl Folder {
 
     /// Opens a file that should be there.
     pub fn open(&self, name: &str) -> Result<Reader, Error> {
-        let file = File::open(self.path.join(name)).map_err(self.unreadable(name))?;
+        let file = File::open(self.path_of(name)).map_err(self.unreadable(name))?;
         Ok(Reader { folder: self.clone(), name: name.to_owned(), file })
     }
 
     /// The error for a file that is not what was written.
     pub fn damaged(&self, name: &str, flaw: Flaw) -> Error {
-        Error::Damaged { path: self.path.join(name), flaw }
+        Error::Damaged { path: self.path_of(name), flaw }
     }
 
     /// Fails if this host too finds the flaw that another has reported.
     pub fn look_for(&self, name: &str, flaw: Flaw) -> Result<(), Error> {
-        refresh(&self.path);
+        let path = self.path_of(name);
+        let folders: Vec<_> = path.ancestors().skip(1).take(1 + NESTING).collect();
+        folders.into_iter().rev().for_each(refresh);
         let file = self.open(name)?;
         file.distrust_cache();
         let is_there = match flaw {
@@ -210,7 +237,7 @@ impl Folder {
         action: &'static str,
         name: &'a str,
     ) -> impl Fn(io::Error) -> Error + 'a {
-        move |cause| Error::Io { action, path: self.path.join(name), cause }
+        move |cause| Error::Io { action, path: self.path_of(name), cause }
     }
 
     fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
@@ -358,7 +385,7 @@ impl Drop for OwnedFile {
         if !*self.kept.get_mut() {
             // Storage may stall, and whoever lets go last may be an event loop. What is left
             // behind is swept up by a later epoch.
-            let path = self.folder.path.join(&self.name);
+            let path = self.folder.path_of(&self.name);
             let _ = std::thread::Builder::new().spawn(|| fs::remove_file(path));
         }
     }

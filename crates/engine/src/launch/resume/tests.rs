@@ -1,16 +1,11 @@
-use logstep_api::{Layout, Plan};
-use logstep_collective::view::{Epoch, View};
+use logstep_api::Plan;
 use logstep_protocol::{
-    ledger::fixtures::{discarded, mapped, reduced},
-    message::{
-        record::{EpochRecord, Launch, SavedPhase},
-        saved::Change,
-    },
+    ledger::fixtures::{discarded, ledger, mapped, reduced},
+    message::entry::Entry,
     shape::Shape,
 };
 
 use super::*;
-use crate::launch::plans::NodePlan;
 
 /// A group for each input, given as its name, version and number of tasks.
 fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
@@ -26,44 +21,21 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
 }
 
 /// The refusal, if any, of new inputs after a launch on `a` and `b` has saved some changes.
-fn refusal(changes: &[Change], inputs: &[(&str, &str, u64)]) -> Option<String> {
-    let (dir, old) =
-        (tempfile::tempdir().unwrap(), dependencies(&[("a", "1", 10), ("b", "1", 10)]));
-    let (state, shape) = (dir.path(), old.shape.clone());
-    let node_plan =
-        NodePlan { shape, combine: false, layout: Layout::Parts, out: state.into(), task_bytes: 0 };
-    plans::write(state, 7, &old, &node_plan, &[]).unwrap();
-    let launch =
-        Launch { id: 7, unix_ms: 0, reducer: 0, settings: vec![], tasks: 20, shared: vec![] };
-    let view = View::new(Epoch(1), vec![]);
-    let opening = Record::Epoch(EpochRecord {
-        view,
-        launch,
-        missing: String::new(),
-        excluded: Vec::new(),
-        unix_ms: 0,
-    });
-    let phase = |change: &Change| {
-        let (usage, progress, unix_ms) = Default::default();
-        Record::Phase(SavedPhase { change: change.clone(), usage, progress, unix_ms })
-    };
-    let commit_log = CommitLog::open(state, "test").unwrap();
-    for (record, position) in [opening].into_iter().chain(changes.iter().map(phase)).zip(0..) {
-        assert!(commit_log.append(position, &record).unwrap());
-    }
-    let checked = check(state, &commit_log, commit_log.count().unwrap(), &dependencies(inputs));
-    checked.err().map(|error| error.to_string())
+fn refusal(entries: &[Entry], inputs: &[(&str, &str, u64)]) -> Option<String> {
+    let old = dependencies(&[("a", "1", 10), ("b", "1", 10)]);
+    let ledger = ledger(old.shape.clone(), entries.iter().cloned());
+    compare(ledger, &old, &dependencies(inputs)).err().map(|differences| differences.join("\n"))
 }
 
 #[test]
 fn an_input_that_no_saved_task_has_read_may_be_mended_or_added() {
-    let saved = [mapped("save", 0..5)];
+    let saved = [mapped(1, 0..5)];
     assert_eq!(refusal(&saved, &[("a", "1", 10), ("b", "2", 13), ("c", "1", 4)]), None);
 }
 
 #[test]
 fn an_input_that_a_saved_task_has_read_may_not_change_or_move() {
-    let saved = [mapped("save", 12..15)];
+    let saved = [mapped(1, 12..15)];
     let refusal = |inputs| refusal(&saved, inputs).unwrap();
     assert!(refusal(&[("a", "1", 10), ("b", "2", 10)]).contains("b was 1, and is now 2"));
     assert!(refusal(&[("a", "1", 10)]).contains("b is no longer an input"));
@@ -72,23 +44,34 @@ fn an_input_that_a_saved_task_has_read_may_not_change_or_move() {
 
 #[test]
 fn saved_tasks_may_not_slide_within_their_input_when_an_earlier_one_is_mended() {
-    let refusal = refusal(&[mapped("save", 12..15)], &[("a", "2", 8), ("b", "1", 10)]);
+    let refusal = refusal(&[mapped(1, 12..15)], &[("a", "2", 8), ("b", "1", 10)]);
     assert!(refusal.unwrap().contains("b has another place"));
 }
 
 #[test]
 fn nothing_may_be_added_once_the_last_stage_has_begun() {
-    let saved =
-        [reduced(Stage(0), 0..2, None, "pairs"), reduced(Stage(1), 0..1, Some("k"), "part")];
+    let saved = [reduced(Stage(0), 0..2, None, 1), reduced(Stage(1), 0..1, Some("k"), 2)];
     let more = [("a", "1", 10), ("b", "1", 10), ("c", "1", 4)];
     assert_eq!(refusal(&saved[..1], &more), None);
     assert!(refusal(&saved, &more).unwrap().contains("c is a new input"));
 }
 
-/// The log is read under the new numbering, where the wave would not take away all of the save.
 #[test]
-fn work_lost_to_damage_does_not_come_back_under_another_numbering() {
-    let lost = [mapped("save", 0..10), reduced(Stage(0), 0..1, None, "wave"), discarded("wave")];
-    assert_eq!(refusal(&lost, &[("a", "2", 10), ("b", "1", 10)]), None);
-    assert!(refusal(&lost, &[("a", "2", 6), ("b", "1", 10)]).unwrap().contains("other tasks"));
+fn the_inputs_of_work_that_was_lost_to_damage_may_change() {
+    let lost = [mapped(1, 0..10), reduced(Stage(0), 0..1, None, 2), discarded(Stage(1), 0..1)];
+    assert_eq!(refusal(&lost, &[("a", "2", 6), ("b", "1", 10)]), None);
+}
+
+#[test]
+fn a_new_reducer_drops_the_parts_and_a_new_mapper_is_refused() {
+    let with = |map: &str, reduce: &str| Dependencies {
+        settings: vec![Setting::new("map", map), Setting::new("reduce", reduce).for_last_reduce()],
+        ..dependencies(&[("a", "1", 10), ("b", "1", 10)])
+    };
+    let waves = [reduced(Stage(0), 0..2, None, 1), reduced(Stage(1), 0..1, Some("k"), 2)];
+    let (old, saved) = (with("m", "r"), ledger(with("m", "r").shape, waves));
+    assert_eq!(compare(saved.clone(), &old, &old), Ok(saved.clone()));
+    let kept = compare(saved.clone(), &old, &with("m", "R")).unwrap();
+    assert!(kept.parts().is_empty() && kept.saved_tasks() == saved.saved_tasks());
+    assert!(compare(saved, &old, &with("M", "r")).is_err());
 }

@@ -11,29 +11,29 @@ use logstep_protocol::{
         local::{Ending, ToHost},
         orders::WriteId,
         progress::Progress,
-        record::{EpochRecord, Halt, Record, SavedPhase, Sealed},
-        saved::{Change, Content, SavedPart},
+        record::{EpochRecord, Halt, Record, Sealed},
+        saved::{Change, Content},
         usage::Usage,
     },
+    snapshot::PhaseWriter,
 };
+
+use logstep_store::run;
 
 use crate::{
     host::unix_ms,
-    launch::resume,
+    launch::{plans, resume},
     node::{
-        node_state::{NodeState, blocking, lock},
+        node_state::{NodeState, blocking},
         runtime::JobRuntime,
+        steps,
     },
     output::{self, Fate, Staged, Staging},
     shared,
-    state::{commit_log::CommitLog, files},
+    state::{cleanup, commit_log::CommitLog, files, manifests},
 };
 
-/// What the log added up to when this node last led, so that it need read only what is new.
-pub struct LedgerCache {
-    ledger: Ledger,
-    records: u64,
-}
+const NOT_RECOVERED: &str = "the commit log has not been read";
 
 /// Writes the records of one epoch.
 pub struct Committer {
@@ -41,6 +41,8 @@ pub struct Committer {
     opening: Arc<EpochRecord>,
     /// The position of the next record. If another takes it, that is a new epoch.
     next: u64,
+    /// Missing until the log has been read.
+    phases: Option<PhaseWriter>,
     staged: Option<(WriteId, Staged)>,
     /// Since the last record.
     usage: Usage,
@@ -48,7 +50,7 @@ pub struct Committer {
 
 impl Committer {
     pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
-        Self { node_state, opening, next, staged: None, usage: Usage::default() }
+        Self { node_state, opening, next, phases: None, staged: None, usage: Usage::default() }
     }
 
     pub fn view(&self) -> &View {
@@ -61,7 +63,7 @@ impl Committer {
 
     /// Reads the log up to this epoch, and starts sweeping up after the earlier ones.
     pub fn catch_up(mut self) -> (Self, Option<Ledger>) {
-        let ledger = self.read_ledger_cache().map(Some);
+        let ledger = self.recover().map(Some);
         let ledger = self.or_halt(ledger);
         (self, ledger)
     }
@@ -70,10 +72,8 @@ impl Committer {
     pub fn carry_out(&mut self, effect: Effect, usage: Usage) -> Option<Outcome> {
         self.usage.add(usage);
         let outcome = match effect {
-            Effect::Commit { change, progress, superseded } => {
-                self.commit(change, progress, superseded)
-            }
-            Effect::PrepareOutput { write_id, parts } => self.stage(write_id, parts).map(Some),
+            Effect::Commit { change, progress } => self.commit(change, progress),
+            Effect::PrepareOutput { write_id } => self.stage(write_id).map(Some),
             Effect::Seal { files, progress } => self.seal(files, progress),
             Effect::Halt(halt) => {
                 self.halt(halt);
@@ -101,64 +101,51 @@ impl Committer {
             .flatten()
     }
 
-    fn read_ledger_cache(&self) -> Result<Ledger> {
-        let (runtime, commit_log, state) =
-            (self.runtime()?, self.commit_log()?, &self.node_state.spec.state);
-        // Taken out, so that a stalled read holds no lock against the next epoch.
-        let ledger_cache = lock(&self.node_state.ledger_cache)
-            .take()
-            .filter(|ledger_cache| ledger_cache.records <= self.next);
-        let mut ledger_cache = match ledger_cache {
-            Some(ledger_cache) => ledger_cache,
-            None => {
-                // The launch was checked before its first epoch, but the last may have saved since.
-                resume::check_launch(state, &commit_log, self.next, self.opening.launch.id)?;
-                LedgerCache { ledger: Ledger::new(runtime.plan.shape.clone()), records: 0 }
-            }
-        };
-        commit_log.replay(ledger_cache.records..self.next, |record| match record {
-            Record::Epoch(opening) => ledger_cache.ledger.set_reducer(opening.launch.reducer),
-            Record::Phase(phase) => drop(ledger_cache.ledger.apply(phase.change)),
-            Record::Halt(_) | Record::Sealed(_) => {}
-        })?;
-        let ledger = ledger_cache.ledger.clone();
-        *lock(&self.node_state.ledger_cache) =
-            Some(LedgerCache { records: self.next, ..ledger_cache });
+    fn recover(&mut self) -> Result<Ledger> {
+        let (runtime, state) = (self.runtime()?, &self.node_state.spec.state);
+        let (launch, shape) = (self.opening.launch.id, &runtime.plan.shape);
+        let logged = self.commit_log()?.ledger(self.next)?;
+        let logged = logged.unwrap_or_else(|| Ledger::new(launch, shape.clone()));
+        let mut ledger = logged.clone();
+        if ledger.launch() != launch {
+            // This launch was checked before its first epoch, but the last may have saved since.
+            let planned = plans::read_dependencies(state, launch)?;
+            ledger = resume::check(state, ledger, &planned)?.resumed_by(launch, shape.clone());
+        }
+        self.phases = Some(PhaseWriter::new(ledger.clone()));
 
-        let (folders, opening) = (runtime.folders.clone(), self.opening.clone());
-        let saved = ledger.files().into_iter().cloned().collect();
-        drop(blocking(move || folders.sweep(&opening.view, &saved)));
+        // What this launch drops is kept for as long as the log names it.
+        let opening = self.opening.clone();
+        drop(blocking(move || cleanup::sweep(&opening.view, &logged, &runtime.folders)));
         Ok(ledger)
     }
 
-    fn commit(
-        &mut self,
-        change: Change,
-        progress: Progress,
-        superseded: Vec<String>,
-    ) -> Result<Option<Outcome>> {
-        let folders = self.runtime()?.folders.clone();
-        folders.sync()?;
-        let usage = std::mem::take(&mut self.usage);
-        let phase = SavedPhase { change: change.clone(), usage, progress, unix_ms: unix_ms() };
-        if !self.append(&Record::Phase(phase))? {
+    fn commit(&mut self, change: Change, progress: Progress) -> Result<Option<Outcome>> {
+        let (folders, epoch) = (self.runtime()?.folders.clone(), self.view().epoch);
+        let phases = self.phases.as_mut().context(NOT_RECOVERED)?;
+        let entry = manifests::entry_for(&change, epoch, phases.ledger(), &folders)?;
+        let (record, released) =
+            phases.record(entry, progress, std::mem::take(&mut self.usage), unix_ms());
+        let ledger = Box::new(phases.ledger().clone());
+        if !self.append(&record)? {
             return Ok(None);
         }
-        if let Some(ledger_cache) = lock(&self.node_state.ledger_cache)
-            .as_mut()
-            .filter(|ledger_cache| ledger_cache.records + 1 == self.next)
-        {
-            ledger_cache.ledger.apply(change);
-            ledger_cache.records = self.next;
+        if !released.is_empty() {
+            drop(blocking(move || cleanup::release(&released, &folders)));
         }
-        if !superseded.is_empty() {
-            drop(blocking(move || folders.delete(&superseded)));
-        }
-        Ok(Some(Outcome::Committed))
+        Ok(Some(Outcome::Committed(ledger)))
     }
 
-    fn stage(&mut self, write_id: WriteId, parts: Vec<SavedPart>) -> Result<Outcome> {
+    fn stage(&mut self, write_id: WriteId) -> Result<Outcome> {
         let (runtime, epoch) = (self.runtime()?, self.view().epoch);
+        let ledger = self.phases.as_ref().context(NOT_RECOVERED)?.ledger();
+        let parts = match manifests::parts(ledger, &runtime.folders) {
+            Err(damage @ run::Error::Damaged { .. }) => {
+                let answer = steps::failed(&self.node_state, [damage.into()]);
+                return Ok(Outcome::Damaged(answer.damaged));
+            }
+            parts => parts?,
+        };
         let staging = Staging {
             job: runtime.job(),
             cx: &runtime.context(),
@@ -181,7 +168,7 @@ impl Committer {
         staged.date_the_rest(&folder);
         let staging = folder.path().to_owned();
         staged.sync()?;
-        runtime.folders.sync()?;
+        runtime.folders.sync_staging()?;
         files.extend_from_slice(&staged.files);
         // Counted ahead, since the seal is the last record.
         self.usage.storage_read_bytes += staged.unchecked_bytes(&files);

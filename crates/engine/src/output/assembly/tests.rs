@@ -59,15 +59,15 @@ fn an_empty_joined_file_is_still_made() {
 #[test]
 fn a_damaged_part_gets_into_no_output() {
     let bench = Bench::new();
-    let Folders { runs, out } = &bench.folders;
+    let Folders { runs, out, .. } = &bench.folders;
     let [to_copy, to_link] = [runs, out].map(|folder| {
         let part = write(folder, "part", b"sound");
-        fs::write(folder.path().join("part"), b"s0und").unwrap();
+        fs::write(folder.path_of("part"), b"s0und").unwrap();
         vec![part]
     });
     assert!(is_damage(bench.run(copies("joined", &to_copy, 1, STRIPE_BYTES).remove(0))));
     assert!(is_damage(bench.run(links(to_link.clone(), UNIX_EPOCH).remove(0))));
-    fs::write(out.path().join("part"), b"sound and more").unwrap();
+    fs::write(out.path_of("part"), b"sound and more").unwrap();
     assert!(is_damage(bench.run(links(to_link, UNIX_EPOCH).remove(0))));
 }
 

@@ -1,0 +1,93 @@
+//! Deleting files that no record will name again. A failure here costs only space.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use logstep_collective::view::View;
+use logstep_protocol::{file_names::writer_of, ledger::Ledger, manifest::Manifest};
+
+use super::{
+    files::{Folders, WITHDRAWN, delete_all, epoch_of, is_host, list},
+    manifests::loose_files,
+};
+use crate::parallel;
+
+/// A sweep looks at the nodes' own files only while the ledger names no more than this many, since
+/// it has to hold their names. Otherwise those of dead nodes stay until the job is complete.
+const MOST_LOOSE_FILES: u64 = 100_000;
+
+/// Deletes the files of manifests that a durable record has released.
+pub fn release(manifests: &[Manifest], folders: &Folders) {
+    for manifest in manifests {
+        let mut files = loose_files(manifest, folders).unwrap_or_default();
+        files.push(manifest.file());
+        delete_all(&files.iter().map(|file| folders.path_of(file)).collect::<Vec<_>>());
+        let packs = folders.packs_of(manifest.id);
+        delete_all(&list(&packs, |_| true));
+        let _ = fs::remove_dir(packs);
+    }
+}
+
+/// Deletes what earlier epochs left behind: whatever `ledger` does not name, and no member of
+/// `view` can still be holding.
+pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
+    let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
+    let (mut phases, mut hosts) = (Vec::new(), Vec::new());
+    for root in folders.roots() {
+        delete_all(&list(root, |name| {
+            is_old(name) && name.contains('.') && !name.ends_with(WITHDRAWN)
+        }));
+        for epoch in list(root, |name| is_old(name) && !name.contains('.')) {
+            hosts.extend(list(&epoch, is_host));
+            phases.extend(list(&epoch, |name| !is_host(name)));
+        }
+    }
+    let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
+    let live: BTreeSet<_> = ledger.all_manifests().flat_map(paths_of).collect();
+    phases.retain(|path| !live.contains(path));
+    delete_all(&phases);
+
+    let Some(saved) = (!hosts.is_empty()).then(|| all_loose_files(ledger, folders)).flatten()
+    else {
+        return;
+    };
+    let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
+    let is_litter = |name: &str| {
+        let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
+        let is_held = outlives_epochs && writer_of(name).is_some_and(|it| members.contains(it));
+        !is_held && !saved.contains(name)
+    };
+    parallel::map(&hosts, |folder| {
+        list(folder, is_litter).into_iter().for_each(|file| _ = fs::remove_file(file));
+    });
+}
+
+/// Every part that lies in the folder `out` under its first name.
+pub fn parts_in(out: &Path) -> Vec<PathBuf> {
+    let epochs = list(out, |name| epoch_of(name).is_some() && !name.contains('.'));
+    let hosts: Vec<_> = epochs.iter().flat_map(|epoch| list(epoch, is_host)).collect();
+    parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part"))).concat()
+}
+
+/// Deletes the folders, once the output is in place.
+pub fn remove_all(folders: &Folders) {
+    for root in folders.roots() {
+        let entries = list(root, |name| epoch_of(name).is_some());
+        entries.iter().for_each(|entry| delete_all(&list(entry, |_| true)));
+        delete_all(&entries);
+        let _ = fs::remove_dir(root);
+    }
+}
+
+/// Gives nothing if they are too many, or if a manifest cannot be read.
+fn all_loose_files(ledger: &Ledger, folders: &Folders) -> Option<HashSet<String>> {
+    let manifests: Vec<_> = ledger.all_manifests().filter(|it| it.loose_files > 0).collect();
+    if manifests.iter().map(|manifest| manifest.loose_files).sum::<u64>() > MOST_LOOSE_FILES {
+        return None;
+    }
+    let files = parallel::map(&manifests, |manifest| loose_files(manifest, folders).ok());
+    Some(files.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+}

@@ -1,0 +1,141 @@
+//! Writing manifests, reading them, and finding the saved work that lay in a damaged file.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use logstep_collective::view::Epoch;
+use logstep_protocol::{
+    ledger::Ledger,
+    manifest::{Directory, Manifest, PAGE_PIECES},
+    message::{
+        entry::{Entry, Loss},
+        saved::{Change, SavedPart, SavedPiece},
+    },
+};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Error, Extent, Flaw, Folder, Reader},
+};
+use serde::de::DeserializeOwned;
+
+use super::files::Folders;
+use crate::parallel;
+
+/// An open manifest.
+pub struct ManifestReader<'a> {
+    folder: &'a Folder,
+    file: Reader,
+    directory: Directory,
+    pieces: u64,
+}
+
+impl<'a> ManifestReader<'a> {
+    /// Reads its directory.
+    pub fn open(manifest: &Manifest, folders: &'a Folders) -> Result<Self, Error> {
+        let (folder, file) = (&folders.manifests, folders.manifests.open(&manifest.file())?);
+        let directory = decode(folder, &file, manifest.directory)?;
+        Ok(Self { folder, file, directory, pieces: manifest.pieces })
+    }
+
+    /// The pieces at some places. Only the pages that hold them are read.
+    pub fn pieces(&self, places: Range<u64>) -> Result<Vec<SavedPiece>, Error> {
+        let mut pieces = Vec::new();
+        for (page, first) in self.directory.pages.iter().zip((0..).step_by(PAGE_PIECES as usize)) {
+            if first < places.end && places.start < first + PAGE_PIECES {
+                let page: Vec<SavedPiece> = decode(self.folder, &self.file, *page)?;
+                let wanted = (first..).zip(page).filter(|(place, _)| places.contains(place));
+                pieces.extend(wanted.map(|(_, piece)| piece));
+            }
+        }
+        Ok(pieces)
+    }
+
+    /// The parts of the output, in key order.
+    pub fn parts(&self) -> Result<Vec<SavedPart>, Error> {
+        decode(self.folder, &self.file, self.directory.parts)
+    }
+
+    /// Each file that it names, perhaps more than once, with the units that have pairs in it.
+    pub fn files(&self) -> Result<Vec<(String, RangeSet)>, Error> {
+        let mut files: Vec<_> = decode(self.folder, &self.file, self.directory.large)?;
+        files.extend(self.pieces(0..self.pieces)?.into_iter().map(|it| (it.run.file, it.units)));
+        files.extend(self.parts()?.into_iter().map(|part| (part.content.file, <_>::default())));
+        Ok(files)
+    }
+}
+
+/// Turns a change into its entry for the log. On return, its manifest and the names of all its
+/// files are durable.
+pub fn entry_for(
+    change: &Change,
+    epoch: Epoch,
+    ledger: &Ledger,
+    folders: &Folders,
+) -> Result<Entry> {
+    let (entry, bytes) = Entry::of(change, epoch);
+    if let Entry::Discarded(Loss { files, .. }) = entry {
+        return Ok(Entry::Discarded(locate(files, ledger, folders)));
+    }
+    if let Some(name) = entry.manifest().map(Manifest::file) {
+        let file = folders.manifests.write_from(name.clone(), 0)?;
+        file.append(&bytes)?;
+        file.sync()?;
+        folders.sync_names(change.files().chain([&name]))?;
+    }
+    Ok(entry)
+}
+
+/// Every part of the output, in key order.
+pub fn parts(ledger: &Ledger, folders: &Folders) -> Result<Vec<SavedPart>, Error> {
+    let read = |manifest: &Manifest| ManifestReader::open(manifest, folders)?.parts();
+    let lists: Result<Vec<_>, _> = parallel::map(ledger.parts(), read).into_iter().collect();
+    Ok(lists?.into_iter().flatten().collect())
+}
+
+/// The files that a manifest names, apart from packs.
+pub fn loose_files(manifest: &Manifest, folders: &Folders) -> Result<Vec<String>, Error> {
+    if manifest.loose_files == 0 {
+        return Ok(Vec::new());
+    }
+    let files = ManifestReader::open(manifest, folders)?.files()?.into_iter();
+    Ok(files.map(|(file, _)| file).filter(|file| !manifest.owns(file)).collect())
+}
+
+/// Finds the saved work in some damaged files. A pack's name tells its manifest. For any other
+/// file, every manifest with loose files is read: damage is rare, and the ledger stays small.
+fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Loss {
+    let is_loose = |file: &String| !ledger.all_manifests().any(|manifest| manifest.owns(file));
+    let any_is_loose = files.iter().any(is_loose);
+    // Gives nothing if the manifest names none of the files.
+    let units_lost = |manifest: &Manifest| {
+        let owns_one = files.iter().any(|file| manifest.owns(file));
+        if files.contains(&manifest.file()) {
+            return Some(manifest.units.clone());
+        }
+        if !(owns_one || any_is_loose && manifest.loose_files > 0) {
+            return None;
+        }
+        match ManifestReader::open(manifest, folders).and_then(|reader| reader.files()) {
+            Ok(mut named) => {
+                named.retain(|(file, _)| files.contains(file));
+                let units: RangeSet = named.iter().map(|(_, units)| units).collect();
+                (!named.is_empty()).then(|| units.within(&manifest.units))
+            }
+            // Work is given up only for a file that is known to be damaged, never because this one
+            // host cannot read a manifest.
+            Err(_) => owns_one.then(|| manifest.units.clone()),
+        }
+    };
+    let lost_in = |manifests| parallel::map(manifests, units_lost).into_iter().flatten();
+    let of_stage = |stage| lost_in(ledger.manifests(stage)).collect::<Vec<_>>().iter().collect();
+    Loss {
+        units: ledger.shape().stages().map(of_stage).collect(),
+        parts: lost_in(ledger.parts()).next().is_some(),
+        files: files.clone(),
+    }
+}
+
+fn decode<T: DeserializeOwned>(folder: &Folder, file: &Reader, extent: Extent) -> Result<T, Error> {
+    postcard::from_bytes(&file.read(extent)?)
+        .map_err(|_| folder.damaged(file.name(), Flaw::MalformedIndex))
+}

@@ -1,0 +1,179 @@
+//! A manifest lists what one phase wrote: a piece or a few from each node, or parts of the output.
+//!
+//! The log and the ledger hold only a [`Manifest`], which points at the list. So they grow with the
+//! phases, and not with nodes times phases. The list is cut into pages with checksums of their own,
+//! so that many nodes can each read a little of it:
+//!
+//! ```text
+//! | page of pieces | ... | page of pieces | files of large pairs | parts | directory |
+//! ```
+
+use std::{fmt, ops::Range};
+
+use logstep_collective::view::Epoch;
+use logstep_store::{ranges::RangeSet, run::Extent};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    file_names::{WriteId, is_pack},
+    message::saved::{SavedPart, SavedRuns},
+};
+
+/// The pieces in one page.
+pub const PAGE_PIECES: u64 = 256;
+
+/// Names a manifest, and the folder of its phase's packs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ManifestId {
+    /// The epoch that wrote it.
+    pub epoch: Epoch,
+    /// The command that the nodes wrote its files for.
+    pub write_id: WriteId,
+}
+
+/// Points at a manifest, and sums it up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Its name.
+    pub id: ManifestId,
+    /// Where its [`Directory`] lies in the file.
+    pub directory: Extent,
+    /// The units that it lists pairs of.
+    pub listed: RangeSet,
+    /// Those whose pairs count. The others have been consumed or discarded since it was written.
+    pub units: RangeSet,
+    /// The number of pieces.
+    pub pieces: u64,
+    /// The size of their records.
+    pub bytes: u64,
+    /// How many of its files are not packs: spills, large pairs and parts.
+    pub loose_files: u64,
+}
+
+/// Where the lists of a manifest lie in its file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Directory {
+    /// Each holds [`PAGE_PIECES`] of [`SavedRuns::pieces`], apart from the last.
+    pub pages: Vec<Extent>,
+    /// Holds [`SavedRuns::large`].
+    pub large: Extent,
+    /// Holds the parts, in key order.
+    pub parts: Extent,
+}
+
+/// Some pieces of a manifest, for one node to look through. It takes those whose writers are gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    /// The manifest.
+    pub id: ManifestId,
+    /// The places of the pieces in it.
+    pub pieces: Range<u64>,
+}
+
+impl Manifest {
+    /// Makes a manifest and the content of its file, unless there is nothing to list.
+    pub fn encode(
+        id: ManifestId,
+        runs: &SavedRuns,
+        parts: &[SavedPart],
+    ) -> Option<(Self, Vec<u8>)> {
+        let part_files = parts.iter().map(|part| &part.content.file);
+        let files: Vec<_> = runs.files().map(|(file, _)| file).chain(part_files).collect();
+        if files.is_empty() {
+            return None;
+        }
+        let mut bytes = Vec::new();
+        let pages = runs.pieces.chunks(PAGE_PIECES as usize);
+        let directory = Directory {
+            pages: pages.map(|page| append(&mut bytes, page)).collect(),
+            large: append(&mut bytes, &runs.large),
+            parts: append(&mut bytes, parts),
+        };
+        let listed: RangeSet = runs.files().map(|(_, units)| units).collect();
+        let manifest = Self {
+            id,
+            directory: append(&mut bytes, &directory),
+            units: listed.clone(),
+            listed,
+            pieces: runs.pieces.len() as u64,
+            bytes: runs.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.run.bytes)),
+            loose_files: files.iter().filter(|file| !is_pack(file)).count() as u64,
+        };
+        Some((manifest, bytes))
+    }
+
+    /// The name of its file.
+    pub fn file(&self) -> String {
+        format!("{}.manifest", self.id)
+    }
+
+    /// Whether a file is the manifest itself, or a pack of the same phase.
+    pub fn owns(&self, file: &str) -> bool {
+        file.strip_prefix(&self.id.to_string()).is_some_and(|rest| rest.starts_with(['-', '.']))
+    }
+}
+
+impl Scan {
+    /// Cuts the pieces of some manifests into at most `nodes` even shares.
+    pub fn shares<'m>(
+        manifests: impl Iterator<Item = &'m Manifest> + Clone,
+        nodes: u64,
+    ) -> Vec<Vec<Self>> {
+        let total = manifests.clone().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
+        let size = total.div_ceil(nodes.max(1));
+        let (mut shares, mut room) = (Vec::<Vec<Self>>::new(), 0);
+        for manifest in manifests {
+            let mut start = 0;
+            while start < manifest.pieces {
+                if room == 0 {
+                    shares.push(Vec::new());
+                    room = size;
+                }
+                let end = manifest.pieces.min(start.saturating_add(room));
+                let scan = Self { id: manifest.id, pieces: start..end };
+                shares.last_mut().into_iter().for_each(|share| share.push(scan.clone()));
+                (room, start) = (room - (end - start), end);
+            }
+        }
+        shares
+    }
+}
+
+impl fmt::Display for ManifestId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.write_id)
+    }
+}
+
+fn append(file: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) -> Extent {
+    let bytes = postcard::to_stdvec(value).expect("plain data serializes");
+    let extent = Extent::of(&bytes, file.len() as u64);
+    file.extend(bytes);
+    extent
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::fixtures::manifest;
+
+    #[test]
+    fn shares_are_even_and_take_each_piece_once() {
+        let manifests = [(1, 5), (2, 0), (3, 2), (4, 3)]
+            .map(|(number, pieces)| Manifest { pieces, ..manifest(number, 0..1) });
+        let shares = Scan::shares(manifests.iter(), 3);
+        let brief = |scan: &Scan| (scan.id.write_id.0, scan.pieces.clone());
+        let shares: Vec<Vec<_>> = shares.iter().map(|it| it.iter().map(brief).collect()).collect();
+        assert_eq!(
+            shares,
+            [vec![(1, 0..4)], vec![(1, 4..5), (3, 0..2), (4, 0..1)], vec![(4, 1..3)]]
+        );
+    }
+
+    #[test]
+    fn a_manifest_owns_the_files_of_its_phase_alone() {
+        let manifest = manifest(7, 0..1);
+        assert!(manifest.owns(&manifest.file()) && manifest.owns("1-7-00ab.pack"));
+        assert!(!manifest.owns("1-70-00ab.pack") && !manifest.owns("1-7000000000000000.0-3.spill"));
+    }
+}

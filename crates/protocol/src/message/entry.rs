@@ -1,0 +1,93 @@
+//! What a phase does to the saved work, as the commit log records it.
+//!
+//! An [`Entry`] is a [`Change`] whose lists of files have gone to a manifest.
+
+use logstep_api::Stage;
+use logstep_collective::view::Epoch;
+use logstep_store::ranges::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::saved::{Change, WaveMeasures};
+use crate::manifest::{Manifest, ManifestId};
+
+/// One step of the ledger. Its size does not depend on the number of nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    /// The pairs of these tasks are on storage.
+    Mapped {
+        /// The tasks, including any that emitted nothing.
+        tasks: RangeSet,
+        /// Their pairs, if there are any.
+        manifest: Option<Manifest>,
+    },
+    /// A range of keys is reduced.
+    Reduced(Box<SavedWave>),
+    /// Some files are damaged, and what was in them is to be made again.
+    Discarded(Loss),
+}
+
+/// The result of one wave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedWave {
+    /// The stage whose keys were reduced.
+    pub stage: Stage,
+    /// Their groups.
+    pub groups: RangeSet,
+    /// The key at which the next wave goes on, if this one covered only part of a single group.
+    pub until: Option<Vec<u8>>,
+    /// The pairs for the next stage, or from the last stage the parts of the output.
+    pub manifest: Option<Manifest>,
+    /// How it went.
+    pub measures: WaveMeasures,
+}
+
+/// The saved work that lay in some damaged files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The files, for the report.
+    pub files: Vec<String>,
+    /// For each stage, the units that had pairs in them.
+    pub units: Vec<RangeSet>,
+    /// Whether they held a part of the output.
+    pub parts: bool,
+}
+
+impl Entry {
+    /// The entry for a change of `epoch`, and the content of its manifest if it has one. It is for
+    /// the caller to find out what a [`Loss`] costs, which takes reading manifests.
+    pub fn of(change: &Change, epoch: Epoch) -> (Self, Vec<u8>) {
+        let encode = |write_id, runs, parts| {
+            let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, parts);
+            encoded.map_or((None, Vec::new()), |(manifest, bytes)| (Some(manifest), bytes))
+        };
+        match change {
+            Change::Mapped { write_id, tasks, saved_runs } => {
+                let (manifest, bytes) = encode(*write_id, saved_runs, &[]);
+                (Self::Mapped { tasks: tasks.clone(), manifest }, bytes)
+            }
+            Change::Reduced(wave) => {
+                let (manifest, bytes) = encode(wave.write_id, &wave.saved_runs, &wave.parts);
+                let wave = SavedWave {
+                    stage: wave.stage,
+                    groups: wave.groups.clone(),
+                    until: wave.until.clone(),
+                    manifest,
+                    measures: wave.measures.clone(),
+                };
+                (Self::Reduced(Box::new(wave)), bytes)
+            }
+            Change::Discarded(files) => {
+                (Self::Discarded(Loss { files: files.clone(), ..Loss::default() }), Vec::new())
+            }
+        }
+    }
+
+    /// The manifest that it adds.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Mapped { manifest, .. } => manifest.as_ref(),
+            Self::Reduced(wave) => wave.manifest.as_ref(),
+            Self::Discarded(_) => None,
+        }
+    }
+}

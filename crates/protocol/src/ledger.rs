@@ -168,7 +168,7 @@ impl Ledger {
 
     /// Applies an entry, and gives the manifests whose files nothing needs once it is durable.
     pub fn apply(&mut self, entry: Entry) -> Vec<Manifest> {
-        self.phases += 1;
+        self.phases = self.phases.saturating_add(1);
         match entry {
             Entry::Mapped { tasks, manifest } => {
                 let first = self.stage_mut(Stage::FIRST);

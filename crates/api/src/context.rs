@@ -4,10 +4,12 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
-        Arc, Condvar, Mutex, PoisonError,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
+
+use logstep_io::sync::{Condvar, Mutex};
 
 use crate::{NamedOutputs, OutputFile};
 
@@ -109,7 +111,7 @@ impl Context {
 
     /// Adds to a sum that the report shows under `counters`. Only attempts that count are added.
     pub fn count(&self, name: &str, amount: u64) {
-        let mut counters = self.call.counters.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut counters = self.call.counters.lock();
         match counters.get_mut(name) {
             Some(sum) => *sum = sum.saturating_add(amount),
             None => drop(counters.insert(name.to_owned(), amount)),
@@ -134,7 +136,7 @@ impl Context {
 
     /// What has been counted since this was last asked.
     pub fn take_counters(&self) -> Counters {
-        std::mem::take(&mut self.call.counters.lock().unwrap_or_else(PoisonError::into_inner))
+        std::mem::take(&mut self.call.counters.lock())
     }
 
     /// The context of another call, which is cancelled together with this one.
@@ -186,15 +188,15 @@ impl NodeContext {
 
 impl Gate {
     fn enter(self: &Arc<Self>) -> LargePair {
-        let held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
-        *self.freed.wait_while(held, |held| *held).unwrap_or_else(PoisonError::into_inner) = true;
+        let held = self.held.lock();
+        *self.freed.wait_while(held, |held| *held) = true;
         LargePair(self.clone())
     }
 }
 
 impl Drop for LargePair {
     fn drop(&mut self) {
-        *self.0.held.lock().unwrap_or_else(PoisonError::into_inner) = false;
+        *self.0.held.lock() = false;
         self.0.freed.notify_one();
     }
 }

@@ -8,6 +8,11 @@
 //! If what each call emits depends on its input alone, so does the output. A call that panics has
 //! failed, like one that returns an error.
 
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+
 mod context;
 mod named_output;
 mod output;

@@ -3,10 +3,11 @@
 use std::{
     collections::HashMap,
     io::{self, Write},
-    sync::{Arc, Mutex, PoisonError},
+    sync::Arc,
 };
 
 use anyhow::{Result, bail, ensure};
+use logstep_io::sync::Mutex;
 
 /// A file from [`Context::create_output`](crate::Context::create_output). It is buffered.
 #[must_use = "an output file must be finished"]
@@ -37,7 +38,7 @@ impl OutputFile {
     pub fn finish(self) -> Result<()> {
         ensure!(!self.has_failed, "the job ignored an error while it wrote {}", self.name);
         self.sink.finish()?;
-        self.outputs.names.lock().unwrap_or_else(PoisonError::into_inner).insert(self.name, true);
+        self.outputs.names.lock().insert(self.name, true);
         Ok(())
     }
 }
@@ -63,7 +64,7 @@ impl NamedOutputs {
 
     /// Fails if the call has left a file unfinished.
     pub fn check_finished(&self) -> Result<()> {
-        let names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        let names = self.names.lock();
         match names.iter().filter(|(_, is_finished)| !**is_finished).min() {
             Some((name, _)) => bail!("the job did not finish its output file {name}"),
             None => Ok(()),
@@ -75,7 +76,7 @@ impl NamedOutputs {
             name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255),
             "{name:?} cannot name a file within the output folder"
         );
-        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut names = self.names.lock();
         ensure!(names.insert(name.into(), false).is_none(), "the job made two files named {name}");
         drop(names);
         let sink = (self.open)(name)?;

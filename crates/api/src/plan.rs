@@ -1,15 +1,17 @@
 //! How a job is cut up, and what its answer depends on.
 
 use std::{
-    fmt, fs,
+    fmt,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context as _, Result, ensure};
+use logstep_io::{
+    fs::{self, Metadata},
+    thread, time,
+};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +131,7 @@ impl FileStamp {
         const SETTLING: Duration = Duration::from_secs(3);
         let stamp = Self::at_once(path)?;
         let is_coarse = stamp.modified_ns % 1_000_000_000 == 0;
-        match (stamp.modified() + SETTLING).duration_since(SystemTime::now()) {
+        match (stamp.modified() + SETTLING).duration_since(time::date()) {
             Ok(wait) if is_coarse && wait < 2 * SETTLING => {
                 thread::sleep(wait);
                 Self::at_once(path)
@@ -141,15 +143,16 @@ impl FileStamp {
     /// Like [`of`](Self::of), for one of thousands of files: one that has
     /// [settled](Self::if_settled) costs one request instead of five, since it is not opened.
     pub fn at_a_glance(path: &Path) -> Result<Self> {
-        let settled = fs::metadata(path).ok().and_then(|metadata| Self::if_settled(&metadata));
+        let settled = fs::metadata(path).ok().and_then(Self::if_settled);
         settled.map_or_else(|| Self::of(path), Ok)
     }
 
     /// The stamp of a file that need not be opened: a regular one that has not been written for a
     /// minute, and whose mode lets this user read it.
-    pub fn if_settled(metadata: &fs::Metadata) -> Option<Self> {
+    pub fn if_settled(metadata: impl Into<Metadata>) -> Option<Self> {
+        let metadata = metadata.into();
         let stamp = Self::from(metadata);
-        let is_old = stamp.modified().elapsed().is_ok_and(|age| age > Duration::from_secs(60));
+        let is_old = time::age(stamp.modified()) > Duration::from_secs(60);
         (metadata.is_file() && stamp.bytes > 0 && is_old && is_readable(metadata)).then_some(stamp)
     }
 
@@ -165,17 +168,22 @@ impl FileStamp {
         ensure!(regular, "{} is not a regular file", path.display());
         // Opening makes NFS drop the attributes that it has cached.
         let file = fs::File::open(path).with_context(unreadable)?;
-        let stamp = Self::from(&file.metadata().with_context(unreadable)?);
+        let stamp = Self::from(file.metadata().with_context(unreadable)?);
         let hides_size = stamp.bytes == 0 && file.read_at(&mut [0], 0).is_ok_and(|read| read > 0);
         ensure!(!hides_size, "{} does not tell its size: copy it to a plain file", path.display());
         Ok(stamp)
     }
 
     /// Fails if `file`, opened from `path`, is no longer the version that was stamped.
-    pub fn check(self, file: &fs::File, path: &Path) -> Result<()> {
+    #[expect(clippy::disallowed_types, reason = "jobs open their own files")]
+    pub fn check(self, file: &std::fs::File, path: &Path) -> Result<()> {
         let metadata =
             file.metadata().with_context(|| format!("cannot read {}", path.display()))?;
-        let now = Self::from(&metadata);
+        self.check_same(Self::from(&metadata), path)
+    }
+
+    /// Fails unless the file at `path`, whose stamp is `now`, is still the version that was stamped.
+    pub fn check_same(self, now: Self, path: &Path) -> Result<()> {
         ensure!(
             now == self,
             "{} changed while the job ran: it was {self}, and is {now}",
@@ -185,10 +193,17 @@ impl FileStamp {
     }
 }
 
-impl From<&fs::Metadata> for FileStamp {
-    fn from(metadata: &fs::Metadata) -> Self {
-        let seconds = metadata.mtime().saturating_mul(1_000_000_000);
-        Self { bytes: metadata.len(), modified_ns: seconds.saturating_add(metadata.mtime_nsec()) }
+impl From<&std::fs::Metadata> for FileStamp {
+    fn from(metadata: &std::fs::Metadata) -> Self {
+        Metadata::from(metadata).into()
+    }
+}
+
+impl From<Metadata> for FileStamp {
+    fn from(Metadata { bytes, modified, .. }: Metadata) -> Self {
+        let nanoseconds = |time: Duration| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
+        let since_1970 = modified.duration_since(UNIX_EPOCH).map(nanoseconds);
+        Self { bytes, modified_ns: since_1970.unwrap_or_else(|it| -nanoseconds(it.duration())) }
     }
 }
 
@@ -200,15 +215,15 @@ impl fmt::Display for FileStamp {
 }
 
 /// Going by its mode alone. Reads are often another user's, and shared through a group.
-fn is_readable(metadata: &fs::Metadata) -> bool {
+fn is_readable(Metadata { mode, owner: (uid, gid), .. }: Metadata) -> bool {
     let is_in_group = || {
         let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
-        groups.any(|group| group.as_raw() == metadata.gid())
+        groups.any(|group| group.as_raw() == gid)
     };
-    let bit = match metadata.uid() == geteuid().as_raw() {
+    let bit = match uid == geteuid().as_raw() {
         true => 0o400,
         false if is_in_group() => 0o040,
         false => 0o004,
     };
-    metadata.mode() & bit != 0
+    mode & bit != 0
 }

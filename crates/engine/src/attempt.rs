@@ -1,9 +1,10 @@
 //! Giving a job's call a few chances.
 
-use std::{thread, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use logstep_api::{Context, Job, TaskId};
+use logstep_io::thread;
 
 use crate::panics;
 

@@ -4,7 +4,6 @@ mod allgather;
 mod shuffle;
 
 use std::{
-    fs,
     path::{self, Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -14,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{FileStamp, Setting};
 use logstep_collective::view::Rank;
+use logstep_io::{fs, time};
 use logstep_launcher::options::ClusterOptions;
 use logstep_net::{BrokenLink, Endpoint, LinkError, Tree};
 use logstep_protocol::message::{
@@ -69,7 +69,7 @@ fn run(
             Ok(Some(results)) => Ending::Measured(results),
             Err(error) => {
                 if is_echo(&error) {
-                    tokio::time::sleep(ECHO_DELAY).await;
+                    time::sleep(ECHO_DELAY).await;
                 }
                 Ending::Halted(Halt::Failed(format!("{error:#}")))
             }

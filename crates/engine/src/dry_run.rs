@@ -1,15 +1,15 @@
 //! `--dry-run`: every check that a launch makes, and what the job would need. Nothing is left behind.
 
 use std::{
-    fs,
     io::{ErrorKind, Write},
     path::Path,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::Stage;
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
+use logstep_io::{fs, time::Instant};
 use logstep_launcher::{
     hostlist,
     options::{ClusterOptions, format_size},
@@ -39,7 +39,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let (plan, dependencies, shared) = launch::plan(spec)?;
     let commit_log = CommitLog::open(state, "dry-run")?;
     let saved = saved_tasks(spec, &commit_log, &dependencies)?;
-    let place = state.ancestors().find(|dir| dir.is_dir()).unwrap_or(state);
+    let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
     let commit_time = try_file_system(place)?;
     let free = rustix::fs::statvfs(place).map(|space| space.f_bavail * space.f_frsize)?;
 

@@ -22,15 +22,11 @@ mod supervisor;
 mod watchdog;
 mod write_coalescer;
 
-use std::{
-    path::Path,
-    process::ExitCode,
-    sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::{path::Path, process::ExitCode, sync::Arc, time::UNIX_EPOCH};
 
 use anyhow::Result;
 pub use child::Bootstrap;
+use logstep_io::{process, task, thread, time};
 use logstep_launcher::{self, options::ClusterOptions};
 use logstep_protocol::message::{
     local::Ending,
@@ -38,10 +34,7 @@ use logstep_protocol::message::{
 };
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::{
-    os::{allocator, process::OrphanKiller},
-    panics,
-};
+use crate::allocator;
 
 /// The exit status of a job that has saved its work and stopped: `EX_TEMPFAIL`.
 const STOPPED: u8 = 75;
@@ -86,27 +79,24 @@ pub trait Workload: Send + Sync + 'static {
 
 /// Runs this process as a host, or as `node` if a host has started it. Prints its own errors.
 pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCode {
-    panics::enter_engine();
+    thread::abort_on_panic(true);
     trace_if_asked();
     let options = workload.options().clone();
-    let status = child::channel_to_host().and_then(|channel| match channel {
-        Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
-        None => logstep_launcher::once_a_host(&options, || {
-            allocator::tune(0);
-            // Without a shell there are no commands to kill.
-            let _killer = OrphanKiller::start();
-            run_to_end(start::run(Arc::new(workload)))
-        }),
-    });
+    let status =
+        process::channel_to_parent().map_err(Into::into).and_then(|channel| match channel {
+            Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
+            None => logstep_launcher::once_a_host(&options, || {
+                allocator::tune(0);
+                // Without a shell there are no commands to kill.
+                let _killer = process::guard_descendants();
+                run_to_end(start::run(Arc::new(workload)))
+            }),
+        });
     status.unwrap_or_else(|error| exit_status(failure(&error)))
 }
 
-fn run_to_end(process: impl Future<Output = Result<Ending>>) -> ExitCode {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .on_thread_start(panics::enter_engine)
-        .enable_all()
-        .build();
-    let ending = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(process));
+fn run_to_end(main: impl Future<Output = Result<Ending>>) -> ExitCode {
+    let ending = task::run_event_loop(main).unwrap_or_else(|error| Err(error.into()));
     exit_status(ending.unwrap_or_else(|error| failure(&error)))
 }
 
@@ -115,7 +105,7 @@ fn exit_status(ending: Ending) -> ExitCode {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
         Ending::Halted(Halt::Failed(cause)) => {
-            eprintln!("logstep: {cause}");
+            process::print_line(&format!("logstep: {cause}"));
             ExitCode::FAILURE
         }
     }
@@ -123,7 +113,7 @@ fn exit_status(ending: Ending) -> ExitCode {
 
 /// Milliseconds since 1970.
 pub(crate) fn unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    time::date().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 
 fn failure(error: &anyhow::Error) -> Ending {

@@ -5,20 +5,18 @@ pub(crate) mod resume;
 
 use std::{
     collections::BTreeMap,
-    fs,
-    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{FileStamp, Input, Plan, Setting};
+use logstep_io::fs;
 use logstep_protocol::{
     message::record::{Launch, Sealed, SharedFile},
     shape::Shape,
 };
 use plans::{Dependencies, NodePlan};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::{
     JobSpec,
@@ -89,7 +87,7 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
 /// Refuses an output folder that is there already.
 pub fn check_output_is_free(output: &Path) -> Result<()> {
     ensure!(
-        output.symlink_metadata().is_err(),
+        fs::symlink_metadata(output).is_err(),
         "{} exists and is not this job's output: choose another --output",
         output.display()
     );
@@ -144,16 +142,11 @@ fn settings(spec: &JobSpec) -> Vec<Setting> {
 /// otherwise in a hidden folder beside its place.
 fn out_folder(output: &Path, state: &Path) -> Result<PathBuf> {
     let parent = output.parent().unwrap_or(output);
-    let mount = |dir: &Path| {
-        let device = fs::create_dir_all(dir).and_then(|()| fs::metadata(dir));
-        let device = device.with_context(|| format!("cannot create {}", dir.display()))?.dev();
-        // Two mounts of one file system have the same device, and no renames between them.
-        anyhow::Ok((
-            device,
-            statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID).map(|x| x.stx_mnt_id).ok(),
-        ))
+    let volume = |dir: &Path| {
+        let volume = fs::create_dir_all(dir).and_then(|()| fs::volume(dir));
+        volume.with_context(|| format!("cannot create {}", dir.display()))
     };
-    if mount(parent)? == mount(state)? {
+    if volume(parent)? == volume(state)? {
         return Ok(state.join("out"));
     }
     let job = xxhash_rust::xxh3::xxh3_64(state.as_os_str().as_encoded_bytes());

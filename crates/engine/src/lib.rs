@@ -2,6 +2,12 @@
 //!
 //! Implement [`Job`], and hand it to `run` with the user's cluster options.
 
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+
+mod allocator;
 mod attempt;
 pub mod bench;
 mod dry_run;
@@ -9,7 +15,7 @@ pub mod host;
 mod job_spec;
 pub mod launch;
 mod node;
-pub mod os;
+
 mod output;
 mod panics;
 pub mod parallel;

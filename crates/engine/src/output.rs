@@ -11,11 +11,12 @@ pub mod named;
 mod publish;
 pub mod writer;
 
-use std::{fs, io::Write, path::PathBuf, time::SystemTime};
+use std::{io::Write, path::PathBuf, time::SystemTime};
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
 use logstep_api::{Context, Job, Layout, Table, WrittenPart};
+use logstep_io::fs;
 use logstep_protocol::message::{
     orders::AssemblyOp,
     saved::{Content, SavedPart},

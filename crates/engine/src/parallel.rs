@@ -1,15 +1,11 @@
 //! Many small requests to storage at once, since each is mostly waiting.
 
 use std::{
-    io, iter, panic,
-    sync::{
-        Mutex,
-        atomic::{AtomicUsize, Ordering},
-    },
-    thread::{self, ScopedJoinHandle},
+    iter,
+    sync::atomic::{AtomicUsize, Ordering},
 };
 
-use crate::panics;
+pub use logstep_io::thread::each;
 
 const THREADS: usize = 16;
 
@@ -36,29 +32,4 @@ pub fn map_on<T: Sync, R: Send>(
     let mut results: Vec<_> = shares.into_iter().flatten().collect();
     results.sort_by_key(|&(index, _)| index);
     results.into_iter().map(|(_, result)| result).collect()
-}
-
-/// Calls `work` on each item in a thread of its own, and gives the results in order. Items for which
-/// the system has no thread are done by the caller.
-pub fn each<T: Send, R: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> R + Sync,
-) -> Vec<R> {
-    let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
-    let in_engine = panics::is_in_engine();
-    let run = |item: &Mutex<Option<T>>| {
-        if in_engine {
-            panics::enter_engine();
-        }
-        item.lock().ok().and_then(|mut item| item.take()).map(&work)
-    };
-    thread::scope(|scope| {
-        let start = |item| thread::Builder::new().spawn_scoped(scope, move || run(item));
-        let threads: Vec<_> = items.iter().map(start).collect();
-        let finish = |(thread, item): (io::Result<ScopedJoinHandle<_>>, _)| match thread {
-            Ok(thread) => thread.join().unwrap_or_else(|payload| panic::resume_unwind(payload)),
-            Err(_) => run(item),
-        };
-        threads.into_iter().zip(&items).filter_map(finish).collect()
-    })
 }

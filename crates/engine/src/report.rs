@@ -4,10 +4,11 @@ mod html;
 mod multiqc;
 mod provenance;
 
-use std::{fs, io::Write, path::Path, time::Duration};
+use std::{io::Write, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Input, Setting, Table};
+use logstep_io::{fs, process};
 use logstep_protocol::message::{
     entry::Entry,
     record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
@@ -162,9 +163,7 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
 
 /// Tells the user what a job finds doubtful about its output.
 pub(crate) fn warn(warnings: &[String]) {
-    let lines: String = warnings.iter().map(|it| format!("logstep: warning: {it}\n")).collect();
-    // One write, so that other hosts' lines cannot come between. A closed stderr is no failure.
-    let _ = std::io::Write::write_all(&mut std::io::stderr(), lines.as_bytes());
+    warnings.iter().for_each(|it| process::print_line(&format!("logstep: warning: {it}")));
 }
 
 /// Puts a whole file in place.

@@ -4,15 +4,14 @@ use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 use logstep_api::Job;
+use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
 use logstep_protocol::message::record::{Launch, Sealed};
 
 use crate::{
     JobSpec, dry_run,
     host::{self, Workload},
-    launch, node,
-    os::process,
-    serial,
+    launch, node, serial,
 };
 
 /// Runs a job as the options say, and reports any failure on stderr.
@@ -30,7 +29,7 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
         Ok(host::run(spec.clone(), async |bootstrap| node::run(spec, bootstrap).await))
     });
     status.unwrap_or_else(|error| {
-        eprintln!("logstep: {error:#}");
+        process::print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE
     })
 }
@@ -49,7 +48,7 @@ impl Workload for JobSpec {
     }
 
     fn shared_bytes(&self) -> u64 {
-        let sizes = self.job.shared_files().into_iter().flat_map(std::fs::metadata);
+        let sizes = self.job.shared_files().into_iter().flat_map(fs::metadata);
         sizes.map(|metadata| metadata.len()).sum()
     }
 

@@ -4,6 +4,8 @@
 //! or the commit log, so that agreeing with it means something. It has no memory budget: it holds
 //! the pairs of a few groups at a time, and all pairs of the last stage.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is never simulated")]
+
 mod heap;
 mod named_outputs;
 
@@ -28,7 +30,7 @@ use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_protocol::shape::Shape;
 use logstep_store::storage::sync_dir;
 
-use crate::{JobSpec, attempt, launch, os::allocator, panics, parallel, report};
+use crate::{JobSpec, allocator, attempt, launch, panics, parallel, report};
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {

@@ -3,7 +3,6 @@
 //! Each file is a sealed memfd of the host's command, so it is gone the moment that the command is,
 //! and no disk or `/dev/shm` need have room. A folder of symbolic links gives the files their names.
 
-mod huge_pages;
 mod memory;
 mod originals;
 #[cfg(test)]
@@ -11,14 +10,14 @@ mod tests;
 
 use std::{
     collections::HashSet,
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use logstep_collective::view::{Host, HostId, View};
+use logstep_io::{fs, task, time::Instant};
 use logstep_launcher::resources::MemoryLimit;
 use logstep_net::{
     Endpoint,
@@ -61,9 +60,10 @@ impl SharedFiles {
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();
         let work = load_and_serve(launch.shared.clone(), dir.clone(), peers, report);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+
         crate::panics::spawn("allgather", move || {
-            runtime.block_on(async {
+            // If the loop cannot start, the report is dropped, which tells the host.
+            _ = task::run_event_loop(async {
                 tokio::select! {
                     () = work => {}
                     _ = dropped => {}
@@ -121,12 +121,12 @@ async fn load_and_serve(
 async fn load(files: Vec<SharedFile>, dir: &Path, peers: Peers) -> Result<(Allgather, Tally)> {
     let bytes = files.iter().fold(0, |sum, file| file.stamp.bytes.saturating_add(sum));
     MemoryLimit::of_this_machine().check_shared(bytes)?;
-    let memfds = files.iter().map(memory::create).collect::<Result<_>>()?;
+    let (memfds, paths): (_, Vec<_>) = files.iter().map(memory::create).collect::<Result<_>>()?;
     let replica = Arc::new(Replica::new(memfds)?);
 
-    let links = memory::links(&files, replica.files())?;
+    let links = memory::links(&files, paths)?;
     let dir = dir.to_owned();
-    let naming = tokio::task::spawn_blocking(move || memory::name(&dir, &links));
+    let naming = task::spawn_blocking(move || memory::name(&dir, &links));
 
     let originals = Originals::new(files.clone());
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;

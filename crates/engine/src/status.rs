@@ -7,11 +7,12 @@ mod liveness;
 mod tests;
 
 use std::{
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_io::fs;
 use logstep_protocol::message::{
     heartbeat::Heartbeat,
     local::Ending,
@@ -162,7 +163,7 @@ impl LogTail {
         let unreadable = || format!("cannot read the state folder {}", state.display());
         let beside = state.components().as_path().with_added_extension("state");
         ensure!(
-            !beside.is_dir() || state.join("log").is_dir(),
+            !fs::is_dir(&beside) || fs::is_dir(state.join("log")),
             "{} names an output: its state folder is {}",
             state.display(),
             beside.display()

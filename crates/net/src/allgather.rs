@@ -17,11 +17,9 @@ use logstep_collective::{
     swarm::{Action, Chunk, Notice, Request, Swarm},
     view::{Epoch, HostId, View},
 };
+use logstep_io::time::{Instant, sleep_until};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{mpsc, watch},
-    time::{Instant, sleep_until},
-};
+use tokio::sync::{mpsc, watch};
 
 use self::{reading::Reading, subscription::Subscription, supply::Supply};
 pub use self::{

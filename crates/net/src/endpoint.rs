@@ -1,26 +1,21 @@
 //! One port for each process, and the links that are opened to and from it.
 
 mod handshake;
-mod socket;
+
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::VecDeque,
-    fmt, io,
-    net::SocketAddr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::VecDeque, fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use logstep_collective::view::Epoch;
-use serde::{Deserialize, Serialize};
-use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{Notify, oneshot},
+use logstep_io::{
+    net::{self, Listener, SocketOptions, Stream},
+    sync::{Mutex, MutexGuard},
     task::JoinSet,
     time::{sleep, timeout},
 };
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
 
 use self::handshake::Credentials;
 use crate::{Channel, Label, Link, LinkError};
@@ -51,8 +46,8 @@ pub struct Endpoint {
 impl Endpoint {
     /// Listens on `address` under the identity `me`, in a task of the current runtime.
     pub fn bind(address: SocketAddr, me: u64, secret: Secret) -> io::Result<Self> {
-        let listener = socket::listen(address)?;
-        let address = listener.local_addr()?;
+        let listener = Listener::bind(address)?;
+        let address = listener.address()?;
         let credentials = Credentials { me, secret };
         let lobby = Arc::<Lobby>::default();
         let mut answering = JoinSet::new();
@@ -80,8 +75,9 @@ impl Endpoint {
     ) -> Result<Link, LinkError> {
         let mut redials = 0;
         loop {
-            let mut stream = socket::connect(self.address.ip(), address, patience).await?;
-            socket::tune(&stream, label.channel, patience)?;
+            // From our own address, so that a firewall sees which host is calling.
+            let mut stream = net::connect(self.address.ip(), address, patience).await?;
+            stream.configure(socket_options(label.channel, patience))?;
             let call = handshake::call(&mut stream, self.credentials, expected, label, patience);
             match timeout(HANDSHAKE_LIMIT, call).await.map_err(io::Error::from)? {
                 Ok(peer) => return Ok(Link { stream, peer }),
@@ -163,7 +159,20 @@ impl Lobby {
     }
 
     fn parked(&self) -> MutexGuard<'_, Parked> {
-        self.parked.lock().unwrap_or_else(PoisonError::into_inner)
+        self.parked.lock()
+    }
+}
+
+fn socket_options(channel: Channel, patience: Duration) -> SocketOptions {
+    /// Kernel buffers are outside a node's budget, and a host has a thousand sockets.
+    const BUFFER_BYTES: usize = 256 << 10;
+    SocketOptions {
+        patience: Some(patience),
+        // The allgather has few links, and needs a window that fits the network.
+        buffer_bytes: (channel != Channel::Allgather).then_some(BUFFER_BYTES),
+        // Each epoch closes every shuffle link. A reset leaves none of them in TIME_WAIT.
+        reset_on_close: channel == Channel::Shuffle,
+        ..SocketOptions::default()
     }
 }
 
@@ -171,7 +180,7 @@ fn is_current(label: &Label, oldest: Epoch) -> bool {
     label.epoch == Epoch(0) || label.epoch >= oldest
 }
 
-async fn answer_all(listener: TcpListener, credentials: Credentials, lobby: Arc<Lobby>) {
+async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lobby>) {
     let mut calls = JoinSet::new();
     // Dropping one of these hangs up on its caller, unless the hello has come.
     let mut silent = VecDeque::<oneshot::Sender<()>>::new();
@@ -182,7 +191,7 @@ async fn answer_all(listener: TcpListener, credentials: Credentials, lobby: Arc<
         if accepted.is_err() || silent.len() == MAX_SILENT {
             silent.pop_front();
         }
-        let Ok((stream, _)) = accepted else {
+        let Ok(stream) = accepted else {
             // Out of descriptors, most likely. The caller waits in the backlog.
             sleep(Duration::from_millis(10)).await;
             continue;
@@ -195,7 +204,7 @@ async fn answer_all(listener: TcpListener, credentials: Credentials, lobby: Arc<
 
 /// Whatever goes wrong closes this connection, and is the caller's to report.
 async fn answer(
-    mut stream: TcpStream,
+    mut stream: Stream,
     credentials: Credentials,
     displaced: oneshot::Receiver<()>,
     lobby: Arc<Lobby>,
@@ -205,7 +214,7 @@ async fn answer(
         hello = timeout(HELLO_LIMIT, handshake::hear(&mut stream, credentials)) => hello.ok()?.ok()?,
         _ = displaced => return None,
     };
-    socket::tune(&stream, hello.label.channel, hello.patience()).ok()?;
+    stream.configure(socket_options(hello.label.channel, hello.patience())).ok()?;
     let challenge = handshake::challenge(&mut stream, credentials, &hello);
     timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?;
     lobby.park(hello.label, Link { stream, peer: hello.caller });

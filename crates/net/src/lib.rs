@@ -3,6 +3,11 @@
 //! Each process has one [`Endpoint`], which dials and answers. A [`Link`] exists only once both
 //! ends have proved that they know the job's [`Secret`]. Links are not encrypted.
 
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+
 pub mod allgather;
 mod endpoint;
 pub mod frame;

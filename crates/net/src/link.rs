@@ -3,34 +3,29 @@
 use std::io::{self, ErrorKind, IoSlice};
 
 use logstep_collective::view::Rank;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-};
+use logstep_io::net::{ReadHalf, Stream, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frame::{self, Decoded, FrameError, HEADER_BYTES};
 
 /// A connection to a process that has proved that it knows the job's secret.
 #[derive(Debug)]
 pub struct Link {
-    pub(crate) stream: TcpStream,
+    pub(crate) stream: Stream,
     pub(crate) peer: u64,
 }
 
 /// The half of a link that writes frames. Dropping it ends the peer's stream.
 #[derive(Debug)]
 pub struct Sender {
-    stream: OwnedWriteHalf,
+    stream: WriteHalf,
     max_frame_bytes: usize,
 }
 
 /// The half of a link that reads frames.
 #[derive(Debug)]
 pub struct Receiver {
-    stream: OwnedReadHalf,
+    stream: ReadHalf,
     max_frame_bytes: usize,
     buffer: Vec<u8>,
     /// How much of the buffer has been handed out already.

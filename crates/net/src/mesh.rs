@@ -13,10 +13,8 @@ use logstep_collective::{
     topology::{Radix, TooSmall, Topology},
     view::{Rank, View},
 };
-use tokio::{
-    sync::mpsc,
-    time::{Interval, MissedTickBehavior, interval},
-};
+use logstep_io::time::{Interval, interval};
+use tokio::sync::mpsc;
 
 use self::{dialer::Dialer, sockets::Sockets};
 use crate::{BrokenLink, Endpoint, LinkError, frame::HEADER_BYTES};
@@ -48,8 +46,7 @@ impl Mesh {
     ) -> Result<Self, TooSmall> {
         let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
         let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
-        let mut checks = interval((patience / 4).max(Duration::from_millis(10)));
-        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let checks = interval((patience / 4).max(Duration::from_millis(10)));
         Ok(Self {
             checks,
             router: Router::new(Arc::clone(&topology), me),

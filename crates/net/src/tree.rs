@@ -9,11 +9,9 @@ use logstep_collective::{
     tree::Place,
     view::{Rank, View},
 };
+use logstep_io::task::{self, JoinSet};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    task::JoinSet,
-};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::{BrokenLink, Channel, Endpoint, Label, Link, LinkError, identity};
 
@@ -140,7 +138,7 @@ impl Tree {
         let sum = self.ask_parent(&below).await?.unwrap_or(below);
         (0..self.to_children.len()).for_each(|child| self.send_down(child, &sum));
         // The children should not wait for whatever the caller does next.
-        tokio::task::yield_now().await;
+        task::yield_now().await;
         Ok(sum)
     }
 }

@@ -4,6 +4,11 @@
 //! what the commit log adds up to. The [`aggregator`] merges reports on their way up the tree, and
 //! splits orders on their way down. The state machines do no I/O, and are told the time.
 
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+
 pub mod aggregator;
 pub mod budget;
 pub mod coordinator;

@@ -1,5 +1,10 @@
 //! The commit log and sorted runs, on a shared POSIX file system.
 
+#![cfg_attr(
+    not(test),
+    warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
+)]
+
 pub mod log;
 pub mod ranges;
 pub mod run;

@@ -1,13 +1,17 @@
 //! The few file system calls that the commit log rests on.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     pin::pin,
     sync::atomic::{AtomicBool, Ordering},
     task::{Context, Poll, Waker},
     time::Duration,
+};
+
+use logstep_io::{
+    fs::{self, File},
+    thread,
 };
 
 /// One folder of a shared file system.
@@ -44,10 +48,7 @@ pub struct Folder {
 /// Whether a path is on a file system of this machine's own, whose cache and dates are never behind.
 /// An unknown kind is taken to be another's.
 pub fn is_local(path: &Path) -> bool {
-    // ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
-    const KINDS: [u32; 6] =
-        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
-    rustix::fs::statfs(path).is_ok_and(|found| KINDS.contains(&(found.f_type as u32)))
+    fs::volume(path).is_ok_and(|volume| volume.is_local)
 }
 
 /// Makes the names in a folder durable.
@@ -98,7 +99,7 @@ impl Storage for Folder {
         // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
         // changed does reach the metadata server. A reader may lack the right to change it.
         let file = File::open(self.path(name))?;
-        let _ = file.set_permissions(file.metadata()?.permissions());
+        let _ = file.set_mode(file.metadata()?.mode);
         sync(&file)?;
         if let Some((subfolder, _)) = name.split_once('/') {
             sync_dir(&self.path(subfolder))?;
@@ -107,7 +108,7 @@ impl Storage for Folder {
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {
-        self.path(name).try_exists()
+        fs::try_exists(self.path(name))
     }
 
     async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -122,7 +123,7 @@ impl Storage for Folder {
     }
 
     async fn pause(&self, time: Duration) {
-        std::thread::sleep(time);
+        thread::sleep(time);
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -151,7 +152,7 @@ fn sync(file: &File) -> io::Result<()> {
 
 /// Makes one empty round trip to the server, by asking for a name that no cache can know.
 pub fn knock(dir: &Path) -> io::Result<()> {
-    dir.join(format!("knock-{:x}", fastrand::u64(..))).try_exists().map(drop)
+    fs::try_exists(dir.join(format!("knock-{:x}", fastrand::u64(..)))).map(drop)
 }
 
 /// Has an NFS client check a folder with its server. If the folder has changed, the client forgets

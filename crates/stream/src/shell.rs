@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, TaskId};
-use logstep_engine::os::process::kill_tree;
+use logstep_io::process::kill_tree;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},

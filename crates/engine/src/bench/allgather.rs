@@ -1,19 +1,22 @@
 //! `logstep bench allgather`: one file to every host, loaded as a job's shared files are.
 
 use std::{
-    fs::File,
     io::Read,
     ops::Add,
     path::{Path, PathBuf},
     process::ExitCode,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_io::{
+    fs::{self, File},
+    task::spawn_blocking,
+    time::Instant,
+};
 use logstep_launcher::options::ClusterOptions;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::task::spawn_blocking;
 
 use super::{Entrant, SHARED_NAME};
 
@@ -107,7 +110,7 @@ impl Content {
     }
 
     fn read(path: &Path) -> Result<Self> {
-        ensure!(path.metadata()?.is_file(), "it is not a regular file");
+        ensure!(fs::metadata(path)?.is_file(), "it is not a regular file");
         let (mut file, mut buffer) = (File::open(path)?, vec![0; 1 << 20]);
         let (mut bytes, mut hasher) = (0, crc32fast::Hasher::new());
         while let read @ 1.. = file.read(&mut buffer)? {

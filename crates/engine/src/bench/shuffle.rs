@@ -2,14 +2,11 @@
 
 mod traffic;
 
-use std::{
-    ops::Add,
-    process::ExitCode,
-    time::{Duration, Instant},
-};
+use std::{ops::Add, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::Rank;
+use logstep_io::time::Instant;
 use logstep_launcher::options::ClusterOptions;
 use logstep_net::{Audit, Mesh, Tree};
 use logstep_protocol::budget::Budget;

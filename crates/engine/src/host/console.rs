@@ -2,14 +2,14 @@
 //!
 //! A thread does the writing, because a log lies on the file system that may stall.
 
-use std::{
-    collections::VecDeque,
-    io::{self, IsTerminal, Write},
-    sync::mpsc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, io, time::Duration};
 
 use indicatif::{ProgressBar, ProgressStyle};
+use logstep_io::{
+    process,
+    sync::mpsc,
+    time::{self, Instant},
+};
 use logstep_protocol::message::progress::Progress;
 use tokio::sync::oneshot;
 
@@ -77,7 +77,7 @@ impl Console {
     pub async fn close(&self) {
         let (done, written) = oneshot::channel();
         let _ = self.notes.send(Note::Clear(Some(done)));
-        let _ = tokio::time::timeout(LAST_WAIT, written).await;
+        let _ = time::timeout(LAST_WAIT, written).await;
     }
 }
 
@@ -94,15 +94,14 @@ impl Screen {
     }
 
     fn print(&self, line: &str) {
-        // One write, so that the lines of hosts that share a log do not mingle.
-        let write = || drop(io::stderr().write_all(format!("logstep: {line}\n").as_bytes()));
+        let write = || process::print_line(&format!("logstep: {line}"));
         self.bar.as_ref().map_or_else(write, |bar| bar.suspend(write));
     }
 
     fn advance(&mut self, progress: &Progress) {
         let Progress { done_tasks: done, total_tasks: total, activity, .. } = progress;
         let text = format!("{done} of {total} tasks{}; {activity}", self.pace(*done, *total));
-        if io::stderr().is_terminal() {
+        if process::stderr_is_terminal() {
             let bar = self.bar.get_or_insert_with(|| {
                 let style = ProgressStyle::with_template("{elapsed_precise} {bar:24} {wide_msg}");
                 ProgressBar::new(0).with_style(style.expect("the template is sound"))

@@ -7,18 +7,18 @@ use logstep_collective::{
     membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Message, Reply, Seat},
     view::{Epoch, HostId},
 };
+use logstep_io::{
+    process::{Signal, Signals},
+    time::{Instant, interval, sleep_until, timeout},
+};
 use logstep_net::Endpoint;
 use logstep_protocol::message::{
     local::{Ending, NodeConfig, ToHost, ToNode},
     record::Halt,
 };
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::{
-        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-        oneshot,
-    },
-    time::{Instant, MissedTickBehavior, interval, sleep_until, timeout},
+use tokio::sync::{
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    oneshot,
 };
 
 use super::{
@@ -160,10 +160,9 @@ impl EventLoop {
     }
 
     async fn turn(&mut self, mut signals: StopSignals) -> Result<Ending> {
-        let mut child_exits = signal(SignalKind::child())?;
+        let mut child_exits = Signals::catch(Signal::ChildExited)?;
         self.supervisor.ask(ProcessCommand::Reap);
         let mut rounds = interval(alive_period(self.workload.options().suspect_after));
-        rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(event) = self.events.recv() => self.handle(event)?,

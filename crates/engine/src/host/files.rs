@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_collective::view::{HostId, View};
+use logstep_io::time;
 use logstep_net::Endpoint;
 use logstep_protocol::message::{local::Loaded, record::EpochRecord};
 use tokio::sync::watch;
@@ -67,6 +68,6 @@ impl Files {
     /// Removes the files' names from the state folder, if storage answers in time.
     pub async fn close(&mut self) {
         let copy = self.copy.take();
-        let _ = tokio::time::timeout(LAST_WAIT, detached(|| drop(copy))).await;
+        let _ = time::timeout(LAST_WAIT, detached(|| drop(copy))).await;
     }
 }

@@ -1,16 +1,20 @@
 //! This host's nodes: which are up, what they are told, and when one is replaced.
 
-use std::{collections::BTreeMap, net::SocketAddr, os::unix::net, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use anyhow::{Result, bail};
 use logstep_collective::view::{Node, NodeId};
+use logstep_io::{
+    net::ReadHalf,
+    process::{self, Channel, ChannelWriter},
+    task,
+};
 use logstep_protocol::message::{
     local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
     record::Halt,
 };
 use tokio::{
     io::{AsyncWriteExt, BufReader},
-    net::UnixStream,
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
 };
 
@@ -22,7 +26,6 @@ use super::{
     watchdog::{Watchdog, alive_period},
     write_coalescer::{Requester, WriteCoalescer},
 };
-use crate::os::process;
 
 /// How often a node that keeps crashing is started again.
 const MAX_RESTARTS: u32 = 8;
@@ -32,7 +35,7 @@ const LONG_LIFE: Duration = Duration::from_secs(600);
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) enum NodeEvent {
-    Started { pid: u32, channel: net::UnixStream },
+    Started { pid: u32, channel: Channel },
     Said(ToHost),
     Closed,
     Exited(String),
@@ -122,8 +125,8 @@ impl Nodes {
                     process.slot,
                 )));
                 (process.pid, process.outbox) = (Some(pid), Some(outbox));
-                let channel = UnixStream::from_std(channel)?;
-                tokio::spawn(converse(serial, channel, frames, self.events.clone()));
+                let channel = channel()?;
+                task::spawn(converse(serial, channel, frames, self.events.clone()));
             }
             (NodeEvent::Said(ToHost::Listening(port)), Lifecycle::Starting) => {
                 process.lifecycle = Lifecycle::Listening { port };
@@ -317,11 +320,10 @@ fn node_config(common: &NodeConfig, serial: u32, slot: u32) -> NodeConfig {
 
 async fn converse(
     serial: u32,
-    mut channel: UnixStream,
+    (reader, mut writer): (ReadHalf, ChannelWriter),
     mut frames: UnboundedReceiver<Frame>,
     events: Events,
 ) {
-    let (reader, mut writer) = channel.split();
     let listen = async {
         let mut reader = BufReader::with_capacity(512, reader);
         while let Ok(message) = pipe::read(&mut reader).await {

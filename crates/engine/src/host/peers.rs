@@ -6,13 +6,13 @@ use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Roster, Seat},
     view::{Epoch, Host, HostId},
 };
-use logstep_net::{Channel, Endpoint, Label, Link, LinkError};
-use logstep_protocol::message::local::Ending;
-use tokio::{
-    sync::mpsc,
-    task::{AbortHandle, JoinSet},
+use logstep_io::{
+    task::{self, AbortHandle, JoinSet},
     time::timeout,
 };
+use logstep_net::{Channel, Endpoint, Label, Link, LinkError};
+use logstep_protocol::message::local::Ending;
+use tokio::sync::mpsc;
 
 use super::{
     epoch_log::LoggedEpoch,
@@ -63,7 +63,7 @@ impl Peers {
         suspect_after: Duration,
         events: Events,
     ) -> Self {
-        tokio::spawn(answer(endpoint.clone(), events.clone()));
+        task::spawn(answer(endpoint.clone(), events.clone()));
         let dialer = Dialer { endpoint, me, patience: suspect_after.max(KNOCK_LIMIT) };
         Self { dialer, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
     }
@@ -120,7 +120,7 @@ impl Peers {
         };
         let knocks: JoinSet<bool> = hosts.into_iter().map(knock).collect();
         let events = self.events.clone();
-        tokio::spawn(async move {
+        task::spawn(async move {
             let all_gone = knocks.join_all().await.into_iter().all(|gone| gone);
             let _ = events.send(Event::Reply(Reply::Knocked { all_gone }));
         });
@@ -172,7 +172,7 @@ async fn answer(endpoint: Endpoint, events: Events) {
     loop {
         let (label, link) = endpoint.accept_any(Channel::Membership).await;
         listeners.retain(|_, listener| !listener.is_finished());
-        let listener = tokio::spawn(listen(link, events.clone())).abort_handle();
+        let listener = task::spawn(listen(link, events.clone())).abort_handle();
         if let Some(superseded) = listeners.insert(label.from, listener) {
             superseded.abort();
         }

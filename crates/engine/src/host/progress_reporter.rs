@@ -2,10 +2,11 @@
 
 use std::{
     mem::{Discriminant, discriminant},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use logstep_collective::membership::Waiting;
+use logstep_io::time::Instant;
 use logstep_protocol::message::{
     heartbeat::Heartbeat, progress::Progress, record::ExcludedHost, waiting,
 };

@@ -1,17 +1,19 @@
 //! The job's secret, in a file that only its owner can read.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind, Read, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use logstep_io::{
+    fs::{self, File},
+    process::random_bytes,
+    thread,
+};
 use logstep_net::Secret;
 use logstep_store::storage::create_dir_durably;
-use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::state::files;
 
@@ -23,7 +25,7 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
         if let Some(secret) = find(state)? {
             return Ok(secret);
         }
-        std::thread::sleep(Duration::from_millis(pause_ms));
+        thread::sleep(Duration::from_millis(pause_ms));
         // Another host may have made the secret and much else meanwhile.
         if let Err(refusal) = files::check_state_is_free(state) {
             return find(state)?.ok_or(refusal);
@@ -44,16 +46,10 @@ pub(crate) fn find(state: &Path) -> Result<Option<Secret>> {
     }
 }
 
-pub(super) fn random<const N: usize>() -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    getrandom(&mut bytes, GetRandomFlags::empty())?;
-    Ok(bytes)
-}
-
 fn read(mut file: File, path: &Path) -> Result<Secret> {
     let name = path.display();
     ensure!(
-        file.metadata()?.permissions().mode() & 0o077 == 0,
+        file.metadata()?.mode & 0o077 == 0,
         "other users have access to the job's secret {name}: remove it, and a new one will be made"
     );
     let mut secret = [0; 32];
@@ -66,10 +62,10 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
 /// The file gets its name only when it is whole, and only if the name is free.
 fn offer(state: &Path, path: &Path) -> io::Result<()> {
     create_dir_durably(state)?;
-    let draft = state.join(format!(".secret-{:016x}", u64::from_le_bytes(random()?)));
+    let draft = state.join(format!(".secret-{:016x}", u64::from_le_bytes(random_bytes()?)));
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     let linked = file
-        .write_all(&random::<32>()?)
+        .write_all(&random_bytes::<32>()?)
         .and_then(|()| file.sync_all())
         .and_then(|()| fs::hard_link(&draft, path));
     let _ = fs::remove_file(&draft);
@@ -81,6 +77,8 @@ fn offer(state: &Path, path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, os::unix::fs::PermissionsExt};
+
     use super::*;
 
     #[test]

@@ -2,13 +2,13 @@
 
 use std::io;
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use logstep_io::process::{Signal, Signals};
 
 /// Ctrl-C, a scheduler's warning, or its notice to quit.
 pub(super) struct StopSignals {
-    interrupt: Signal,
-    terminate: Signal,
-    warning: Signal,
+    interrupt: Signals,
+    terminate: Signals,
+    warning: Signals,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,9 +20,9 @@ pub(super) enum Stop {
 impl StopSignals {
     pub fn catch() -> io::Result<Self> {
         Ok(Self {
-            interrupt: signal(SignalKind::interrupt())?,
-            terminate: signal(SignalKind::terminate())?,
-            warning: signal(SignalKind::user_defined1())?,
+            interrupt: Signals::catch(Signal::Interrupt)?,
+            terminate: Signals::catch(Signal::Terminate)?,
+            warning: Signals::catch(Signal::Warning)?,
         })
     }
 

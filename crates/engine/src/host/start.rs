@@ -1,19 +1,17 @@
 //! From the command line to a running host.
 
-use std::{
-    io::{self, ErrorKind, IsTerminal},
-    net::SocketAddr,
-    sync::{
-        Arc,
-        mpsc::{self, RecvTimeoutError},
-    },
-    time::{Duration, Instant},
-};
+use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
     view::{Host, HostId, NodeId},
+};
+use logstep_io::{
+    fs, process,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::{self, Instant, timeout},
 };
 use logstep_launcher::Placement;
 use logstep_net::{Endpoint, Secret};
@@ -22,7 +20,6 @@ use logstep_protocol::message::{
     record::Halt,
 };
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -35,7 +32,7 @@ use super::{
     storage_threads::{LAST_WAIT, LogClient, detached, may_pass},
     supervisor::ReapLock,
 };
-use crate::{os::process, panics, state::files};
+use crate::{panics, state::files};
 
 /// The processes of a run that was just killed take a moment to let go of their ports. One that is
 /// in a call to stalled storage takes as long as the stall, and is waited for.
@@ -58,7 +55,7 @@ struct Findings {
 
 pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
-    let id = HostId(u64::from_le_bytes(secret::random()?));
+    let id = HostId(u64::from_le_bytes(process::random_bytes()?));
     let reap_lock = ReapLock::default();
     let log_client = LogClient::new(Arc::clone(&workload), id, Arc::clone(&reap_lock));
     let consulting = detached({
@@ -71,8 +68,8 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     };
     let Some(findings) = findings else {
         // Not in a log, where every host of a large job would say so.
-        if io::stderr().is_terminal() && !workload.options().quiet {
-            eprintln!("logstep: this job is complete already");
+        if process::stderr_is_terminal() && !workload.options().quiet {
+            process::print_line("logstep: this job is complete already");
         }
         return Ok(Ending::Complete);
     };
@@ -147,7 +144,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
             }
             bound => return bound.with_context(|| format!("cannot listen on {address}")),
         }
-        tokio::time::sleep(Duration::from_millis(20)).await;
+        time::sleep(Duration::from_millis(20)).await;
     }
 }
 
@@ -158,12 +155,12 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
         return Ok(None);
     }
     let state_is_new =
-        !workload.is_benchmark() && matches!(workload.state().try_exists(), Ok(false));
+        !workload.is_benchmark() && matches!(fs::try_exists(workload.state()), Ok(false));
     let placement =
         logstep_launcher::place(workload.options(), workload.state(), workload.shared_bytes())?;
     log_client.learn_names(&placement);
     let secret = if workload.is_benchmark() && placement.roster.len() == 1 {
-        Secret::new(secret::random()?)
+        Secret::new(process::random_bytes()?)
     } else {
         secret::obtain(workload.state())?
     };
@@ -175,7 +172,7 @@ fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
     let (_calling, ended) = mpsc::channel::<()>();
     let _ = panics::spawn("delay", move || {
         if ended.recv_timeout(SILENT_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
-            eprintln!("logstep: waiting for the file system to answer");
+            process::print_line("logstep: waiting for the file system to answer");
         }
     });
     call()
@@ -189,7 +186,7 @@ fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Endin
             Err(error) if may_pass(&error) && Instant::now() < deadline => {}
             result => return result,
         }
-        std::thread::sleep(Duration::from_secs(1));
+        thread::sleep(Duration::from_secs(1));
     }
 }
 

@@ -1,17 +1,13 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
-use std::{
-    io,
-    sync::{Arc, PoisonError, mpsc},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, View},
 };
+use logstep_io::{sync::mpsc, thread, time::Instant};
 use logstep_launcher::Placement;
 use logstep_protocol::message::{
     heartbeat::Heartbeat,
@@ -207,7 +203,7 @@ impl LogClient {
 
     /// Runs the job's own code.
     fn call<T>(&self, call: impl FnOnce(&dyn Workload) -> T) -> T {
-        let _reap_lock = self.reap_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let _reap_lock = self.reap_lock.lock();
         call(&*self.workload)
     }
 
@@ -252,7 +248,6 @@ pub(super) fn detached<T: Send + 'static>(
 ) -> oneshot::Receiver<T> {
     let (result, receiver) = oneshot::channel();
     thread::spawn(|| {
-        panics::enter_engine();
         drop(result.send(call()));
     });
     receiver

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::os::process::Vitals;
+use logstep_io::process::Vitals;
 
 /// How much longer a node may be silent while it stirs. Beyond that, it is caught in a loop.
 const STIRRING_FACTOR: u32 = 30;

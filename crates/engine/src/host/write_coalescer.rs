@@ -6,22 +6,20 @@
 use std::{
     collections::HashMap,
     io,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    thread,
     time::Duration,
 };
 
+use logstep_io::{
+    task, thread,
+    time::{Instant, timeout_at},
+};
 use logstep_protocol::message::local::{RequestId, Segment, ToNode, WriteRequest};
 use logstep_store::run::open_to_write;
 use rustix::io::Errno;
-use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, timeout_at},
-};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::pipe::{self, Frame};
-use crate::panics;
 
 /// A share waits this long for each host, so all together sync at most 500 times a second.
 const WAIT_A_HOST: Duration = Duration::from_millis(2);
@@ -56,7 +54,7 @@ struct Share {
 impl WriteCoalescer {
     pub fn start() -> Self {
         let (shares, queue) = unbounded_channel();
-        tokio::spawn(serve(queue));
+        task::spawn(serve(queue));
         Self { ends: HashMap::new(), batching: Batching::default(), shares }
     }
 
@@ -99,7 +97,6 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
             let shares: Vec<_> = shares.extract_if(.., |share| share.path == path).collect();
             // A thread each time, so that a file which hangs holds up no other.
             thread::spawn(move || {
-                panics::enter_engine();
                 let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
                 let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
                 shares.iter().for_each(|share| share.requester.answer(answer.map(|()| 0)));

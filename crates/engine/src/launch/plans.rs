@@ -1,17 +1,19 @@
 //! The files that a launch's plan is kept in.
 
 use std::{
-    fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use logstep_api::{FileStamp, Input, Layout, Setting};
+use logstep_io::{
+    fs::{self, File, Mapping},
+    time,
+};
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
 use logstep_store::storage::sync_dir;
-use memmap2::Mmap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,7 +42,7 @@ pub struct Dependencies {
 
 /// The job's own data, in the host's one copy.
 pub struct PlanData {
-    file: Mmap,
+    file: Mapping,
     start: usize,
 }
 
@@ -76,11 +78,9 @@ pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
 pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, PlanData)> {
     let path = shared_dir.join(SHARED_NAME);
     let open = || {
-        #[expect(unsafe_code)]
-        // SAFETY: the name leads to a sealed memfd, which can neither change nor shrink.
-        let file = unsafe { Mmap::map(&File::open(&path)?) }?;
-        let (node_plan, data) = decode(&file)?;
-        let start = file.len() - data.len();
+        let file = File::open(&path)?.map_sealed()?;
+        let (node_plan, data) = decode((*file).as_ref())?;
+        let start = (*file).as_ref().len() - data.len();
         anyhow::Ok((node_plan, PlanData { file, start }))
     };
     open().with_context(|| format!("cannot read the plan {}", path.display()))
@@ -97,7 +97,7 @@ impl Dependencies {
 
 impl AsRef<[u8]> for PlanData {
     fn as_ref(&self) -> &[u8] {
-        &self.file[self.start..]
+        &(*self.file).as_ref()[self.start..]
     }
 }
 
@@ -113,7 +113,7 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     let mut file = File::create_new(path)?;
     file.write_all(&bytes)?;
     // A time that is set stays put, so stamping the file need not wait for it to settle.
-    file.set_modified(SystemTime::now() - Duration::from_secs(60))?;
+    file.set_modified(time::date() - Duration::from_secs(60))?;
     Ok(file.sync_all()?)
 }
 

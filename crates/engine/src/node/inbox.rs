@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, mem, ops::Range};
 
 use logstep_collective::view::Rank;
+use logstep_io::thread;
 use logstep_net::{Block, MAX_BLOCK_BYTES};
 use logstep_store::run::{Error, KeyRange, Piece, Run, Slab};
 use tokio::sync::mpsc::Receiver;
@@ -24,7 +25,7 @@ pub fn receive(
 ) -> Result<Vec<Piece>, Error> {
     let limit = runtime.node_state.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
-    for block in std::iter::from_fn(|| router.blocking_recv()).flatten() {
+    for block in std::iter::from_fn(|| thread::block_on(router.recv())).flatten() {
         match parking::redeem(&block.bytes) {
             Some(parked) => pieces.push(parked),
             None => arrivals.push(&block),

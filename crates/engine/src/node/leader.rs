@@ -3,15 +3,11 @@
 mod committer;
 mod latency_probe;
 
-use std::{
-    future::pending,
-    mem,
-    sync::{Arc, mpsc},
-    time::{Duration, Instant},
-};
+use std::{future::pending, mem, sync::Arc, time::Duration};
 
 use committer::Committer;
 use latency_probe::LatencyProbe;
+use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
     coordinator::{Coordinator, Effect, Members, Outcome},
     message::{

@@ -1,8 +1,9 @@
 //! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
 
-use std::{collections::VecDeque, sync::Mutex};
+use std::collections::VecDeque;
 
 use logstep_api::{Counters, Stage};
+use logstep_io::sync::Mutex;
 use logstep_protocol::message::{saved::SavedPiece, usage::add_counters};
 use logstep_store::{
     ranges::RangeSet,
@@ -11,7 +12,6 @@ use logstep_store::{
 
 use super::{
     local_runs::LocalRuns,
-    node_state::lock,
     runtime::{Durability, JobRuntime},
 };
 
@@ -48,7 +48,7 @@ impl MapOutputStore {
     /// Takes the output of some tasks.
     pub fn add(&self, tasks: &RangeSet, mut local_runs: LocalRuns, counters: Counters) {
         local_runs.keep(tasks);
-        let mut unsaved = lock(&self.unsaved);
+        let mut unsaved = self.unsaved.lock();
         unsaved.local_runs.append(local_runs);
         unsaved
             .counters
@@ -57,14 +57,14 @@ impl MapOutputStore {
 
     /// The pairs of some unsaved tasks.
     pub fn select(&self, tasks: &RangeSet) -> LocalRuns {
-        let mut local_runs = lock(&self.unsaved).local_runs.clone();
+        let mut local_runs = self.unsaved.lock().local_runs.clone();
         local_runs.keep(tasks);
         local_runs
     }
 
     /// What the job counted in some unsaved tasks.
     pub fn counted_in(&self, tasks: &RangeSet) -> Counters {
-        let (unsaved, mut sums) = (lock(&self.unsaved), Counters::new());
+        let (unsaved, mut sums) = (self.unsaved.lock(), Counters::new());
         let batches = unsaved.counters.iter().filter(|(task, _)| tasks.contains(*task));
         batches.for_each(|(_, counters)| add_counters(&mut sums, counters.clone()));
         sums
@@ -73,7 +73,7 @@ impl MapOutputStore {
     /// Drops the pairs of some tasks.
     pub fn release(&self, tasks: &RangeSet) {
         if !tasks.is_empty() {
-            let mut unsaved = lock(&self.unsaved);
+            let mut unsaved = self.unsaved.lock();
             unsaved.local_runs.remove(tasks);
             unsaved.counters.retain(|(task, _)| !tasks.contains(*task));
         }
@@ -81,12 +81,12 @@ impl MapOutputStore {
 
     /// The unsaved tasks whose pairs depend on any of these files.
     pub fn tasks_in(&self, files: &[String]) -> RangeSet {
-        lock(&self.unsaved).local_runs.units_in(files)
+        self.unsaved.lock().local_runs.units_in(files)
     }
 
     /// How much of the share is unsaved pairs, in percent.
     pub fn fullness(&self) -> u8 {
-        let unsaved = lock(&self.unsaved);
+        let unsaved = self.unsaved.lock();
         let runs =
             unsaved.local_runs.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
         (runs.map(Run::bytes).sum::<u64>() * 100 / self.pool.limit() as u64).min(100) as u8
@@ -94,12 +94,12 @@ impl MapOutputStore {
 
     /// Remembers that these pieces hold the records of a saved one.
     pub fn keep_copy(&self, stage: Stage, saved: &SavedPiece, pieces: Vec<Piece>) {
-        lock(&self.copies).push_back(Copy { stage, run: saved.run.clone(), pieces });
+        self.copies.lock().push_back(Copy { stage, run: saved.run.clone(), pieces });
     }
 
     /// The records of a saved piece, from memory if they are still there.
     pub fn recall(&self, saved: SavedPiece) -> Vec<Piece> {
-        match lock(&self.copies).iter().find(|copy| copy.run == saved.run) {
+        match self.copies.lock().iter().find(|copy| copy.run == saved.run) {
             Some(copy) => {
                 let mut local_runs = LocalRuns { pieces: copy.pieces.clone(), large: Vec::new() };
                 local_runs.keep(&saved.units);
@@ -115,7 +115,7 @@ impl MapOutputStore {
             let units = consumed.get(usize::from(copy.stage.0));
             units.is_some_and(|units| copy.pieces.iter().all(|piece| units.covers(&piece.units)))
         };
-        lock(&self.copies).retain(|copy| !is_consumed(copy));
+        self.copies.lock().retain(|copy| !is_consumed(copy));
     }
 
     /// Finds room for a new run: by dropping copies, and then by spilling accepted tasks. Gives
@@ -128,7 +128,7 @@ impl MapOutputStore {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
         }
-        let _one_at_a_time = lock(&self.spilling);
+        let _one_at_a_time = self.spilling.lock();
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
         }
@@ -152,13 +152,13 @@ impl MapOutputStore {
             if let Some(reservation) = self.pool.reserve(bytes) {
                 return Some(reservation);
             }
-            lock(&self.copies).pop_front()?;
+            self.copies.lock().pop_front()?;
         }
     }
 
     /// Puts a spill in the place of its pieces. Some of their tasks may have been released since.
     fn replace(&self, victims: &[Piece], mut spill: Piece) {
-        let mut unsaved = lock(&self.unsaved);
+        let mut unsaved = self.unsaved.lock();
         let mut moved = Vec::new();
         for piece in &mut unsaved.local_runs.pieces {
             if let Some(victim) =

@@ -1,13 +1,14 @@
 //! The threads that run map tasks. They know nothing of epochs, and work on through a recovery.
 
-use std::{
-    convert::Infallible,
-    sync::{Arc, Condvar, Mutex, PoisonError},
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Counters, Pairs, Stage, TaskId};
+use logstep_io::{
+    sync::{Condvar, Mutex},
+    thread,
+    time::{Instant, timeout},
+};
 use logstep_protocol::{
     coordinator::task_queue::{BATCH_TIME, Batch, TaskQueue},
     message::usage::add_counters,
@@ -17,11 +18,10 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Sorter},
 };
-use tokio::{sync::Notify, time::timeout};
+use tokio::sync::Notify;
 
 use super::{
-    collector::Collector, local_runs::LocalRuns, node_state::lock, pair_reader::PairReader,
-    runtime::JobRuntime,
+    collector::Collector, local_runs::LocalRuns, pair_reader::PairReader, runtime::JobRuntime,
 };
 use crate::{attempt, panics};
 
@@ -58,7 +58,7 @@ impl Mapper {
 
     /// Uses the task queue, given the time. Then cancels or wakes workers to match.
     pub fn with_task_queue<T>(&self, act: impl FnOnce(&mut TaskQueue, Duration) -> T) -> T {
-        let State { task_queue, calls } = &mut *lock(&self.state);
+        let State { task_queue, calls } = &mut *self.state.lock();
         let result = act(task_queue, self.started.elapsed());
         calls
             .iter()
@@ -82,7 +82,7 @@ impl Mapper {
     /// Tells the task queue whenever its orders are overdue, within an epoch or between two.
     pub async fn watch_for_silence(&self) -> Infallible {
         loop {
-            let half = lock(&self.state).task_queue.pace().pause + HALF_SILENCE;
+            let half = self.state.lock().task_queue.pace().pause + HALF_SILENCE;
             let is_silent = async || timeout(half, self.assigned.notified()).await.is_err();
             // One timeout may only mean that this process was paused, and has yet to read its links.
             if is_silent().await && is_silent().await {
@@ -93,17 +93,17 @@ impl Mapper {
     }
 
     pub fn held(&self) -> RangeSet {
-        lock(&self.state).task_queue.held().clone()
+        self.state.lock().task_queue.held().clone()
     }
 
     fn next_batch(&self, cx: &Context) -> Batch {
-        let mut state = lock(&self.state);
+        let mut state = self.state.lock();
         loop {
             if let Some(batch) = state.task_queue.poll_batch(self.started.elapsed()) {
                 state.calls.push((batch.id, cx.clone()));
                 return batch;
             }
-            state = self.work_dealt.wait(state).unwrap_or_else(PoisonError::into_inner);
+            state = self.work_dealt.wait(state);
         }
     }
 }
@@ -138,8 +138,7 @@ impl<'a> Worker<'a> {
     }
 
     fn run(mut self) {
-        // On Linux this is the calling thread's alone. It is only a help, so it may fail.
-        let _ = rustix::process::nice(NICENESS);
+        thread::lower_priority(NICENESS);
         let node_state = &self.runtime.node_state;
         loop {
             let cx = self.runtime.context();
@@ -156,7 +155,7 @@ impl<'a> Worker<'a> {
                 usage.mapping += started.elapsed();
             }
             // Under one lock, so that no task is claimed before its pairs are in the map output store.
-            let mut state = lock(&node_state.mapper.state);
+            let mut state = node_state.mapper.state.lock();
             state.calls.retain(|(id, _)| *id != batch.id);
             let kept = state.task_queue.handle_batch_end(
                 batch.id,

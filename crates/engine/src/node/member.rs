@@ -4,6 +4,10 @@ use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration
 
 use logstep_api::{Counters, Stage};
 use logstep_collective::view::{Epoch, Rank, View};
+use logstep_io::{
+    process, task,
+    time::{Instant, sleep, sleep_until},
+};
 use logstep_net::{BrokenLink, Endpoint, Mesh, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
@@ -17,10 +21,7 @@ use logstep_protocol::{
     },
 };
 use logstep_store::ranges::RangeSet;
-use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, sleep_until},
-};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
     leader::Leader,
@@ -28,7 +29,6 @@ use super::{
     node_state::{NodeState, blocking},
     steps::{self, Order, Steps},
 };
-use crate::os::process;
 
 /// A link closes when its peer dies or moves on to the next epoch. Either way a new epoch is
 /// normally here within this time, and nobody need be accused.
@@ -323,7 +323,7 @@ impl Member<'_> {
 /// Waits for ever if there is no deadline, and not for a timer if it has passed.
 async fn wait_until(deadline: Option<Instant>) {
     match deadline {
-        Some(deadline) if deadline <= Instant::now() => tokio::task::yield_now().await,
+        Some(deadline) if deadline <= Instant::now() => task::yield_now().await,
         Some(deadline) => sleep_until(deadline).await,
         None => pending().await,
     }

@@ -1,11 +1,16 @@
 //! What a node knows from its start, and its line to its host.
 
 use std::sync::{
-    Arc, Mutex, MutexGuard, PoisonError,
+    Arc,
     atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use logstep_collective::view::{Epoch, NodeId};
+use logstep_io::{
+    process,
+    sync::{Mutex, MutexGuard},
+    task,
+};
 use logstep_protocol::{
     budget::Budget,
     file_names::{Own, own_name},
@@ -54,7 +59,7 @@ impl NodeState {
         let budget = Budget::new(node_config.memory_bytes, node_config.threads);
         Self {
             id: node_config.id,
-            host_pid: std::os::unix::process::parent_id(),
+            host_pid: process::parent_id(),
             memory_bytes: node_config.memory_bytes,
             budget,
             mapper: Mapper::new(budget.threads, spec.options.suspect_after),
@@ -102,12 +107,12 @@ impl NodeState {
 
     /// Notes that the job cannot go on. Every leader is told until one has halted it.
     pub fn fail(&self, error: &anyhow::Error) {
-        lock(&self.failure).get_or_insert(self.describe(error));
+        self.failure.lock().get_or_insert(self.describe(error));
         self.news.notify_one();
     }
 
     pub fn failure(&self) -> Option<String> {
-        lock(&self.failure).clone()
+        self.failure.lock().clone()
     }
 
     /// An error for the user, who needs to know where it happened.
@@ -117,15 +122,12 @@ impl NodeState {
 
     /// What is to be added to the next report.
     pub fn usage(&self) -> MutexGuard<'_, Usage> {
-        lock(&self.usage)
+        self.usage.lock()
     }
 
     /// Notes the process's private resident memory, if it is the most so far.
     pub fn measure_memory(&self) {
-        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-        let mut pages = statm.split(' ').skip(1).map(|pages| pages.parse::<u64>().unwrap_or(0));
-        let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
-        let bytes = resident.saturating_sub(shared) * rustix::param::page_size() as u64;
+        let bytes = process::resident_bytes();
         self.usage().add(Usage { peak_node_memory_bytes: bytes, ..Usage::default() });
     }
 
@@ -139,15 +141,10 @@ impl NodeState {
     }
 }
 
-/// A panic ends the process, so no lock stays poisoned for long.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Runs blocking work off the event loop. It starts at once, and goes on if the result is dropped.
 pub fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
-    let thread = tokio::task::spawn_blocking(work);
-    async { thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+    let thread = task::spawn_blocking(work);
+    async { thread.await.expect("blocking work is never aborted") }
 }

@@ -5,6 +5,7 @@ use std::mem;
 use anyhow::Context as _;
 use logstep_api::Stage;
 use logstep_collective::view::Rank;
+use logstep_io::thread;
 use logstep_net::Block;
 use logstep_protocol::message::{orders::Scope, report::add_sketches, splitters::Splitters};
 use logstep_store::run::{
@@ -179,6 +180,6 @@ impl Batcher {
     fn flush(&mut self) {
         self.bytes = 0;
         // The router is gone only if the epoch is.
-        let _ = self.router.blocking_send(mem::take(&mut self.blocks));
+        let _ = thread::block_on(self.router.send(mem::take(&mut self.blocks)));
     }
 }

@@ -5,21 +5,22 @@
 
 use std::{
     collections::HashMap,
-    fs::File,
     io,
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
-        mpsc,
     },
 };
 
+use logstep_io::{
+    fs::File,
+    sync::{Mutex, mpsc},
+};
 use logstep_protocol::message::local::{RequestId, Segment, ToHost, WriteRequest};
 use logstep_store::run::{Medium, open_to_write};
 
-use super::node_state::{NodeState, lock};
+use super::node_state::NodeState;
 
 /// With more than this, the bytes cost more than the requests, and the node writes them itself.
 const SMALL_BYTES: usize = 64 << 10;
@@ -47,7 +48,7 @@ impl Pack {
         let PendingWrites { next_id, waiting } = &self.node_state.pending_writes;
         let (request_id, (answer, answered)) =
             (RequestId(next_id.fetch_add(1, Relaxed)), mpsc::channel());
-        lock(waiting).insert(request_id, answer);
+        waiting.lock().insert(request_id, answer);
         self.node_state.tell_host(ToHost::Ask { request_id, path: self.path.clone(), request });
         answered.recv().map_err(io::Error::other)?.map_err(io::Error::from_raw_os_error)
     }
@@ -56,7 +57,7 @@ impl Pack {
 impl Medium for Pack {
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
         let offset = self.ask(WriteRequest::Reserve(bytes.len() as u64))?;
-        let mut unwritten = lock(&self.unwritten);
+        let mut unwritten = self.unwritten.lock();
         let held: usize = unwritten.iter().map(|segment| segment.bytes.len()).sum();
         let file = match self.file.get() {
             Some(file) => file,
@@ -76,7 +77,7 @@ impl Medium for Pack {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut unwritten = lock(&self.unwritten);
+        let mut unwritten = self.unwritten.lock();
         if !unwritten.is_empty() {
             self.ask(WriteRequest::Write(std::mem::take(&mut unwritten)))?;
         }
@@ -90,7 +91,7 @@ impl Medium for Pack {
 
 impl PendingWrites {
     pub fn handle_answer(&self, request_id: RequestId, answer: Result<u64, i32>) {
-        if let Some(waiting) = lock(&self.waiting).remove(&request_id) {
+        if let Some(waiting) = self.waiting.lock().remove(&request_id) {
             let _ = waiting.send(answer);
         }
     }

@@ -1,10 +1,9 @@
 //! Reducing a node's ranges of keys, one on each thread, and making the result durable.
 
-use std::time::Instant;
-
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Layout, Pairs, Part, Stage};
 use logstep_collective::view::Epoch;
+use logstep_io::time::Instant;
 use logstep_protocol::{
     file_names::Own,
     message::{orders::WriteId, report::Answer, saved::SavedPart, usage::Usage},

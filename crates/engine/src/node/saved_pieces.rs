@@ -4,19 +4,16 @@
 //! It remembers them, so while no node has been lost, no manifest is read. The pieces of lost nodes
 //! are found by scans, which the leader shares out evenly.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Mutex,
-};
+use std::collections::{BTreeMap, HashSet};
 
 use logstep_collective::view::NodeId;
+use logstep_io::sync::Mutex;
 use logstep_protocol::{
     manifest::{Manifest, ManifestId, Scan},
     message::saved::SavedPiece,
 };
 use logstep_store::run::Error;
 
-use super::node_state::lock;
 use crate::state::{files::Folders, manifests::ManifestReader};
 
 /// The pieces that this node has written, by the manifest that names them if it was committed.
@@ -35,12 +32,12 @@ pub struct Share {
 impl OwnPieces {
     pub fn remember(&self, id: ManifestId, pieces: &[SavedPiece]) {
         if !pieces.is_empty() {
-            lock(&self.0).insert(id, pieces.to_vec());
+            self.0.lock().insert(id, pieces.to_vec());
         }
     }
 
     pub fn forget(&self, released: &[ManifestId]) {
-        let mut own = lock(&self.0);
+        let mut own = self.0.lock();
         released.iter().for_each(|id| drop(own.remove(id)));
     }
 
@@ -54,7 +51,7 @@ impl OwnPieces {
     ) -> Result<Share, Vec<Error>> {
         let (mut share, mut errors) = (Share::default(), Vec::new());
         for manifest in manifests {
-            let mut own = lock(&self.0).get(&manifest.id).cloned().unwrap_or_default();
+            let mut own = self.0.lock().get(&manifest.id).cloned().unwrap_or_default();
             // A save may have been committed without this node's answer, and so without its tasks.
             own.retain(|piece| manifest.listed.covers(&piece.units));
             share.add(own, manifest);

@@ -3,8 +3,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::{fs, io::ErrorKind, ops::Range, time::SystemTime};
+use std::{io::ErrorKind, ops::Range, time::SystemTime};
 
+use logstep_io::fs;
 use logstep_protocol::message::{orders::AssemblyOp, saved::Content};
 use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 

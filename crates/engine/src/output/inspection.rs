@@ -7,12 +7,11 @@
 
 use std::{
     collections::HashMap,
-    fs,
     path::Path,
-    thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use logstep_io::{fs, thread};
 use logstep_protocol::message::saved::Content;
 use logstep_store::{
     run::{Error, Flaw, Folder},
@@ -44,7 +43,7 @@ pub struct Dates {
 impl Dates {
     /// Whole seconds before a new folder was made, by the clock of its own file system.
     pub fn before(folder: &Path) -> std::io::Result<Self> {
-        let made = fs::metadata(folder)?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let made = fs::metadata(folder)?.modified.duration_since(UNIX_EPOCH).unwrap_or_default();
         let back =
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
         Ok(Self { checked: back(2), unchecked: back(1) })

@@ -4,11 +4,12 @@ use std::{
     collections::BTreeSet,
     io::{self, Write},
     path::Path,
-    sync::{Arc, mpsc},
+    sync::Arc,
 };
 
 use anyhow::{Result, ensure};
 use logstep_api::{FileSink, NamedOutputs};
+use logstep_io::sync::mpsc;
 use logstep_protocol::message::saved::{Content, SavedPart};
 use logstep_store::run::{Appender, Error, OwnedFile};
 

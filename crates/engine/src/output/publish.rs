@@ -5,14 +5,13 @@
 
 use std::{
     collections::HashSet,
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::{record::Sealed, saved::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
@@ -76,7 +75,7 @@ pub fn publish(
 
 /// Does whatever the leader that sealed the output may not have lived to do.
 pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
-    if is_in_place(sealed) && !state.join("runs").exists() {
+    if is_in_place(sealed) && !fs::exists(state.join("runs")) {
         return Ok(Fate::Published);
     }
     publish(state, commit_log, sealed, None)
@@ -130,7 +129,7 @@ fn put_in_place(
 /// Whether the folder at the output's place is the one that was sealed.
 fn is_in_place(sealed: &Sealed) -> bool {
     let Sealed { staging, output, files, .. } = sealed;
-    let is_there = |file: &Content| output.join(&file.file).exists();
+    let is_there = |file: &Content| fs::exists(output.join(&file.file));
     // The staging folder is never deleted, so that it has gone nowhere else is the proof.
     let renamed = || !exists(staging) && !is_withdrawn(sealed);
     exists(output)
@@ -147,7 +146,7 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     let patience = if is_local(parent(output)) { LOCAL_CACHE_LIFE } else { CACHE_LIFE };
     let (began, mut has_warned) = (Instant::now(), false);
     // A listing often gets past a cache of names. If it shows the output, that is sure to appear.
-    let is_hidden = || is_listed(output) && output.symlink_metadata().is_err();
+    let is_hidden = || is_listed(output) && fs::symlink_metadata(output).is_err();
     while !is_in_place(sealed) {
         if exists(staging) && is_listed(staging) {
             return Ok(false);
@@ -164,7 +163,10 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
             );
         }
         if began.elapsed() > 2 * LOCAL_CACHE_LIFE && !std::mem::replace(&mut has_warned, true) {
-            eprintln!("logstep: waiting for {} to show on this host", output.display());
+            process::print_line(&format!(
+                "logstep: waiting for {} to show on this host",
+                output.display()
+            ));
         }
         thread::sleep(
             (began.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(1)),

@@ -1,11 +1,11 @@
 //! The shared files as they lie on storage.
 
-use std::{fs::File, io, num::NonZero, ops::Range, os::unix::fs::FileExt};
+use std::{io, ops::Range};
 
 use anyhow::{Context, Result};
+use logstep_io::fs::{Advice, File};
 use logstep_net::allgather::Storage;
 use logstep_protocol::message::record::SharedFile;
-use rustix::fs::{Advice, fadvise};
 
 /// Opens a file only when some of it falls to this host, which for most hosts is never.
 pub(super) struct Originals {
@@ -31,11 +31,11 @@ impl Originals {
             Some((open, file)) if open == index => file,
             _ => File::open(path).with_context(unreadable)?,
         };
-        // Advice that is not taken costs time or bytes, and nothing else.
-        _ = advise(&file, at..at + buffer.len() as u64, sequential);
+        advise(&file, at..at + buffer.len() as u64, sequential);
         let read = file.read_exact_at(buffer, at);
         // Before any host gets these bytes. Opening makes NFS drop the attributes that it has cached.
-        stamp.check(&File::open(path).with_context(unreadable)?, path)?;
+        let found = File::open(path).and_then(|file| file.metadata()).with_context(unreadable)?;
+        stamp.check_same(found.into(), path)?;
         self.open = Some((index, file));
         read.with_context(unreadable)
     }
@@ -55,13 +55,14 @@ impl Storage for Originals {
 }
 
 /// Turns read-ahead off, unless this host reads everything, and asks for the whole range at once.
-fn advise(file: &File, range: Range<u64>, sequential: bool) -> rustix::io::Result<()> {
+fn advise(file: &File, range: Range<u64>, sequential: bool) {
     /// The kernel cuts each piece of advice down to its read-ahead window, which may be this small.
     const PIECE_BYTES: u64 = 128 << 10;
     if sequential {
-        return fadvise(file, 0, None, Advice::Sequential);
+        return file.advise(None, Advice::Sequential);
     }
-    fadvise(file, 0, None, Advice::Random)?;
-    let mut pieces = range.step_by(PIECE_BYTES as usize);
-    pieces.try_for_each(|at| fadvise(file, at, NonZero::new(PIECE_BYTES), Advice::WillNeed))
+    file.advise(None, Advice::Random);
+    for at in range.step_by(PIECE_BYTES as usize) {
+        file.advise(Some(at..at + PIECE_BYTES), Advice::WillNeed);
+    }
 }

@@ -2,11 +2,11 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    fs,
     path::{Path, PathBuf},
 };
 
 use logstep_collective::view::View;
+use logstep_io::fs;
 use logstep_protocol::{file_names::writer_of, ledger::Ledger, manifest::Manifest};
 
 use super::{

@@ -1,8 +1,9 @@
 //! Reading and writing the commit log as records.
 
-use std::{ops::Range, path::Path, thread, time::Duration};
+use std::{ops::Range, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
+use logstep_io::thread;
 use logstep_protocol::{ledger::Ledger, message::record::Record, snapshot::Recovery};
 use logstep_store::log::{Appended, Log};
 

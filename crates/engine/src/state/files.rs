@@ -17,13 +17,14 @@
 use std::{
     collections::BTreeSet,
     ffi::OsStr,
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
 use logstep_collective::view::{Epoch, HostId};
+use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, manifest::ManifestId};
 use logstep_store::{
     log::Log,
@@ -144,9 +145,9 @@ pub fn check_state_is_free(state: &Path) -> Result<()> {
         "runs",
         "waiting",
     ];
-    let is_there = |name: &str| state.join(name).symlink_metadata().is_ok();
+    let is_there = |name: &str| fs::symlink_metadata(state.join(name)).is_ok();
     match OURS.into_iter().find(|name| is_there(name)) {
-        Some(name) if !Log::open(state, "")?.path(0).exists() => bail!(
+        Some(name) if !fs::exists(Log::open(state, "")?.path(0)) => bail!(
             "{} is not a job's state folder, and the job would need the name {name} in it: \
              choose a new folder for --state",
             state.display()

@@ -3,18 +3,17 @@
 //! A host that answers settles it. A refused connection may be a firewall's, and a loopback address
 //! may be another machine's, so then the heartbeat must stand still too.
 
-use std::{
-    io::ErrorKind,
-    net::Ipv4Addr,
-    path::Path,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io::ErrorKind, net::Ipv4Addr, path::Path, time::Duration};
 
 use logstep_collective::view::{Epoch, Host, View};
+use logstep_io::{
+    fs,
+    task::{self, JoinSet},
+    thread,
+    time::{Instant, timeout},
+};
 use logstep_net::{Channel, Endpoint, Label, LinkError};
 use logstep_protocol::message::{heartbeat::Heartbeat, local::Ending, waiting::Waiting};
-use tokio::{task::JoinSet, time::timeout};
 
 use super::LogTail;
 use crate::host::{secret, unix_ms};
@@ -46,7 +45,7 @@ enum Knock {
 
 pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     let open = history.opening.as_ref().filter(|_| match &history.sealed {
-        Some(sealed) => sealed.staging.exists(),
+        Some(sealed) => fs::exists(&sealed.staging),
         None => !matches!(history.ending, Some(Ending::Halted(_))),
     });
     let answer = open.map_or(Knock::Refused, |opening| knock(state, &opening.view));
@@ -99,8 +98,7 @@ fn knock(state: &Path, view: &View) -> Knock {
         }
         Some(best)
     };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.ok().and_then(|runtime| runtime.block_on(knock_on_all)).unwrap_or(Knock::Unanswered)
+    task::run_event_loop(knock_on_all).ok().flatten().unwrap_or(Knock::Unanswered)
 }
 
 async fn knock_on(host: Host, endpoint: Endpoint, me: u64) -> Knock {

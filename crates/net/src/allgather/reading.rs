@@ -1,8 +1,9 @@
 //! The thread that reads this host's leases from storage.
 
-use std::{io, sync::Arc, sync::mpsc, thread};
+use std::{io, sync::Arc};
 
 use logstep_collective::swarm::Chunk;
+use logstep_io::{sync::mpsc, thread};
 
 use super::{CHUNK_BYTES, Context, Event, Replica, replica};
 

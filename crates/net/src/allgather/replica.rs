@@ -1,8 +1,9 @@
 //! One host's copy of the shared files, cut into chunks.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::OnceLock};
+use std::{io, sync::OnceLock};
 
 use logstep_collective::swarm::Chunk;
+use logstep_io::fs::File;
 
 /// The size of every chunk but a file's last.
 pub const CHUNK_BYTES: usize = 512 << 10;

@@ -6,11 +6,10 @@ use logstep_collective::{
     swarm::Request,
     view::{HostId, View},
 };
+use logstep_io::{task::JoinSet, time::sleep};
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, watch},
-    task::JoinSet,
-    time::sleep,
 };
 
 use super::{
@@ -58,12 +57,12 @@ async fn subscribe(
     context: &Context,
 ) -> Result<(), LinkError> {
     let Context { endpoint, label, patience, .. } = context;
-    let mut link = endpoint.dial(address, Some(host.0), *label, *patience).await?;
+    let link = endpoint.dial(address, Some(host.0), *label, *patience).await?;
     // These were meant for the last link.
     while requests.try_recv().is_ok() {}
     context.tell(Event::Supplier { host, open: true });
 
-    let (inlet, mut outlet) = link.stream.split();
+    let (inlet, mut outlet) = link.stream.into_split();
     let asking = async {
         while let Some(request) = requests.recv().await {
             outlet.write_all(&encode(&request)).await?;
@@ -76,7 +75,7 @@ async fn subscribe(
     }
 }
 
-async fn receive(host: HostId, mut inlet: Inlet<'_>, context: &Context) -> Result<(), LinkError> {
+async fn receive(host: HostId, mut inlet: Inlet, context: &Context) -> Result<(), LinkError> {
     let mut buffer = Vec::new();
     loop {
         let event = match inlet.message().await? {

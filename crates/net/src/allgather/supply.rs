@@ -6,14 +6,11 @@ use logstep_collective::{
     swarm::{Chunk, Notice},
     view::HostId,
 };
-use rustix::net::SendFlags;
-use socket2::SockRef;
-use tokio::{
-    io::{AsyncWriteExt, Interest},
-    net::TcpStream,
-    sync::mpsc,
+use logstep_io::{
+    net::{SocketOptions, WriteHalf},
     task::JoinSet,
 };
+use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 use super::{
     CHUNK_BYTES, Context, Event, Replica,
@@ -63,10 +60,13 @@ async fn serve(
 ) -> Result<(), LinkError> {
     let host = HostId(link.peer());
     // Moves the socket to this runtime, so that the endpoint's is not woken for every packet.
-    let mut stream = TcpStream::from_std(link.stream.into_std()?)?;
+    let stream = link.stream.move_here()?;
     // Chunks wait here rather than in the kernel, where a notice could not pass them.
-    SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK_BYTES as u32)?;
-    let (inlet, mut outlet) = stream.split();
+    stream.configure(SocketOptions {
+        unsent_bytes: Some(CHUNK_BYTES as u32),
+        ..SocketOptions::default()
+    })?;
+    let (inlet, mut outlet) = stream.into_split();
     let mut inlet = Inlet::new(inlet, 4 * context.patience);
     let hearing = async {
         loop {
@@ -81,7 +81,7 @@ async fn serve(
                     outlet.write_all(&encode(&Supplied::Notice(notice))).await?;
                 }
                 Some(chunk) = chunks.recv() => {
-                    send_chunk(outlet.as_ref(), &context.replica, chunk).await?;
+                    send_chunk(&mut outlet, &context.replica, chunk).await?;
                 }
                 else => return Ok(()),
             }
@@ -93,23 +93,9 @@ async fn serve(
     }
 }
 
-async fn send_chunk(stream: &TcpStream, replica: &Replica, chunk: Chunk) -> io::Result<()> {
+async fn send_chunk(outlet: &mut WriteHalf, replica: &Replica, chunk: Chunk) -> io::Result<()> {
     let (place, checksum) = replica.find(chunk).expect("the swarm sends only what it has");
     let message = encode(&Supplied::Chunk { chunk, checksum });
-    let mut unsent = &message[..];
-    while !unsent.is_empty() {
-        // `MORE` lets the message share a packet with the bytes that follow.
-        let send = || Ok(rustix::net::send(stream, unsent, SendFlags::MORE | SendFlags::NOSIGNAL)?);
-        unsent = &unsent[stream.async_io(Interest::WRITABLE, send).await?..];
-    }
-    let (file, mut at) = (&replica.files()[place.file], place.offset);
-    let end = at + place.bytes as u64;
-    while at < end {
-        let bytes = (end - at) as usize;
-        let send = || Ok(rustix::fs::sendfile(stream, file, Some(&mut at), bytes)?);
-        if stream.async_io(Interest::WRITABLE, send).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    Ok(())
+    let (file, end) = (&replica.files()[place.file], place.offset + place.bytes as u64);
+    outlet.send_file(&message, file.handle(), place.offset..end).await
 }

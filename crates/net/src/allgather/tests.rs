@@ -1,12 +1,10 @@
 use std::{
-    fs::File,
     net::Ipv4Addr,
-    os::unix::fs::FileExt,
     sync::atomic::{AtomicUsize, Ordering},
 };
 
 use logstep_collective::view::Host;
-use rustix::fs::{MemfdFlags, memfd_create};
+use logstep_io::fs::File;
 use tokio::task::JoinHandle;
 
 use super::*;
@@ -75,11 +73,7 @@ impl Cluster {
     }
 
     fn join(&self, index: usize, storage: impl Storage) -> (Allgather, Arc<Replica>) {
-        let file = |original: &Vec<u8>| {
-            let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
-            file.set_len(original.len() as u64).unwrap();
-            file
-        };
+        let file = |original: &Vec<u8>| File::create_in_memory(original.len() as u64).unwrap().0;
         let replica = Arc::new(Replica::new(self.originals.0.iter().map(file).collect()).unwrap());
         let peers = Peers {
             endpoint: self.endpoints[index].clone(),

@@ -6,12 +6,9 @@
 use std::{io, time::Duration};
 
 use logstep_collective::swarm::{Chunk, Notice};
+use logstep_io::{net::ReadHalf, time::timeout};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncReadExt, BufReader},
-    net::tcp::ReadHalf,
-    time::timeout,
-};
+use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
     LinkError,
@@ -28,13 +25,13 @@ pub(super) enum Supplied {
 }
 
 /// The reading half of a link, which fails after a silence.
-pub(super) struct Inlet<'a> {
-    stream: BufReader<ReadHalf<'a>>,
+pub(super) struct Inlet {
+    stream: BufReader<ReadHalf>,
     patience: Duration,
 }
 
-impl<'a> Inlet<'a> {
-    pub fn new(stream: ReadHalf<'a>, patience: Duration) -> Self {
+impl Inlet {
+    pub fn new(stream: ReadHalf, patience: Duration) -> Self {
         // Small, so that nearly all of a chunk bypasses it.
         Self { stream: BufReader::with_capacity(1024, stream), patience }
     }

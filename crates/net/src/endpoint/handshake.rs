@@ -11,12 +11,9 @@
 
 use std::{io, time::Duration};
 
-use rustix::rand::{GetRandomFlags, getrandom};
+use logstep_io::{net::Stream, process::random_bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{Label, LinkError, Secret};
 
@@ -50,14 +47,15 @@ impl Hello {
 
 /// The caller's whole part. Returns the answerer's identity.
 pub(super) async fn call(
-    stream: &mut TcpStream,
+    stream: &mut Stream,
     Credentials { me, secret }: Credentials,
     expected: Option<u64>,
     label: Label,
     patience: Duration,
 ) -> Result<u64, LinkError> {
     let patience_ms = patience.as_millis().try_into().unwrap_or(u32::MAX);
-    let hello = encode(&Hello { magic: MAGIC, nonce: nonce()?, caller: me, label, patience_ms })?;
+    let hello =
+        encode(&Hello { magic: MAGIC, nonce: random_bytes()?, caller: me, label, patience_ms })?;
     write(stream, &hello, secret.tag(Step::Hello, &hello, &[])).await?;
 
     let (answer, tag) = read(stream).await?;
@@ -73,7 +71,7 @@ pub(super) async fn call(
 }
 
 /// The first half of the answerer's part.
-pub(super) async fn hear(stream: &mut TcpStream, ours: Credentials) -> Result<Hello, LinkError> {
+pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello, LinkError> {
     let (hello, tag) = read(stream).await?;
     if !hello.starts_with(&MAGIC) {
         return Err(LinkError::Stranger);
@@ -88,11 +86,12 @@ pub(super) async fn hear(stream: &mut TcpStream, ours: Credentials) -> Result<He
 
 /// The second half of the answerer's part.
 pub(super) async fn challenge(
-    stream: &mut TcpStream,
+    stream: &mut Stream,
     Credentials { me, secret }: Credentials,
     hello: &Hello,
 ) -> Result<(), LinkError> {
-    let (hello, answer) = (encode(hello)?, encode(&Answer { nonce: nonce()?, answerer: me })?);
+    let (hello, answer) =
+        (encode(hello)?, encode(&Answer { nonce: random_bytes()?, answerer: me })?);
     write(stream, &answer, secret.tag(Step::Answer, &hello, &answer)).await?;
     let (_, tag) = read(stream).await?;
     if tag == secret.tag(Step::Proof, &hello, &answer) { Ok(()) } else { Err(LinkError::Stranger) }
@@ -122,12 +121,6 @@ impl Secret {
     }
 }
 
-fn nonce() -> io::Result<[u8; 16]> {
-    let mut nonce = [0; 16];
-    getrandom(&mut nonce, GetRandomFlags::empty())?;
-    Ok(nonce)
-}
-
 fn encode(message: &impl Serialize) -> io::Result<Body> {
     let mut body = BLANK;
     postcard::to_slice(message, &mut body).map_err(io::Error::other)?;
@@ -138,11 +131,11 @@ fn decode<T: DeserializeOwned>(body: &Body) -> Result<T, LinkError> {
     postcard::from_bytes(body).map_err(|_| LinkError::Protocol("an unreadable handshake"))
 }
 
-async fn write(stream: &mut TcpStream, body: &Body, tag: blake3::Hash) -> Result<(), LinkError> {
+async fn write(stream: &mut Stream, body: &Body, tag: blake3::Hash) -> Result<(), LinkError> {
     stream.write_all(&[&body[..], tag.as_bytes()].concat()).await.map_err(hung_up)
 }
 
-async fn read(stream: &mut TcpStream) -> Result<(Body, blake3::Hash), LinkError> {
+async fn read(stream: &mut Stream) -> Result<(Body, blake3::Hash), LinkError> {
     let mut message = [0; BODY_BYTES + blake3::OUT_LEN];
     stream.read_exact(&mut message).await.map_err(hung_up)?;
     let tag = std::array::from_fn(|at| message[BODY_BYTES + at]);

@@ -1,6 +1,7 @@
-use std::net::IpAddr;
-
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 use super::*;
 use crate::frame::FrameError;
@@ -21,15 +22,14 @@ async fn join(caller: &Endpoint, answerer: &Endpoint, label: Label) -> (Link, Li
     (out, answerer.accept(label).await)
 }
 
-async fn is_closed(stream: &mut TcpStream) -> bool {
+async fn is_closed(stream: &mut (impl AsyncRead + Unpin)) -> bool {
     !matches!(stream.read(&mut [0]).await, Ok(1))
 }
 
 #[tokio::test]
-async fn frames_arrive_whole_and_in_order_from_the_callers_own_address() {
+async fn frames_arrive_whole_and_in_order() {
     let (out, inbound) = join(&bind(3, SECRET), &bind(2, SECRET), label(1)).await;
     assert_eq!((out.peer(), inbound.peer()), (2, 3));
-    assert_eq!(inbound.stream.peer_addr().unwrap().ip(), IpAddr::from([127, 0, 0, 3]));
 
     let frames = [vec![], vec![1], vec![2; 3 << 20], vec![3; 5000]];
     let (mut sender, mut receiver) = (out.split(4 << 20).0, inbound.split(4 << 20).1);

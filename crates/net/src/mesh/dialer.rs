@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use logstep_collective::view::{Epoch, NodeId, Rank, View};
-use tokio::task::JoinSet;
+use logstep_io::task::JoinSet;
 
 use crate::{BrokenLink, Channel, Endpoint, Label, Link, identity};
 

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::{ErrorKind, IoSlice},
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     task::{Context, Poll, Wake, Waker},
 };
 
@@ -12,10 +12,11 @@ use logstep_collective::{
     router::{MAX_FRAME_BYTES, Router, Transmit},
     view::Rank,
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
+use logstep_io::{
+    net::Stream,
+    sync::{Mutex, MutexGuard},
 };
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
     BrokenLink, Link, LinkError,
@@ -93,7 +94,7 @@ impl Sockets {
 
 #[derive(Debug)]
 struct Socket {
-    stream: TcpStream,
+    stream: Stream,
     waker: Waker,
     unsent: Vec<u8>,
     /// The start of a frame whose end has not been read.
@@ -197,7 +198,7 @@ impl Ready {
     }
 
     fn lock(&self) -> MutexGuard<'_, ReadyList> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 }
 

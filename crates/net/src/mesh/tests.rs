@@ -1,4 +1,5 @@
 use logstep_collective::view::{Epoch, Host, HostId, Node, NodeId};
+use logstep_io::net::SocketOptions;
 use tokio::task::JoinSet;
 
 use super::*;
@@ -88,7 +89,12 @@ async fn frames_survive_short_writes_and_short_reads() {
     for (me, mut mesh) in (0..).zip(meshes(&[3], "2", 4 << 20, Duration::MAX)) {
         nodes.spawn(async move {
             while let Some((peer, link)) = mesh.dialer.next().await.unwrap() {
-                socket2::SockRef::from(&link.stream).set_send_buffer_size(4096).unwrap();
+                link.stream
+                    .configure(SocketOptions {
+                        buffer_bytes: Some(4096),
+                        ..SocketOptions::default()
+                    })
+                    .unwrap();
                 mesh.sockets.insert(peer, link);
             }
             for _ in 0..2 {

@@ -4,14 +4,16 @@
 //! ends, an outsider whether the job is alive, and `logstep status` what the job is doing.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use logstep_collective::view::Epoch;
+use logstep_io::{
+    fs::{self, File},
+    thread,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,7 +56,7 @@ impl Heartbeat {
         // A read that meets a write may be torn.
         for _ in 0..3 {
             match fs::read(Self::path(state)).map(|bytes| Self::decode(&bytes)) {
-                Ok(None) => std::thread::sleep(Duration::from_millis(5)),
+                Ok(None) => thread::sleep(Duration::from_millis(5)),
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 result => return result,
             }

@@ -2,7 +2,9 @@
 //!
 //! Only `logstep status` reads it.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
+
+use logstep_io::fs;
 
 /// A sign of life from a host that is in no epoch yet.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,10 +1,7 @@
 //! The files that runs lie in: written once, in checksummed extents.
 
 use std::{
-    fs::{self, File, OpenOptions},
     io,
-    num::NonZero,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -13,7 +10,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use rustix::fs::{Advice, fadvise};
+use logstep_io::{
+    fs::{self, Advice, File, OpenOptions},
+    thread, time,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -277,7 +277,7 @@ impl Appender {
     /// later sync finds little left to do.
     pub fn start_writeback(&self, extent: Extent) {
         if let Some(file) = self.medium.file() {
-            let _ = fadvise(file, extent.offset, NonZero::new(extent.bytes), Advice::DontNeed);
+            file.advise(Some(extent.offset..extent.end()), Advice::DontNeed);
         }
     }
 
@@ -316,8 +316,7 @@ impl Reader {
 
     /// The file's size, and when it was last written.
     pub fn size_and_date(&self) -> Result<(u64, SystemTime), Error> {
-        let metadata = self.file.metadata();
-        let found = metadata.and_then(|metadata| Ok((metadata.len(), metadata.modified()?)));
+        let found = self.file.metadata().map(|metadata| (metadata.bytes, metadata.modified));
         found.map_err(self.folder.unreadable(&self.name))
     }
 
@@ -331,9 +330,9 @@ impl Reader {
     /// every write to it goes through that cache.
     pub fn distrust_cache(&self) {
         const NEW: Duration = Duration::from_secs(5);
-        let is_new = |(_, date): (u64, SystemTime)| date.elapsed().unwrap_or_default() < NEW;
+        let is_new = |(_, date): (u64, SystemTime)| time::age(date) < NEW;
         if !(self.size_and_date().is_ok_and(is_new) && is_local(self.folder.path())) {
-            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+            self.file.advise(None, Advice::DontNeed);
         }
     }
 
@@ -386,7 +385,7 @@ impl Drop for OwnedFile {
             // Storage may stall, and whoever lets go last may be an event loop. What is left
             // behind is swept up by a later epoch.
             let path = self.folder.path_of(&self.name);
-            let _ = std::thread::Builder::new().spawn(|| fs::remove_file(path));
+            let _ = thread::Builder::new().spawn(|| fs::remove_file(path));
         }
     }
 }

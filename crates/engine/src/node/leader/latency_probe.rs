@@ -1,16 +1,12 @@
 //! Timing empty requests to storage, for the [throttle](logstep_protocol::coordinator).
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, Mutex},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
+use logstep_io::{sync::Mutex, thread, time::Instant};
 use logstep_protocol::coordinator::CONGESTED;
 use logstep_store::storage::knock;
 
-use crate::{node::node_state::lock, panics};
+use crate::panics;
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -32,9 +28,9 @@ impl LatencyProbe {
         let _ = panics::spawn("gauge", move || {
             while let Some(readings) = weak.upgrade() {
                 let asked = Instant::now();
-                lock(&readings).asked = Some(asked);
+                readings.lock().asked = Some(asked);
                 let delay = knock(&dir).ok().map(|()| asked.elapsed());
-                let mut readings = lock(&readings);
+                let mut readings = readings.lock();
                 *readings = Readings { asked: None, delay: delay.max(readings.delay) };
                 drop(readings);
                 thread::sleep(PERIOD);
@@ -45,7 +41,7 @@ impl LatencyProbe {
 
     /// The latest delay, if there is news. A request that is late counts before it is answered.
     pub fn read(&self) -> Option<Duration> {
-        let mut readings = lock(&self.0);
+        let mut readings = self.0.lock();
         let late = readings.asked.map(|asked| asked.elapsed()).filter(|&so_far| so_far > CONGESTED);
         readings.delay.take().max(late)
     }

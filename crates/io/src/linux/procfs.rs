@@ -3,12 +3,12 @@
 //! They stay in the command's process group, so that whoever signals the group reaches them all.
 //! The price is that one family of them has to be found through `/proc`.
 
-mod orphans;
-
 use std::{collections::HashSet, fs, path::Path};
 
-pub(crate) use orphans::OrphanKiller;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::orphans::OrphanKiller;
+use crate::traits::Vitals;
 
 /// Kills a process and all its descendants. It does not reap them.
 pub fn kill_tree(pid: u32) {
@@ -18,7 +18,7 @@ pub fn kill_tree(pid: u32) {
 }
 
 /// Does some work, and then kills whatever its commands have left running.
-pub(crate) fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
+pub fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
     let _killer = OrphanKiller::start();
     // Orphans then become our children, where they can be found.
     let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
@@ -28,14 +28,8 @@ pub(crate) fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Whether a process's open files can still be reached through `/proc`. They go when it is killed,
-/// though a thread that waits for storage may keep it, and its pipes, for much longer.
-pub(crate) fn shows_its_files(pid: u32) -> bool {
-    fs::read_link(format!("/proc/{pid}/fd/2")).is_ok()
-}
-
 /// This process's children, dead or alive.
-pub(crate) fn children() -> HashSet<u32> {
+pub fn children() -> HashSet<u32> {
     let me = std::process::id();
     let all = has_children().then(parents).into_iter().flatten();
     all.filter(|&(_, parent)| parent == me).map(|(child, _)| child).collect()
@@ -43,35 +37,26 @@ pub(crate) fn children() -> HashSet<u32> {
 
 /// Kills this process's descendants, but for those children that are spared, and theirs. Returns
 /// whether there were any, counting the dead that have yet to be reaped.
-pub(crate) fn kill_children_but(spared: &HashSet<u32>) -> bool {
+pub fn kill_children_but(spared: &HashSet<u32>) -> bool {
     has_children() && kill_descendants(std::process::id(), spared)
 }
 
 /// Ends this process and all that it has started, before its other threads can start more.
-pub(crate) fn die_with_family() -> ! {
+pub fn die_with_family() -> ! {
     kill_children_but(&HashSet::new());
     signal(std::process::id(), Signal::KILL);
     std::process::abort()
 }
 
 /// The value that a process was given for an environment variable.
-pub(crate) fn variable(pid: u32, name: &str) -> Option<String> {
+pub fn variable(pid: u32, name: &str) -> Option<String> {
     let all = fs::read(format!("/proc/{pid}/environ")).ok()?;
     let value = |entry| str::from_utf8(entry).ok()?.strip_prefix(name)?.strip_prefix('=');
     all.split(|&byte| byte == 0).find_map(value).map(str::to_owned)
 }
 
-/// What the kernel knows of a process's health.
-pub(crate) struct Vitals {
-    /// Whether it is waiting for a core or for a device. Any thread counts, since it may hold a
-    /// lock that the main thread needs.
-    pub is_held_up: bool,
-    /// How often its main thread has gone to sleep.
-    pub naps: u64,
-}
-
 /// `None` if the process is gone.
-pub(crate) fn vitals(pid: u32) -> Option<Vitals> {
+pub fn vitals(pid: u32) -> Option<Vitals> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
     let mut states = threads.filter_map(|thread| state_and_parent(&thread.path()));
     let is_held_up = states.any(|(state, _)| matches!(state, 'R' | 'D'));
@@ -80,7 +65,7 @@ pub(crate) fn vitals(pid: u32) -> Option<Vitals> {
 }
 
 /// Whether a process of this program has been killed, but has yet to close its files.
-pub(crate) fn has_dying_namesake() -> bool {
+pub fn has_dying_namesake() -> bool {
     let name = fs::read_to_string("/proc/self/comm").unwrap_or_default();
     let is_dying = |entry: fs::DirEntry| {
         let status = fs::read_to_string(entry.path().join("status")).ok()?;

@@ -1,0 +1,148 @@
+//! Files, as in [`std::fs`]. See [`FileSystem`](crate::traits::FileSystem) for what is not promised.
+
+mod file;
+
+use std::{
+    ffi::OsString,
+    io::{self, ErrorKind, Read, Write},
+    path::{Path, PathBuf},
+};
+
+pub use file::{File, OpenOptions};
+
+pub use crate::traits::{Advice, Mapping, Metadata, Volume};
+use crate::{machine, traits::Names};
+
+/// The entries of a folder.
+pub struct ReadDir {
+    folder: PathBuf,
+    names: Names,
+}
+
+/// A name in a folder.
+#[derive(Debug)]
+pub struct DirEntry(PathBuf);
+
+impl Iterator for ReadDir {
+    type Item = io::Result<DirEntry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.names.next()?.map(|name| DirEntry(self.folder.join(name))))
+    }
+}
+
+impl DirEntry {
+    /// The folder's path, with the name.
+    pub fn path(&self) -> PathBuf {
+        self.0.clone()
+    }
+
+    /// The name.
+    pub fn file_name(&self) -> OsString {
+        self.0.file_name().unwrap_or_default().to_owned()
+    }
+
+    /// Describes the entry, without following a symbolic link.
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        symlink_metadata(&self.0)
+    }
+}
+
+/// Reads a whole file.
+pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
+    let mut file = File::open(path)?;
+    let mut bytes = Vec::new();
+    // One more, so that the read which finds the end needs no new room.
+    bytes.try_reserve_exact(file.metadata()?.len() as usize + 1)?;
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Reads a whole file of text.
+pub fn read_to_string(path: impl AsRef<Path>) -> io::Result<String> {
+    String::from_utf8(read(path)?).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}
+
+/// Creates or overwrites a file, without syncing it.
+pub fn write(path: impl AsRef<Path>, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    File::create(path)?.write_all(bytes.as_ref())
+}
+
+/// Describes what a path leads to.
+pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
+    machine::current().files.metadata(path.as_ref(), true)
+}
+
+/// Describes a name, without following a symbolic link.
+pub fn symlink_metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
+    machine::current().files.metadata(path.as_ref(), false)
+}
+
+/// Whether a path leads anywhere. The answer may come from the client's cache.
+pub fn try_exists(path: impl AsRef<Path>) -> io::Result<bool> {
+    match metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+/// Like [`try_exists`], but a failure counts as "no".
+pub fn exists(path: impl AsRef<Path>) -> bool {
+    metadata(path).is_ok()
+}
+
+/// Whether a path is known to lead to a folder.
+pub fn is_dir(path: impl AsRef<Path>) -> bool {
+    metadata(path).is_ok_and(|found| found.is_dir())
+}
+
+/// Lists a folder, in any order.
+pub fn read_dir(path: impl AsRef<Path>) -> io::Result<ReadDir> {
+    let folder = path.as_ref().to_owned();
+    Ok(ReadDir { names: machine::current().files.list(&folder)?, folder })
+}
+
+/// Makes a folder in one that exists.
+pub fn create_dir(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.create_dir(path.as_ref())
+}
+
+/// Makes a folder and its parents, unless they exist.
+pub fn create_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.create_dir_all(path.as_ref())
+}
+
+/// Removes a name that is not a folder's.
+pub fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.remove_file(path.as_ref())
+}
+
+/// Removes an empty folder.
+pub fn remove_dir(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.remove_dir(path.as_ref())
+}
+
+/// Removes a folder with all that it holds.
+pub fn remove_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.remove_dir_all(path.as_ref())
+}
+
+/// Moves a name at one stroke.
+pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.rename(from.as_ref(), to.as_ref())
+}
+
+/// Gives a file a second name, unless that name is taken.
+pub fn hard_link(original: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.hard_link(original.as_ref(), link.as_ref())
+}
+
+/// Makes a symbolic link.
+pub fn symlink(target: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.symlink(target.as_ref(), link.as_ref())
+}
+
+/// Describes the mount that a path lies on.
+pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
+    machine::current().files.volume(path.as_ref())
+}

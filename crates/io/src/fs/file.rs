@@ -1,0 +1,185 @@
+//! An open file.
+
+use std::{
+    io::{self, Read, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use crate::{
+    machine,
+    traits::{Advice, Mapping, Metadata, OpenFile, OpenFlags},
+};
+
+/// An open file, as in [`std::fs::File`].
+#[derive(Debug)]
+pub struct File(Box<dyn OpenFile>);
+
+/// How to open a file, as in [`std::fs::OpenOptions`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions(OpenFlags);
+
+impl File {
+    /// Opens a file to read it, or a folder to sync it.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::options().read(true).open(path)
+    }
+
+    /// Creates or empties a file, to write it.
+    pub fn create(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::options().write(true).create(true).truncate(true).open(path)
+    }
+
+    /// Creates a file, unless its name is taken.
+    pub fn create_new(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::options().read(true).write(true).create_new(true).open(path)
+    }
+
+    /// See [`FileSystem::create_in_memory`](crate::traits::FileSystem::create_in_memory).
+    pub fn create_in_memory(bytes: u64) -> io::Result<(Self, PathBuf)> {
+        machine::current().files.create_in_memory(bytes).map(|(file, path)| (Self(file), path))
+    }
+
+    /// Options with nothing set.
+    pub fn options() -> OpenOptions {
+        OpenOptions::default()
+    }
+
+    /// Reads at an offset, and says how many bytes there were.
+    pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.0.read(buffer, Some(offset))
+    }
+
+    /// Fills a buffer from an offset, or fails with [`io::ErrorKind::UnexpectedEof`].
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        At(self, offset).read_exact(buffer)
+    }
+
+    /// Writes all of `bytes` at an offset.
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        At(self, offset).write_all(bytes)
+    }
+
+    /// Makes a file's bytes durable, or the names in a folder.
+    pub fn sync_all(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    /// Describes the file.
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        self.0.metadata()
+    }
+
+    /// Sets when the file was last written.
+    pub fn set_modified(&self, date: SystemTime) -> io::Result<()> {
+        self.0.set_modified(date)
+    }
+
+    /// Sets the file's permission bits.
+    pub fn set_mode(&self, mode: u32) -> io::Result<()> {
+        self.0.set_mode(mode)
+    }
+
+    /// Tells the client's cache how some bytes will be used, or all of them. Advice that is not
+    /// taken costs time and nothing else, so a failure is not reported.
+    pub fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) {
+        _ = self.0.advise(bytes, advice);
+    }
+
+    /// Makes a file from [`create_in_memory`](Self::create_in_memory) unchangeable.
+    pub fn seal(&self) -> io::Result<()> {
+        self.0.seal()
+    }
+
+    /// The bytes of a sealed file, without a copy.
+    pub fn map_sealed(&self) -> io::Result<Mapping> {
+        self.0.map_sealed()
+    }
+
+    /// The machine's own handle.
+    pub fn handle(&self) -> &dyn OpenFile {
+        &*self.0
+    }
+}
+
+macro_rules! flag_setters {
+    ($($flag:ident),*) => {$(
+        #[doc = concat!("See [`std::fs::OpenOptions::", stringify!($flag), "`].")]
+        #[must_use]
+        pub fn $flag(self, $flag: bool) -> Self {
+            Self(OpenFlags { $flag, ..self.0 })
+        }
+    )*};
+}
+
+impl OpenOptions {
+    /// Options with nothing set.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    flag_setters!(read, write, append, truncate, create, create_new);
+
+    /// The permission bits of a file that is created.
+    #[must_use]
+    pub fn mode(self, mode: u32) -> Self {
+        Self(OpenFlags { mode: Some(mode), ..self.0 })
+    }
+
+    /// Opens a file.
+    pub fn open(self, path: impl AsRef<Path>) -> io::Result<File> {
+        machine::current().files.open(path.as_ref(), self.0).map(File)
+    }
+}
+
+impl From<std::fs::File> for File {
+    fn from(file: std::fs::File) -> Self {
+        Self(Box::new(file))
+    }
+}
+
+impl Read for File {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer, None)
+    }
+}
+
+impl Write for &File {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes, None)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Write for File {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        (&*self).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A file with a position of its own.
+struct At<'a>(&'a File, u64);
+
+impl Read for At<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read_at(buffer, self.1).inspect(|&bytes| self.1 += bytes as u64)
+    }
+}
+
+impl Write for At<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.0.write(bytes, Some(self.1)).inspect(|&bytes| self.1 += bytes as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+//! The real machine: Linux, with tokio for the event loops.
+
+mod children;
+mod clock;
+mod files;
+mod huge_pages;
+mod orphans;
+mod processes;
+pub mod procfs;
+mod threads;
+mod transport;
+
+/// Implements every trait.
+pub struct Linux;

@@ -1,0 +1,33 @@
+//! The kernel's clocks, and tokio's timers.
+
+use std::{
+    pin::Pin,
+    time::{Duration, Instant, SystemTime},
+};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Linux;
+use crate::traits::Clock;
+
+impl Clock for Linux {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn uptime(&self) -> Duration {
+        clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+    }
+
+    fn date(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn timer(&self, deadline: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>> {
+        Box::pin(tokio::time::sleep_until(deadline.into()))
+    }
+
+    fn sleep(&self, time: Duration) {
+        std::thread::sleep(time);
+    }
+}

@@ -1,0 +1,183 @@
+//! The kernel's files.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Read, Write},
+    num::NonZero,
+    ops::Range,
+    os::{
+        fd::{AsFd, AsRawFd, BorrowedFd},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    },
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use memmap2::Mmap;
+use rustix::{
+    fs::{
+        AtFlags, CWD, MemfdFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals, fcntl_get_seals,
+        memfd_create, statfs, statx,
+    },
+    io::Errno,
+};
+
+use super::{Linux, huge_pages};
+use crate::traits::{
+    Advice, FileKind, FileSystem, Mapping, Metadata, Names, OpenFile, OpenFlags, Volume,
+};
+
+/// ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs. Any other kind is taken to be a file server's.
+const LOCAL_KINDS: [u32; 6] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+
+impl FileSystem for Linux {
+    fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
+        let mut options = File::options();
+        options.read(flags.read).write(flags.write).append(flags.append).truncate(flags.truncate);
+        options.create(flags.create).create_new(flags.create_new).mode(flags.mode.unwrap_or(0o666));
+        Ok(Box::new(options.open(path)?))
+    }
+
+    fn metadata(&self, path: &Path, follow: bool) -> io::Result<Metadata> {
+        let found = if follow { fs::metadata(path) } else { fs::symlink_metadata(path) };
+        Ok((&found?).into())
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Names> {
+        Ok(Box::new(fs::read_dir(path)?.map(|entry| Ok(entry?.file_name()))))
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir(path)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        fs::hard_link(original, link)
+    }
+
+    fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
+        std::os::unix::fs::symlink(target, link)
+    }
+
+    fn volume(&self, path: &Path) -> io::Result<Volume> {
+        let mount = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID);
+        Ok(Volume {
+            device: fs::metadata(path)?.dev(),
+            mount: mount.map(|found| found.stx_mnt_id).ok(),
+            is_local: statfs(path).is_ok_and(|found| LOCAL_KINDS.contains(&(found.f_type as u32))),
+        })
+    }
+
+    fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let memfd = File::from(memfd_create("logstep-shared", flags)?);
+        memfd.set_len(bytes)?;
+        huge_pages::request(&memfd, bytes);
+        let path = format!("/proc/{}/fd/{}", std::process::id(), memfd.as_raw_fd());
+        Ok((Box::new(memfd), path.into()))
+    }
+
+    fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir_all(path)
+    }
+
+    fn remove_dir_all(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir_all(path)
+    }
+}
+
+impl OpenFile for File {
+    fn read(&self, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
+        match offset {
+            Some(offset) => self.read_at(buffer, offset),
+            None => Read::read(&mut &*self, buffer),
+        }
+    }
+
+    fn write(&self, bytes: &[u8], offset: Option<u64>) -> io::Result<usize> {
+        match offset {
+            Some(offset) => self.write_at(bytes, offset),
+            None => Write::write(&mut &*self, bytes),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_all()
+    }
+
+    fn metadata(&self) -> io::Result<Metadata> {
+        Ok((&File::metadata(self)?).into())
+    }
+
+    fn set_modified(&self, date: SystemTime) -> io::Result<()> {
+        File::set_modified(self, date)
+    }
+
+    fn set_mode(&self, mode: u32) -> io::Result<()> {
+        self.set_permissions(Permissions::from_mode(mode))
+    }
+
+    fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()> {
+        let advice = match advice {
+            Advice::Sequential => rustix::fs::Advice::Sequential,
+            Advice::Random => rustix::fs::Advice::Random,
+            Advice::WillNeed => rustix::fs::Advice::WillNeed,
+            Advice::DontNeed => rustix::fs::Advice::DontNeed,
+        };
+        let Range { start, end } = bytes.unwrap_or_default();
+        Ok(fadvise(self, start, NonZero::new(end - start), advice)?)
+    }
+
+    fn seal(&self) -> io::Result<()> {
+        fcntl_add_seals(self, SealFlags::SHRINK | SealFlags::GROW)?;
+        // `WRITE` would fail while any socket holds one of the pages.
+        match fcntl_add_seals(self, SealFlags::FUTURE_WRITE) {
+            // Before Linux 5.1, the file's permissions must do.
+            Ok(()) | Err(Errno::INVAL) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn map_sealed(&self) -> io::Result<Mapping> {
+        if !fcntl_get_seals(self)?.contains(SealFlags::SHRINK) {
+            return Err(io::Error::other("it is not sealed"));
+        }
+        #[expect(unsafe_code)]
+        // SAFETY: a sealed file can neither change nor shrink.
+        Ok(Box::new(unsafe { Mmap::map(self) }?))
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+}
+
+impl From<&fs::Metadata> for Metadata {
+    fn from(found: &fs::Metadata) -> Self {
+        let kind = match (found.is_file(), found.is_dir()) {
+            (true, _) => FileKind::File,
+            (_, true) => FileKind::Folder,
+            _ => FileKind::Other,
+        };
+        Self {
+            kind,
+            bytes: found.len(),
+            modified: found.modified().unwrap_or(UNIX_EPOCH),
+            mode: found.mode() & 0o7777,
+            owner: (found.uid(), found.gid()),
+        }
+    }
+}

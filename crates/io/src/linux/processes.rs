@@ -1,0 +1,88 @@
+//! This process: its signals, its standard error, and what `/proc` says of it.
+
+use std::{
+    any::Any,
+    fs,
+    io::{self, IsTerminal, Write},
+    task::{Context, Poll},
+};
+
+use rustix::rand::{GetRandomFlags, getrandom};
+use tokio::signal::unix::{self, SignalKind};
+
+use super::{
+    Linux,
+    children::{self, Family},
+    orphans::OrphanKiller,
+    procfs,
+};
+use crate::traits::{Channel, Children, Processes, Signal, Signals, Vitals};
+
+impl Processes for Linux {
+    fn channel_to_parent(&self) -> io::Result<Option<Channel>> {
+        children::channel_to_parent()
+    }
+
+    fn parent_id(&self) -> u32 {
+        std::os::unix::process::parent_id()
+    }
+
+    fn children(&self) -> io::Result<Box<dyn Children>> {
+        Ok(Box::new(Family::adopt()?))
+    }
+
+    fn guard_descendants(&self) -> io::Result<Box<dyn Any>> {
+        Ok(Box::new(OrphanKiller::start()?))
+    }
+
+    fn die_with_family(&self) -> ! {
+        procfs::die_with_family()
+    }
+
+    fn catch(&self, signal: Signal) -> io::Result<Box<dyn Signals>> {
+        Ok(Box::new(unix::signal(match signal {
+            Signal::Interrupt => SignalKind::interrupt(),
+            Signal::Terminate => SignalKind::terminate(),
+            Signal::Warning => SignalKind::user_defined1(),
+            Signal::ChildExited => SignalKind::child(),
+        })?))
+    }
+
+    fn vitals(&self, pid: u32) -> Option<Vitals> {
+        procfs::vitals(pid)
+    }
+
+    fn shows_its_files(&self, pid: u32) -> bool {
+        fs::read_link(format!("/proc/{pid}/fd/2")).is_ok()
+    }
+
+    fn has_dying_namesake(&self) -> bool {
+        procfs::has_dying_namesake()
+    }
+
+    fn resident_bytes(&self) -> u64 {
+        let statm = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let mut pages = statm.split(' ').skip(1).map(|pages| pages.parse::<u64>().unwrap_or(0));
+        let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+        resident.saturating_sub(shared) * rustix::param::page_size() as u64
+    }
+
+    fn write_stderr(&self, text: &str) {
+        _ = io::stderr().write_all(text.as_bytes());
+    }
+
+    fn stderr_is_terminal(&self) -> bool {
+        io::stderr().is_terminal()
+    }
+
+    fn fill_random(&self, buffer: &mut [u8]) -> io::Result<()> {
+        getrandom(buffer, GetRandomFlags::empty())?;
+        Ok(())
+    }
+}
+
+impl Signals for unix::Signal {
+    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.poll_recv(cx).map(drop)
+    }
+}

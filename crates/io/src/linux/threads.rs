@@ -1,0 +1,107 @@
+//! The kernel's threads, and a tokio runtime for each event loop.
+
+use std::{
+    cell::Cell,
+    io, panic,
+    pin::Pin,
+    sync::{Arc, Mutex, Once},
+    task::{Context, Wake, Waker},
+    thread::{self, Thread},
+};
+
+use super::Linux;
+use crate::traits::{Routine, Threads};
+
+thread_local! {
+    /// False on threads that a job has started for itself.
+    static PANIC_ABORTS: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Threads for Linux {
+    fn spawn(&self, name: Option<String>, routine: Routine<'static>) -> io::Result<()> {
+        let builder = name.into_iter().fold(thread::Builder::new(), thread::Builder::name);
+        let started = builder.spawn(|| {
+            Linux.abort_on_panic(true);
+            routine();
+        });
+        started.map(drop).map_err(|error| {
+            let advice = format!("cannot start a thread ({error}): check `ulimit -u`");
+            io::Error::new(error.kind(), advice)
+        })
+    }
+
+    fn run_all(&self, routines: Vec<Routine<'_>>) {
+        // A thread that cannot be started drops its closure, so the routines are kept out here.
+        let routines: Vec<_> = routines.into_iter().map(Some).map(Mutex::new).collect();
+        let aborts = PANIC_ABORTS.get();
+        let run = |routine: &Mutex<Option<Routine<'_>>>| {
+            PANIC_ABORTS.set(aborts);
+            routine.lock().ok().and_then(|mut it| it.take()).into_iter().for_each(|it| it());
+        };
+        thread::scope(|scope| {
+            let start = |routine| thread::Builder::new().spawn_scoped(scope, move || run(routine));
+            let threads: Vec<_> = routines.iter().map(start).collect();
+            for (thread, routine) in threads.into_iter().zip(&routines) {
+                match thread {
+                    Ok(thread) => thread.join().unwrap_or_else(|it| panic::resume_unwind(it)),
+                    Err(_) => run(routine),
+                }
+            }
+        });
+    }
+
+    fn block_on(&self, mut future: Pin<&mut dyn Future<Output = ()>>) {
+        thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
+        WAKER.with(|waker| {
+            while future.as_mut().poll(&mut Context::from_waker(waker)).is_pending() {
+                thread::park();
+            }
+        });
+    }
+
+    fn abort_on_panic(&self, aborts: bool) -> bool {
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let print = panic::take_hook();
+            panic::set_hook(Box::new(move |info| {
+                print(info);
+                if PANIC_ABORTS.get() {
+                    std::process::abort();
+                }
+            }));
+        });
+        PANIC_ABORTS.replace(aborts)
+    }
+
+    fn lower_priority(&self, niceness: i32) {
+        // On Linux this changes the calling thread alone.
+        _ = rustix::process::nice(niceness);
+    }
+
+    fn run_event_loop(&self, main: Pin<&mut dyn Future<Output = ()>>) -> io::Result<()> {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.on_thread_start(|| _ = Linux.abort_on_panic(true));
+        runtime.enable_all().build()?.block_on(main);
+        Ok(())
+    }
+
+    fn spawn_task(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        tokio::spawn(task);
+    }
+
+    fn yield_now(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn spawn_blocking(&self, routine: Routine<'static>) {
+        tokio::task::spawn_blocking(routine);
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}

@@ -1,0 +1,157 @@
+//! TCP.
+
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    net::{IpAddr, SocketAddr},
+    ops::Range,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
+use rustix::net::SendFlags;
+use socket2::SockRef;
+use tokio::{
+    io::Interest,
+    net::{TcpListener, TcpSocket, TcpStream, tcp::OwnedWriteHalf},
+};
+
+use super::Linux;
+use crate::traits::{
+    BoxFuture, Connection, Listener, OpenFile, Outlet, ReadHalf, SocketOptions, Transport,
+    WriteHalf,
+};
+
+/// A busy node's callers wait here. The kernel lowers it to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+
+impl Transport for Linux {
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>> {
+        let socket = open(address)?;
+        socket.bind(address)?;
+        Ok(Box::new(socket.listen(BACKLOG)?))
+    }
+
+    fn connect(
+        &self,
+        source: IpAddr,
+        target: SocketAddr,
+        patience: Duration,
+    ) -> BoxFuture<io::Result<Box<dyn Connection>>> {
+        Box::pin(async move { Ok(Box::new(connect(source, target, patience).await?) as _) })
+    }
+}
+
+impl Listener for TcpListener {
+    fn address(&self) -> io::Result<SocketAddr> {
+        self.local_addr()
+    }
+
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Connection>>> {
+        TcpListener::poll_accept(self, cx).map_ok(|(stream, _)| Box::new(stream) as _)
+    }
+}
+
+impl Connection for TcpStream {
+    fn configure(&self, options: SocketOptions) -> io::Result<()> {
+        let socket = SockRef::from(self);
+        socket.set_tcp_nodelay(true)?;
+        if let Some(patience) = options.patience {
+            set_patience(&socket, patience)?;
+        }
+        if let Some(bytes) = options.buffer_bytes {
+            socket.set_send_buffer_size(bytes)?;
+            socket.set_recv_buffer_size(bytes)?;
+        }
+        if let Some(bytes) = options.unsent_bytes {
+            socket.set_tcp_notsent_lowat(bytes)?;
+        }
+        if options.reset_on_close {
+            socket.set_linger(Some(Duration::ZERO))?;
+        }
+        Ok(())
+    }
+
+    fn try_write_vectored(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        TcpStream::try_write_vectored(self, parts)
+    }
+
+    fn take_error(&self) -> io::Result<Option<io::Error>> {
+        TcpStream::take_error(self)
+    }
+
+    fn move_here(self: Box<Self>) -> io::Result<Box<dyn Connection>> {
+        Ok(Box::new(TcpStream::from_std(self.into_std()?)?))
+    }
+
+    fn into_split(self: Box<Self>) -> (ReadHalf, WriteHalf) {
+        let (reader, writer) = TcpStream::into_split(*self);
+        (Box::new(reader), Box::new(writer))
+    }
+}
+
+impl Outlet for OwnedWriteHalf {
+    fn send_file<'a>(
+        &'a mut self,
+        head: &'a [u8],
+        file: &'a dyn OpenFile,
+        bytes: Range<u64>,
+    ) -> Pin<Box<dyn Future<Output = io::Result<()>> + Send + 'a>> {
+        Box::pin(send_file((*self).as_ref(), head, file, bytes))
+    }
+}
+
+async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
+    let socket = open(target)?;
+    // The kernel keeps this time rather than a timer of ours, which a starved process would find
+    // expired before it had looked at the socket.
+    set_patience(&SockRef::from(&socket), patience)?;
+    let reaches = source.is_ipv4() == target.is_ipv4()
+        && (!source.is_loopback() || target.ip().is_loopback());
+    if reaches && !source.is_unspecified() {
+        // With the port left to `connect`, links to different targets can share one.
+        setsockopt(&socket, IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(source, 0))?;
+    }
+    let stream = socket.connect(target).await?;
+    // TCP lets a socket that draws the very port that it dials connect to itself.
+    if stream.local_addr()? == target {
+        return Err(ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+async fn send_file(
+    stream: &TcpStream,
+    mut head: &[u8],
+    file: &dyn OpenFile,
+    Range { start: mut at, end }: Range<u64>,
+) -> io::Result<()> {
+    let file = file.descriptor().ok_or(ErrorKind::Unsupported)?;
+    while !head.is_empty() {
+        // `MORE` lets the head share a packet with the bytes that follow.
+        let send = || Ok(rustix::net::send(stream, head, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        head = &head[stream.async_io(Interest::WRITABLE, send).await?..];
+    }
+    while at < end {
+        let bytes = (end - at) as usize;
+        let send = || Ok(rustix::fs::sendfile(stream, file, Some(&mut at), bytes)?);
+        if stream.async_io(Interest::WRITABLE, send).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
+fn open(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On both ends, so that neither an old link nor an outbound one keeps a listener off its port.
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+fn set_patience(socket: &SockRef<'_>, patience: Duration) -> io::Result<()> {
+    let longest = Duration::from_millis(i32::MAX as u64);
+    socket.set_tcp_user_timeout(Some(patience.min(longest)))
+}

@@ -1,0 +1,39 @@
+//! Connections between processes. All calls are made on an event loop.
+
+use std::{
+    future::poll_fn,
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+pub use crate::traits::{ReadHalf, SocketOptions, WriteHalf};
+use crate::{machine, traits};
+
+/// One end of a connection.
+pub type Stream = Box<dyn traits::Connection>;
+
+/// An open port, until it is dropped.
+pub struct Listener(Box<dyn traits::Listener>);
+
+/// Connects from `source` if that can reach `target`, and gives up after `patience`.
+pub async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> io::Result<Stream> {
+    machine::current().transport.connect(source, target, patience).await
+}
+
+impl Listener {
+    /// Listens on an address. Port 0 stands for any free one.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        machine::current().transport.listen(address).map(Self)
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.0.address()
+    }
+
+    /// Waits for the next caller. Cancelling loses nothing.
+    pub async fn accept(&self) -> io::Result<Stream> {
+        poll_fn(|cx| self.0.poll_accept(cx)).await
+    }
+}

@@ -1,0 +1,86 @@
+//! This process and its relatives. [`Processes`](crate::traits::Processes) describes each call.
+
+use std::{any::Any, future::poll_fn, io};
+
+pub use crate::{
+    linux::procfs::{kill_tree, leaving_none},
+    traits::{Channel, ChannelWriter, Children, Exit, Signal, Vitals},
+};
+use crate::{machine, traits};
+
+/// The arrivals of one signal.
+pub struct Signals(Box<dyn traits::Signals>);
+
+impl Signals {
+    /// From now on, has a signal delivered to the calling event loop.
+    pub fn catch(signal: Signal) -> io::Result<Self> {
+        machine::current().processes.catch(signal).map(Self)
+    }
+
+    /// Waits for the signal. Cancelling loses nothing.
+    pub async fn recv(&mut self) {
+        poll_fn(|cx| self.0.poll_next(cx)).await;
+    }
+}
+
+/// The channel to the parent, if [`Children::start`] started this process.
+pub fn channel_to_parent() -> io::Result<Option<Channel>> {
+    machine::current().processes.channel_to_parent()
+}
+
+/// The parent's process id.
+pub fn parent_id() -> u32 {
+    machine::current().processes.parent_id()
+}
+
+/// Takes charge of this process's descendants. Call it once.
+pub fn children() -> io::Result<Box<dyn Children>> {
+    machine::current().processes.children()
+}
+
+/// Until the result is dropped, all descendants die if this process is killed.
+pub fn guard_descendants() -> io::Result<Box<dyn Any>> {
+    machine::current().processes.guard_descendants()
+}
+
+/// Ends this process and all that it has started.
+pub fn die_with_family() -> ! {
+    machine::current().processes.die_with_family()
+}
+
+/// What the kernel knows of a process's health, unless it is gone.
+pub fn vitals(pid: u32) -> Option<Vitals> {
+    machine::current().processes.vitals(pid)
+}
+
+/// Whether a process's files in memory can still be opened.
+pub fn shows_its_files(pid: u32) -> bool {
+    machine::current().processes.shows_its_files(pid)
+}
+
+/// Whether a process of this program has been killed, but has yet to close its ports.
+pub fn has_dying_namesake() -> bool {
+    machine::current().processes.has_dying_namesake()
+}
+
+/// This process's private resident memory.
+pub fn resident_bytes() -> u64 {
+    machine::current().processes.resident_bytes()
+}
+
+/// Writes a line to standard error in one piece, so that hosts which share a log do not mingle
+/// their lines.
+pub fn print_line(line: &str) {
+    machine::current().processes.write_stderr(&format!("{line}\n"));
+}
+
+/// Whether a person is watching standard error.
+pub fn stderr_is_terminal() -> bool {
+    machine::current().processes.stderr_is_terminal()
+}
+
+/// Bytes that nobody can guess.
+pub fn random_bytes<const N: usize>() -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    machine::current().processes.fill_random(&mut bytes).map(|()| bytes)
+}

@@ -1,0 +1,78 @@
+//! Threads, as in [`std::thread`]. They may block, which an event loop must not.
+
+use std::{io, pin::pin, time::Duration};
+
+use crate::{machine, traits::Routine};
+
+/// Starts a thread, or says why it cannot.
+#[derive(Debug, Default)]
+pub struct Builder {
+    name: Option<String>,
+}
+
+impl Builder {
+    /// For a thread without a name.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Names the thread, for debuggers and `top`.
+    #[must_use]
+    pub fn name(self, name: String) -> Self {
+        Self { name: Some(name) }
+    }
+
+    /// Starts the thread. Nobody can wait for it, except through a channel.
+    pub fn spawn<T>(self, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
+        machine::current().threads.spawn(self.name, Box::new(|| drop(work())))
+    }
+}
+
+/// Starts a thread.
+///
+/// # Panics
+/// If the system has no more threads to give.
+pub fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) {
+    Builder::new().spawn(work).expect("cannot start a thread");
+}
+
+/// Calls `work` on each item in a thread of its own, and gives the results in order. The caller
+/// does the items for which the system has no thread.
+pub fn each<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let items: Vec<_> = items.into_iter().collect();
+    let mut results: Vec<Option<R>> = items.iter().map(|_| None).collect();
+    let work = &work;
+    let routines = items
+        .into_iter()
+        .zip(&mut results)
+        .map(|(item, result)| Box::new(move || *result = Some(work(item))) as Routine<'_>);
+    machine::current().threads.run_all(routines.collect());
+    results.into_iter().map(|result| result.expect("every routine has run")).collect()
+}
+
+/// Blocks the calling thread for some time.
+pub fn sleep(time: Duration) {
+    machine::current().clock.sleep(time);
+}
+
+/// Blocks the calling thread until a future is ready, such as a message from an event loop. The
+/// future may use neither timers nor sockets.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let mut output = None;
+    machine::current().threads.block_on(pin!(async { output = Some(future.await) }));
+    output.expect("the future has ended")
+}
+
+/// Sets whether a panic on the calling thread aborts the process, and says whether it did. It does
+/// on every thread that this crate starts, since others may be waiting for that thread.
+pub fn abort_on_panic(aborts: bool) -> bool {
+    machine::current().threads.abort_on_panic(aborts)
+}
+
+/// Lets the calling thread give way to the process's others. It is only advice.
+pub fn lower_priority(niceness: i32) {
+    machine::current().threads.lower_priority(niceness);
+}

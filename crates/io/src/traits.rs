@@ -1,0 +1,22 @@
+//! What a machine must provide.
+
+mod clock;
+mod files;
+mod processes;
+mod threads;
+mod transport;
+
+use std::pin::Pin;
+
+pub use clock::Clock;
+pub use files::{
+    Advice, FileKind, FileSystem, Mapping, Metadata, Names, OpenFile, OpenFlags, Volume,
+};
+pub use processes::{Channel, ChannelWriter, Children, Exit, Processes, Signal, Signals, Vitals};
+pub use threads::{Routine, Threads};
+pub use transport::{
+    Connection, Inlet, Listener, Outlet, ReadHalf, SocketOptions, Transport, WriteHalf,
+};
+
+/// A future whose type is the machine's own affair.
+pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;

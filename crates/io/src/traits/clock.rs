@@ -1,0 +1,24 @@
+//! Telling the time, and waiting for it.
+
+use std::{
+    pin::Pin,
+    time::{Duration, Instant, SystemTime},
+};
+
+/// A machine's clocks.
+pub trait Clock: Sync {
+    /// The monotonic clock.
+    fn now(&self) -> Instant;
+
+    /// The time since the machine started, which all its processes agree on.
+    fn uptime(&self) -> Duration;
+
+    /// The date, which may differ from machine to machine.
+    fn date(&self) -> SystemTime;
+
+    /// A future that is ready from `deadline` on. It is made and polled on an event loop.
+    fn timer(&self, deadline: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
+
+    /// Blocks the calling thread.
+    fn sleep(&self, time: Duration);
+}

@@ -1,0 +1,198 @@
+//! A POSIX file system, as one of its clients sees it.
+
+use std::{
+    ffi::OsString,
+    fmt::Debug,
+    io::{self, ErrorKind},
+    ops::Range,
+    os::fd::BorrowedFd,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+/// The names in a folder, in any order.
+pub type Names = Box<dyn Iterator<Item = io::Result<OsString>> + Send>;
+
+/// The bytes of a file that cannot change.
+pub type Mapping = Box<dyn AsRef<[u8]> + Send + Sync>;
+
+/// The calls that take a path.
+///
+/// Any call may block for ever, or fail though it took effect. What it says of a name, a listing or
+/// a date may come from the client's cache. Nothing is durable before it is synced.
+pub trait FileSystem: Sync {
+    /// Opens a file, or a folder in order to sync it.
+    fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>>;
+
+    /// Describes what a path leads to, or a symbolic link itself unless `follow` is set.
+    fn metadata(&self, path: &Path, follow: bool) -> io::Result<Metadata>;
+
+    /// Opens a folder, and lists it.
+    fn list(&self, path: &Path) -> io::Result<Names>;
+
+    /// Makes a folder in one that exists.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// Removes a name that is not a folder's.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Removes an empty folder.
+    fn remove_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// Moves a name at one stroke, over a file or an empty folder if there is one.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Gives a file a second name, unless that name is taken.
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()>;
+
+    /// Makes a symbolic link.
+    fn symlink(&self, target: &Path, link: &Path) -> io::Result<()>;
+
+    /// Describes the mount that a path lies on.
+    fn volume(&self, path: &Path) -> io::Result<Volume>;
+
+    /// Makes a nameless file of zeros in this process's memory. Gives it with a path by which the
+    /// machine's other processes can open it, for as long as this one has it open.
+    fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;
+
+    /// Makes a folder and its parents, unless they exist.
+    fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        let created = match (self.create_dir(path), path.parent()) {
+            (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
+                self.create_dir_all(parent).and_then(|()| self.create_dir(path))
+            }
+            (created, _) => created,
+        };
+        let is_there = || self.metadata(path, true).is_ok_and(|found| found.is_dir());
+        created.or_else(|error| if is_there() { Ok(()) } else { Err(error) })
+    }
+
+    /// Removes a folder with all that it holds.
+    fn remove_dir_all(&self, path: &Path) -> io::Result<()> {
+        for name in self.list(path)? {
+            let entry = path.join(name?);
+            match self.remove_file(&entry) {
+                Err(error) if error.kind() == ErrorKind::IsADirectory => {
+                    self.remove_dir_all(&entry)?;
+                }
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        self.remove_dir(path)
+    }
+}
+
+/// The calls on an open file. Dropping it closes the file.
+pub trait OpenFile: Debug + Send + Sync {
+    /// Reads at an offset, or else at the file's own position.
+    fn read(&self, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize>;
+
+    /// Writes at an offset, or else at the file's own position.
+    fn write(&self, bytes: &[u8], offset: Option<u64>) -> io::Result<usize>;
+
+    /// Makes a file's bytes durable, or the names in a folder.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Describes the file.
+    fn metadata(&self) -> io::Result<Metadata>;
+
+    /// Sets when the file was last written.
+    fn set_modified(&self, date: SystemTime) -> io::Result<()>;
+
+    /// Sets the file's permission bits.
+    fn set_mode(&self, mode: u32) -> io::Result<()>;
+
+    /// Tells the client's cache how some bytes will be used, or all of them.
+    fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()>;
+
+    /// Makes a file from [`FileSystem::create_in_memory`] unchangeable.
+    fn seal(&self) -> io::Result<()>;
+
+    /// The bytes of a sealed file, without a copy.
+    fn map_sealed(&self) -> io::Result<Mapping>;
+
+    /// The kernel's handle, if the file has one.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>>;
+}
+
+/// How to open a file. The flags are those of [`std::fs::OpenOptions`].
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs, reason = "they are the standard library's")]
+pub struct OpenFlags {
+    pub read: bool,
+    pub write: bool,
+    pub append: bool,
+    pub truncate: bool,
+    pub create: bool,
+    pub create_new: bool,
+    pub mode: Option<u32>,
+}
+
+/// How the bytes of a file will be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// In order, so read ahead.
+    Sequential,
+    /// Here and there, so do not read ahead.
+    Random,
+    /// Soon, so fetch them now.
+    WillNeed,
+    /// Not again, so write them out and drop them from the cache.
+    DontNeed,
+}
+
+/// What is known of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// What it is.
+    pub kind: FileKind,
+    /// Its size.
+    pub bytes: u64,
+    /// When it was last written.
+    pub modified: SystemTime,
+    /// Its permission bits.
+    pub mode: u32,
+    /// Its owner's user and group.
+    pub owner: (u32, u32),
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    /// A regular file.
+    File,
+    /// A folder.
+    Folder,
+    /// A symbolic link, a pipe, a device or a socket.
+    Other,
+}
+
+/// A mounted file system. A rename works only between paths with equal volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Volume {
+    /// The file system.
+    pub device: u64,
+    /// Which mount of it, where the kernel tells.
+    pub mount: Option<u64>,
+    /// Whether it is this machine's own, so that its cache and its dates are never behind.
+    pub is_local: bool,
+}
+
+#[expect(clippy::len_without_is_empty, reason = "as in the standard library")]
+impl Metadata {
+    /// Whether it is a regular file.
+    pub fn is_file(&self) -> bool {
+        self.kind == FileKind::File
+    }
+
+    /// Whether it is a folder.
+    pub fn is_dir(&self) -> bool {
+        self.kind == FileKind::Folder
+    }
+
+    /// Its size.
+    pub fn len(&self) -> u64 {
+        self.bytes
+    }
+}

@@ -1,0 +1,125 @@
+//! A host's command, the node processes that it starts, and what else a process is given.
+
+use std::{
+    any::Any,
+    io,
+    task::{Context, Poll},
+};
+
+use tokio::io::AsyncWrite;
+
+use super::transport::ReadHalf;
+
+/// The half of a [`Channel`] that writes.
+pub type ChannelWriter = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// One end of the stream between a process and its child. Calling it opens it on an event loop.
+pub type Channel = Box<dyn FnOnce() -> io::Result<(ReadHalf, ChannelWriter)> + Send>;
+
+/// The calling process and its relatives, all on one machine.
+pub trait Processes: Sync {
+    /// The channel to the parent, if [`Children::start`] started this process.
+    fn channel_to_parent(&self) -> io::Result<Option<Channel>>;
+
+    /// The parent's process id.
+    fn parent_id(&self) -> u32;
+
+    /// Takes charge of this process's descendants. Call it once.
+    fn children(&self) -> io::Result<Box<dyn Children>>;
+
+    /// Until the result is dropped, all descendants die if this process is killed. Call it before
+    /// starting any thread.
+    fn guard_descendants(&self) -> io::Result<Box<dyn Any>>;
+
+    /// Ends this process and all that it has started, without running any destructor.
+    fn die_with_family(&self) -> !;
+
+    /// From now on, has a signal delivered to the calling event loop.
+    fn catch(&self, signal: Signal) -> io::Result<Box<dyn Signals>>;
+
+    /// What the kernel knows of a process's health, unless it is gone.
+    fn vitals(&self, pid: u32) -> Option<Vitals>;
+
+    /// Whether a process's files in memory can still be opened. They go when it is killed, though a
+    /// thread that waits for storage may keep the process, and its channels, for much longer.
+    fn shows_its_files(&self, pid: u32) -> bool;
+
+    /// Whether a process of this program has been killed, but has yet to close its ports.
+    fn has_dying_namesake(&self) -> bool;
+
+    /// This process's private resident memory.
+    fn resident_bytes(&self) -> u64;
+
+    /// Writes to standard error in one piece. It may block, since a log lies on shared storage.
+    fn write_stderr(&self, text: &str);
+
+    /// Whether a person is watching standard error.
+    fn stderr_is_terminal(&self) -> bool;
+
+    /// Fills a buffer with bytes that nobody can guess.
+    fn fill_random(&self, buffer: &mut [u8]) -> io::Result<()>;
+}
+
+/// The one owner of a process's children, so that none is signalled after it has been reaped.
+/// Every call may block.
+pub trait Children: Send {
+    /// Starts this program again with the same arguments. Gives the child's id and its channel.
+    fn start(&mut self) -> io::Result<(u32, Channel)>;
+
+    /// Kills a child, unless it has been reaped.
+    fn kill(&mut self, pid: u32);
+
+    /// Gives the children that have exited, and kills what they left running. With `strays` it also
+    /// reaps processes that it did not start, so no other thread may then be waiting for one.
+    fn reap(&mut self, strays: bool) -> Vec<(u32, Exit)>;
+
+    /// Kills all descendants, and waits a few seconds for them to go.
+    fn kill_all(&mut self);
+}
+
+/// The arrivals of one signal. Several may count as one.
+pub trait Signals: Send {
+    /// Ready if it has come since this was last ready.
+    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<()>;
+}
+
+/// A signal that can be caught.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Signal {
+    /// `SIGINT`: Ctrl-C.
+    Interrupt,
+    /// `SIGTERM`: a scheduler's notice to quit.
+    Terminate,
+    /// `SIGUSR1`: a scheduler's warning.
+    Warning,
+    /// `SIGCHLD`: a child has exited.
+    ChildExited,
+}
+
+/// How a process ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// By itself, with this status.
+    Status(i32),
+    /// By the signal with this number.
+    Signal(i32),
+}
+
+/// What the kernel knows of a process's health.
+#[derive(Clone, Copy, Debug)]
+pub struct Vitals {
+    /// Whether it is waiting for a core or for a device. Any thread counts, since it may hold a
+    /// lock that the main thread needs.
+    pub is_held_up: bool,
+    /// How often its main thread has gone to sleep.
+    pub naps: u64,
+}
+
+impl std::fmt::Display for Exit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Status(status) => write!(f, "exited with status {status}"),
+            Self::Signal(signal) => write!(f, "was killed by signal {signal}"),
+        }
+    }
+}

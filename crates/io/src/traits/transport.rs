@@ -1,0 +1,94 @@
+//! Reliable, ordered streams of bytes between processes.
+
+use std::{
+    fmt::Debug,
+    io::{self, IoSlice},
+    net::{IpAddr, SocketAddr},
+    ops::Range,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::files::OpenFile;
+
+/// The half of a connection that reads.
+pub type ReadHalf = Box<dyn Inlet>;
+
+/// The half of a connection that writes. Dropping it ends the peer's stream.
+pub type WriteHalf = Box<dyn Outlet>;
+
+type Calling<'a, T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send + 'a>>;
+
+/// Opens connections. All calls are made on an event loop.
+pub trait Transport: Sync {
+    /// Listens on an address. Port 0 stands for any free one.
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>>;
+
+    /// Connects from `source` if that can reach `target`, and gives up after `patience`.
+    fn connect(
+        &self,
+        source: IpAddr,
+        target: SocketAddr,
+        patience: Duration,
+    ) -> Calling<'static, Box<dyn Connection>>;
+}
+
+/// An open port, until it is dropped.
+pub trait Listener: Send + Sync {
+    /// Where it listens.
+    fn address(&self) -> io::Result<SocketAddr>;
+
+    /// The next caller's connection.
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Connection>>>;
+}
+
+/// One end of a connection.
+pub trait Connection: AsyncRead + AsyncWrite + Debug + Send + Sync + Unpin {
+    /// Applies options.
+    fn configure(&self, options: SocketOptions) -> io::Result<()>;
+
+    /// Writes what there is room for, or fails with [`io::ErrorKind::WouldBlock`].
+    fn try_write_vectored(&self, parts: &[IoSlice<'_>]) -> io::Result<usize>;
+
+    /// Why the connection has broken, if it has and no call has said so yet.
+    fn take_error(&self) -> io::Result<Option<io::Error>>;
+
+    /// Hands it to the calling event loop, so that the one which opened it is no longer woken.
+    fn move_here(self: Box<Self>) -> io::Result<Box<dyn Connection>>;
+
+    /// Splits it, so that reading and writing can go on at once.
+    fn into_split(self: Box<Self>) -> (ReadHalf, WriteHalf);
+}
+
+/// The half of a connection that reads.
+pub trait Inlet: AsyncRead + Debug + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + Debug + Send + Sync + Unpin> Inlet for T {}
+
+/// The half of a connection that writes.
+pub trait Outlet: AsyncWrite + Debug + Send + Sync + Unpin {
+    /// Sends `head`, and then some bytes of a file in memory, without copying those if it can.
+    fn send_file<'a>(
+        &'a mut self,
+        head: &'a [u8],
+        file: &'a dyn OpenFile,
+        bytes: Range<u64>,
+    ) -> Calling<'a, ()>;
+}
+
+/// How a connection is to behave. What is `None` or `false` is left as it is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SocketOptions {
+    /// How long its bytes may go unacknowledged before it breaks. There are no keepalives, so only
+    /// an end that has sent something notices a cut.
+    pub patience: Option<Duration>,
+    /// The size of each of its two buffers in the kernel.
+    pub buffer_bytes: Option<usize>,
+    /// How much may wait in the kernel without having been sent.
+    pub unsent_bytes: Option<u32>,
+    /// Whether closing it resets it, and drops whatever is still on its way.
+    pub reset_on_close: bool,
+}

@@ -41,6 +41,11 @@ impl Allele {
         if let Self::Insertion(bases) = self { bases } else { &[] }
     }
 
+    /// How many bases longer it is than the reference's.
+    pub fn change(&self) -> i32 {
+        self.inserted().len() as i32 - self.deleted() as i32
+    }
+
     /// Moves an indel as far left as it can go, and returns its new anchor. There is none if the
     /// repeat that it lies in runs past the start of `reference`.
     pub fn left_align(&mut self, reference: &[u8], mut anchor: usize) -> Option<usize> {
@@ -53,12 +58,6 @@ impl Allele {
             }
             anchor = anchor.checked_sub(1)?;
         }
-    }
-
-    /// How far right an indel could slide and stay the same, given the reference after its anchor.
-    pub fn slack(&self, after: &[u8]) -> usize {
-        let mutated = self.inserted().iter().chain(after.iter().skip(self.deleted()));
-        mutated.zip(after).take_while(|(a, b)| a == b).count()
     }
 }
 
@@ -79,12 +78,5 @@ mod tests {
     #[test]
     fn a_repeat_with_no_start_gives_no_anchor() {
         assert_eq!(Allele::Deletion(1).left_align(b"AAAAC", 2), None);
-    }
-
-    #[test]
-    fn slack_is_the_rest_of_the_repeat() {
-        assert_eq!(Allele::Deletion(2).slack(&REFERENCE[2..]), 4);
-        assert_eq!(Allele::Insertion(b"CA".to_vec()).slack(&REFERENCE[2..]), 6);
-        assert_eq!(Allele::Insertion(b"T".to_vec()).slack(&REFERENCE[2..]), 0);
     }
 }

@@ -110,7 +110,7 @@ impl Job for Campaign {
         let (genome, regions) = (self.index(cx)?.genome(), self.options.caller.regions());
         let mut sieve = Sieve::new(regions, self.options.keep_duplicates);
         let mut findings = Findings::new(regions.size);
-        let mut pileup = Pileup::default();
+        let mut pileup = Pileup::new(genome);
         let blocks = Blocks::new(self.study(cx)?.samples.len());
         let (mut owner, mut bytes) = (None, Vec::new());
         while let Some(mut values) = pairs.next_key()? {
@@ -122,10 +122,8 @@ impl Job for Campaign {
             };
             let origin = regions.span(region).start;
             sieve.tally.covered += match self.options.caller {
-                Caller::Builtin => {
-                    sieve.sift(region, &mut values, |read| pileup.add(read, &mut findings))?;
-                    pileup.weigh(genome, origin, &mut findings)
-                }
+                Caller::Builtin => pileup
+                    .weigh(origin, &mut findings, |keep| sieve.sift(region, &mut values, keep))?,
                 Caller::Bcftools => {
                     bcftools::weigh(genome, origin, &mut findings, cx.shared_dir(), |keep| {
                         sieve.sift(region, &mut values, keep)
@@ -180,4 +178,4 @@ impl fmt::Display for Caller {
 }
 
 /// Raise it with any change to the reads or evidence that are saved, so that old work is refused.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;

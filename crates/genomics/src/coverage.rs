@@ -2,10 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{
-    evidence::{Depth, Step},
-    grid::WINDOW,
-};
+use crate::{evidence::Step, grid::WINDOW};
 
 /// Counts reads. Only the part of the region that they touch costs any time.
 pub struct Coverage {
@@ -39,12 +36,6 @@ impl Coverage {
             *cell = depth;
         }
         covered
-    }
-
-    /// The depth at `offset`, once settled.
-    pub fn at(&self, offset: usize) -> Depth {
-        let [sure, unsure] = self.cells[offset].map(|reads| reads.max(0) as u32);
-        Depth { sure, unsure }
     }
 
     /// The windows of the region that may have reads.

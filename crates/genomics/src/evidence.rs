@@ -16,7 +16,10 @@ pub use self::{
     site::{Site, Support, genotype_index, genotypes},
     weight::Weight,
 };
-use crate::allele::{Allele, Kind};
+use crate::{
+    allele::{Allele, Kind},
+    grid::WINDOW,
+};
 
 /// One sample's evidence for one window. Offsets count from the window's start, and ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,6 +29,7 @@ pub struct Evidence {
     pub arrivals: u32,
     pub sites: Vec<Site>,
     pub strays: Vec<Stray>,
+    pub stray_gaps: Vec<StrayGap>,
     /// Of the reads that are surely placed, and of the others.
     pub depth: [Vec<Step>; 2],
 }
@@ -36,6 +40,18 @@ pub struct Stray {
     pub offset: u32,
     pub base: u8,
     /// Saved to the nearest 4.
+    pub quality: u8,
+}
+
+/// A gap in too few reads to be more than a slip, unless another sample has the allele.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StrayGap {
+    /// Of its anchor.
+    pub offset: u32,
+    /// The bases that it adds, or less those that it removes.
+    pub change: i32,
+    pub reads: u32,
+    /// How seldom a read has it by error, as a Phred score. At most 63 is saved.
     pub quality: u8,
 }
 
@@ -82,6 +98,24 @@ impl Evidence {
         let [sure, unsure] = self.depth.each_ref().map(|steps| {
             let passed = steps.partition_point(|step| u32::from(step.offset) <= offset);
             steps[..passed].last().map_or(0, |step| step.depth.into())
+        });
+        Depth { sure, unsure }
+    }
+
+    /// Those of them that also cover the next `reach` positions, as far as the steps can tell.
+    fn depth_across(&self, offset: u32, reach: u32) -> Depth {
+        let [sure, unsure] = self.depth.each_ref().map(|steps| {
+            let (passed, later) =
+                steps.split_at(steps.partition_point(|step| u32::from(step.offset) <= offset));
+            let mut depth = passed.last().map_or(0, |step| step.depth);
+            let mut crossing = u32::from(depth);
+            for step in later.iter().take_while(|step| u32::from(step.offset) <= offset + reach) {
+                crossing = crossing.saturating_sub(depth.saturating_sub(step.depth).into());
+                depth = step.depth;
+            }
+            // Where the window ends, about one read in a hundred is taken to end at each position.
+            let unseen = (offset + reach + 1).saturating_sub(WINDOW as u32).min(100);
+            crossing - crossing * unseen / 100
         });
         Depth { sure, unsure }
     }

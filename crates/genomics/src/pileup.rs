@@ -1,149 +1,189 @@
-//! The built-in caller's first half: weighs one sample's reads in one region.
+//! The built-in caller's first half: turns one sample's reads in one region into evidence.
 //!
-//! There is no walk over every base. Depth comes from the reads' ends and candidates from their
-//! differences, and reads are looked at one by one only where a variant is plausible.
+//! There is no walk over every base of every read. Depth comes from the reads' ends, and candidates
+//! from their differences. The error rates are learnt from those differences (`training`). Then a
+//! SNP that stands alone is weighed in its column (`snp`), and anything harder in a window of
+//! haplotypes (`windows`). What is left is saved as strays.
 
 mod indel;
 mod snp;
+mod training;
+mod windows;
 
 use std::ops::Range;
 
 use anyhow::Result;
 use logstep_align::Genome;
 
+use self::{
+    indel::Indel,
+    snp::{Column, Columns},
+    training::Training,
+};
 use crate::{
-    allele::Allele,
-    evidence::Findings,
+    allele::{Allele, BASES, Kind},
+    errors::ErrorModel,
+    evidence::{Findings, Stray, StrayGap},
     grid::Regions,
-    read::packed::{Body, Marks},
+    haplotype::{Event, Verdict, Window},
+    pile::Pile,
     sieve::Kept,
 };
 
-/// Small, so that a hot spot is shared by many reducers. One read in 28 goes to two of them.
-pub const REGIONS: Regions = Regions { size: 4096, padding: 0 };
+/// Large enough to learn error rates from, and small enough that many reducers share a sample. The
+/// padding lets a region see all the reads of a window that crosses its border.
+pub const REGIONS: Regions = Regions { size: 1 << 16, padding: 256 };
 
-/// The reads of a region, which the sieve keeps few. Offsets count from the region's start.
-#[derive(Default)]
-pub struct Pileup {
-    /// By ascending start.
-    reads: Vec<Read>,
-    longest: i32,
-    /// These three hold the parts of all reads, read after read.
-    mismatches: Vec<Mismatch>,
-    gaps: Vec<Gap>,
-    poor_matches: Vec<u8>,
+/// Weighs one region after another. Positions count from the region's start.
+pub struct Pileup<'a> {
+    genome: &'a Genome,
+    origin: u64,
+    /// The reads that have not been weighed, and those before them that may still matter.
+    pile: Pile,
+    /// Everything before this position has been weighed.
+    done: i32,
+    training: Training,
+    columns: Columns,
 }
 
-impl Pileup {
-    pub fn add(&mut self, read: Kept, findings: &mut Findings) -> Result<()> {
-        let Kept { span, envelope, body } = read;
-        let body = Body::parse(body)?;
-        let (sure, mapping_quality) = (envelope.is_sure(), envelope.mapping_quality.max(2));
-        let ceiling = mapping_quality.min(BEST_BASE_QUALITY);
-        let firsts = [self.mismatches.len(), self.gaps.len(), self.poor_matches.len()];
+impl<'a> Pileup<'a> {
+    pub fn new(genome: &'a Genome) -> Self {
+        let (origin, pile, done, training, columns) = Default::default();
+        Self { genome, origin, pile, done, training, columns }
+    }
 
-        findings.coverage.add(span.clone(), sure, 1);
-        self.mismatches.extend(body.mismatches.map(|mark| Mismatch {
-            offset: span.start + i32::from(mark.offset),
-            base: mark.base,
-            quality: mark.quality.min(ceiling),
-            masked: false,
-        }));
-        for (anchor, allele) in body.gaps {
-            let gap = Gap { anchor: span.start + i32::from(anchor), allele };
-            findings.coverage.add(gap.deleted(), sure, -1);
-            self.gaps.push(gap);
+    /// Weighs the region at `origin`, whose reads `sift` hands over. Returns the number of positions
+    /// that have reads.
+    pub fn weigh(
+        &mut self,
+        origin: u64,
+        findings: &mut Findings,
+        sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
+    ) -> Result<u64> {
+        (self.origin, self.done, self.training) = (origin, 0, Training::default());
+        sift(&mut |read| self.add(read, findings))?;
+        self.weigh_until(REGIONS.size as i32, findings);
+        self.pile.drop_before(i32::MAX);
+        Ok(findings.coverage.settle())
+    }
+
+    fn add(&mut self, read: Kept, findings: &mut Findings) -> Result<()> {
+        let complete = (read.span.start - PADDING).min(REGIONS.size as i32);
+        if self.pile.bytes() > PILE_BYTES && complete > self.done + 4 * PADDING {
+            self.weigh_until(complete, findings);
+            self.pile.drop_before(complete - PADDING);
         }
-        self.poor_matches.extend_from_slice(body.poor_matches.as_bytes());
-
-        self.longest = self.longest.max(span.end - span.start);
-        self.reads.push(Read {
-            span,
-            sure,
-            reverse: body.reverse,
-            mapping_quality,
-            quality: body.quality.min(ceiling),
-            mismatches: firsts[0] as u32..self.mismatches.len() as u32,
-            gaps: firsts[1] as u32..self.gaps.len() as u32,
-            poor_matches: firsts[2] as u32..self.poor_matches.len() as u32,
-        });
+        let read = self.pile.add(read)?.clone();
+        findings.coverage.add(read.span.clone(), read.sure, 1);
+        for (start, gap) in self.pile.gaps(&read) {
+            findings.coverage.add(start..start + i32::from(gap.deleted), read.sure, -1);
+        }
         Ok(())
     }
 
-    /// Finds the sites of the region at `origin`, returns the number of positions with reads, and
-    /// makes ready for the next region.
-    pub fn weigh(&mut self, genome: &Genome, origin: u64, findings: &mut Findings) -> u64 {
-        // Indels come first, for they explain some mismatches away.
-        indel::weigh(self, genome, origin, findings);
-        let covered = findings.coverage.settle();
-        snp::weigh(self, findings);
-
-        self.reads.clear();
-        self.mismatches.clear();
-        self.gaps.clear();
-        self.poor_matches.clear();
-        self.longest = 0;
-        covered
-    }
-
-    /// The reads that cover any of `span`.
-    fn over(&self, span: Range<i32>) -> impl Iterator<Item = &Read> {
-        let first = self.reads.partition_point(|read| read.span.start + self.longest <= span.start);
-        let started = self.reads[first..].iter().take_while(move |read| read.span.start < span.end);
-        started.filter(move |read| read.span.end > span.start)
-    }
-
-    fn mismatches(&self, read: &Read) -> &[Mismatch] {
-        &self.mismatches[widen(&read.mismatches)]
-    }
-
-    fn gaps(&self, read: &Read) -> &[Gap] {
-        &self.gaps[widen(&read.gaps)]
-    }
-
-    fn poor_matches(&self, read: &Read) -> Marks<'_> {
-        Marks::new(&self.poor_matches[widen(&read.poor_matches)])
+    fn weigh_until(&mut self, end: i32, findings: &mut Findings) {
+        let span = std::mem::replace(&mut self.done, end)..end;
+        if self.pile.reads.is_empty() {
+            return;
+        }
+        self.pile.settle(self.genome, self.origin);
+        self.columns.load(&self.pile);
+        let indels = Indel::all(&self.pile);
+        let model = self.training.learn(&self.pile, span.clone(), &self.columns, &indels);
+        Batch { pile: &self.pile, columns: &self.columns, indels, model, span }.weigh(findings);
     }
 }
 
-const REGION: Range<i32> = 0..REGIONS.size as i32;
+const PADDING: i32 = REGIONS.padding as i32;
 
-/// A sequencer's scores know nothing of the errors that were made in the library.
-const BEST_BASE_QUALITY: u8 = 33;
+/// A deep region is weighed in batches of about this size. It is fixed, so that the batches depend
+/// on the reads alone.
+const PILE_BYTES: usize = 640 << 10;
 
-struct Read {
+/// The decibels that make a column worth weighing. Strays still count towards the genotype where
+/// other samples have proved a variant.
+const PLAUSIBLE: i32 = 10;
+
+/// A stretch of a region, with all that is needed to weigh it.
+struct Batch<'a> {
+    pile: &'a Pile,
+    columns: &'a Columns,
+    indels: Vec<Indel>,
+    model: ErrorModel,
     span: Range<i32>,
-    sure: bool,
-    reverse: bool,
-    mapping_quality: u8,
-    /// That of a matching base which is not poor.
-    quality: u8,
-    mismatches: Range<u32>,
-    gaps: Range<u32>,
-    poor_matches: Range<u32>,
 }
 
-#[derive(Clone, Copy)]
-struct Mismatch {
-    offset: i32,
-    base: u8,
-    quality: u8,
-    /// It comes from an indel that the aligner missed, and says nothing about its position.
-    masked: bool,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Gap {
-    anchor: i32,
-    allele: Allele,
-}
-
-impl Gap {
-    fn deleted(&self) -> Range<i32> {
-        self.anchor + 1..self.anchor + 1 + self.allele.deleted() as i32
+impl Batch<'_> {
+    fn weigh(&self, findings: &mut Findings) {
+        let snps = self.plausible_snps();
+        let mut done = self.span.start;
+        for window in windows::find(self.pile, &self.indels, &snps, &self.model.slippage) {
+            let own = window.span.start.max(done)..window.span.end.min(self.span.end);
+            if !own.is_empty() {
+                self.weigh_columns(done..own.start, &snps, findings);
+                self.weigh_window(&window, own.clone(), findings);
+                done = own.end;
+            }
+        }
+        self.weigh_columns(done..self.span.end, &snps, findings);
     }
-}
 
-fn widen(range: &Range<u32>) -> Range<usize> {
-    range.start as usize..range.end as usize
+    fn plausible_snps(&self) -> Vec<Event> {
+        let mut snps = Vec::new();
+        for column in self.columns.within(self.span.start - PADDING..self.span.end + PADDING) {
+            let strengths = column.strengths(self.pile, &self.model.calibration).into_iter();
+            let plausible = strengths.zip(BASES).filter(|&(strength, _)| strength >= PLAUSIBLE);
+            let position = column.position();
+            snps.extend(plausible.map(|(_, base)| Event { position, allele: Allele::Base(base) }));
+        }
+        snps
+    }
+
+    /// Weighs a stretch that lies in no window.
+    fn weigh_columns(&self, span: Range<i32>, snps: &[Event], findings: &mut Findings) {
+        let mut snps = &snps[snps.partition_point(|snp| snp.position < span.start)..];
+        for column in self.columns.within(span.clone()) {
+            let here = snps.iter().take_while(|snp| snp.position == column.position()).count();
+            snps = &snps[here..];
+            match here {
+                0 => self.add_strays(column, &[], findings),
+                _ => findings.sites.push(snp::weigh(
+                    self.pile,
+                    column.position(),
+                    &self.model.calibration,
+                )),
+            }
+        }
+        let first = self.indels.partition_point(|indel| indel.event.position < span.start);
+        for indel in self.indels[first..].iter().take_while(|indel| indel.event.position < span.end)
+        {
+            findings.stray_gaps.push(StrayGap {
+                offset: indel.event.position as u32,
+                change: indel.event.change(),
+                reads: indel.reads,
+                quality: if indel.sure_reads > 0 { indel.quality(&self.model.slippage) } else { 2 },
+            });
+        }
+    }
+
+    /// Weighs `window`, and reports the part of it that is `own`.
+    fn weigh_window(&self, window: &Window, own: Range<i32>, findings: &mut Findings) {
+        let Verdict { sites, realigned } = window.weigh(self.pile, &self.model);
+        for column in self.columns.within(own.clone()) {
+            if !sites.iter().any(|(at, site)| (*at, site.kind) == (column.position(), Kind::Snp)) {
+                self.add_strays(column, &realigned, findings);
+            }
+        }
+        let sites = sites.into_iter().filter(|(position, _)| own.contains(position));
+        findings.sites.extend(sites.map(|(_, site)| site));
+    }
+
+    fn add_strays(&self, column: Column, realigned: &[usize], findings: &mut Findings) {
+        let strays = column.0.iter().filter(|it| realigned.binary_search(&it.read()).is_err());
+        findings.strays.extend(strays.map(|mismatch| Stray {
+            offset: mismatch.position() as u32,
+            base: mismatch.call().base(),
+            quality: mismatch.quality(self.pile, &self.model.calibration),
+        }));
+    }
 }

@@ -3,8 +3,12 @@
 //! The pair's order holds its start. Its value is an [`Envelope`], which is all that duplicate
 //! marking needs, then a body in the format of the caller.
 
+mod adapter;
+mod fragment;
+mod mates;
 pub mod packed;
 pub mod plain;
+mod segment;
 
 use std::ops::Range;
 
@@ -13,6 +17,7 @@ use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::fragment::Fragment;
 use crate::fastq;
 
 /// A read as the aligner left it.
@@ -32,6 +37,8 @@ pub struct Envelope {
     /// The positions that it covers.
     pub length: u16,
     pub mapping_quality: u8,
+    /// Two if it is a pair of mates, merged.
+    pub reads: u8,
 }
 
 /// Where a read that has been written belongs among the others.
@@ -57,6 +64,11 @@ impl Aligned<'_> {
             bases.extend_from_slice(self.read.bases);
             qualities.extend_from_slice(self.read.qualities);
         }
+    }
+
+    fn envelope(&self) -> Envelope {
+        let length = (self.hit.end - self.hit.start) as u16;
+        Envelope { molecule: self.molecule(), length, mapping_quality: self.hit.quality, reads: 1 }
     }
 
     /// Duplicates begin at the same base, and so do their mates, whatever was clipped.

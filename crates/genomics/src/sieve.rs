@@ -66,9 +66,9 @@ impl Sieve {
             // A read that was sent to two regions counts in the one where it starts.
             let window = usize::try_from(start).ok().map(|start| start / WINDOW);
             if let Some(arrivals) = window.and_then(|window| self.arrivals.get_mut(window)) {
-                *arrivals = arrivals.saturating_add(1);
-                self.tally.sifted += 1;
-                self.tally.duplicates += u64::from(!new);
+                *arrivals = arrivals.saturating_add(envelope.reads.into());
+                self.tally.sifted += u64::from(envelope.reads);
+                self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads);
                 self.tally.aligned_bases += u64::from(new) * u64::from(envelope.length);
             }
             if new {

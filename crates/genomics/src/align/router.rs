@@ -7,19 +7,26 @@ use logstep_api::{Context, Emit};
 use crate::{
     Caller,
     fastq::Batch,
-    grid::{LONGEST_SPAN, ReadKey},
-    read::{Aligned, Written, packed::Packer, plain},
+    grid::{LONGEST_SPAN, ReadKey, Regions},
+    read::{Aligned, Fragment, Written, packed::Packer, plain},
     summary::Tally,
 };
 
 /// Emits one lane's reads.
 pub struct Router<'a> {
-    sample: u32,
     paired: bool,
     caller: Caller,
+    fragment: Fragment,
     packer: Packer<'a>,
-    value: Vec<u8>,
     tally: Tally,
+    outlet: Outlet<'a>,
+}
+
+/// Sends a value to each region that needs it.
+struct Outlet<'a> {
+    sample: u32,
+    regions: Regions,
+    value: Vec<u8>,
     out: &'a mut dyn Emit,
 }
 
@@ -31,8 +38,9 @@ impl<'a> Router<'a> {
         genome: &'a Genome,
         out: &'a mut dyn Emit,
     ) -> Self {
-        let (packer, value, tally) = (Packer::new(genome), Vec::new(), Tally::default());
-        Self { sample, paired, caller, packer, value, tally, out }
+        let outlet = Outlet { sample, regions: caller.regions(), value: Vec::new(), out };
+        let (fragment, tally) = Default::default();
+        Self { paired, caller, fragment, packer: Packer::new(genome), tally, outlet }
     }
 
     pub fn is_paired(&self) -> bool {
@@ -40,16 +48,17 @@ impl<'a> Router<'a> {
     }
 
     pub fn route(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
-        for index in 0..batch.len() {
-            let read = batch.get(index);
-            self.tally.reads += 1;
-            self.tally.bases += read.bases.len() as u64;
-            let usable = hits.get(index).filter(|hit| hit.end - hit.start <= LONGEST_SPAN);
-            let Some(hit) = usable else { continue };
-            self.tally.mapped += 1;
-            let mate = if self.paired { hits.get(index ^ 1) } else { None };
-            let number = self.paired.then_some(index % 2);
-            self.emit(&Aligned { read, hit, mate, number })?;
+        for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
+            let first = self.take(batch, hits, index);
+            let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
+            match self.caller {
+                Caller::Builtin => self.emit_packed([first.as_ref(), second.as_ref()])?,
+                Caller::Bcftools => {
+                    for read in [first, second].iter().flatten() {
+                        self.outlet.emit(|value| plain::write(read, value).map(Some))?;
+                    }
+                }
+            }
         }
         Ok(())
     }
@@ -58,20 +67,45 @@ impl<'a> Router<'a> {
     pub fn finish(self, cx: &Context) -> Result<()> {
         cx.count("reads", self.tally.reads);
         cx.count("bases", self.tally.bases);
-        self.out.emit(&ReadKey::Tally { sample: self.sample }.encode(), &self.tally.encode()?)
+        let key = ReadKey::Tally { sample: self.outlet.sample };
+        self.outlet.out.emit(&key.encode(), &self.tally.encode()?)
     }
 
-    fn emit(&mut self, read: &Aligned) -> Result<()> {
-        self.value.clear();
-        let written = match self.caller {
-            Caller::Builtin => self.packer.pack(read, &mut self.value)?,
-            Caller::Bcftools => Some(plain::write(read, &mut self.value)?),
+    /// Counts a read, and gives it if it is aligned.
+    fn take<'b>(
+        &mut self,
+        batch: &'b Batch,
+        hits: &'b Alignments,
+        index: usize,
+    ) -> Option<Aligned<'b>> {
+        let read = batch.get(index);
+        self.tally.reads += 1;
+        self.tally.bases += read.bases.len() as u64;
+        let hit = hits.get(index).filter(|hit| hit.end - hit.start <= LONGEST_SPAN)?;
+        self.tally.mapped += 1;
+        let mate = if self.paired { hits.get(index ^ 1) } else { None };
+        Some(Aligned { read, hit, mate, number: self.paired.then_some(index % 2) })
+    }
+
+    fn emit_packed(&mut self, reads: [Option<&Aligned>; 2]) -> Result<()> {
+        let segments = match reads {
+            [Some(first), Some(second)] => self.fragment.pair([first, second]),
+            [Some(read), None] | [None, Some(read)] => [Some(self.fragment.single(read)), None],
+            [None, None] => return Ok(()),
         };
-        let Some(Written { span, mean_quality }) = written else { return Ok(()) };
-        let regions = self.caller.regions();
-        for region in regions.needing(&span) {
+        segments.into_iter().flatten().try_for_each(|(segment, envelope)| {
+            self.outlet.emit(|value| self.packer.pack(segment, envelope, value))
+        })
+    }
+}
+
+impl Outlet<'_> {
+    fn emit(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<Option<Written>>) -> Result<()> {
+        self.value.clear();
+        let Some(Written { span, mean_quality }) = write(&mut self.value)? else { return Ok(()) };
+        for region in self.regions.needing(&span) {
             let key = ReadKey::Region { sample: self.sample, region }.encode();
-            let order = regions.order(region, span.start, mean_quality);
+            let order = self.regions.order(region, span.start, mean_quality);
             self.out.emit_ordered(&key, order, &self.value)?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::{
-    Evidence, Site, Step, Stray, Support,
+    Evidence, Site, Step, Stray, StrayGap, Support,
     bits::{Reader, Writer},
     genotypes,
 };
@@ -29,6 +29,7 @@ impl Evidence {
                 out.fixed(quality << 2 | u32::from(allele::code(stray.base)), 6);
             },
         );
+        write_list(&mut out, &self.stray_gaps, |gap| gap.offset, write_stray_gap);
         for steps in &self.depth {
             let mut depth = 0;
             write_list(
@@ -56,6 +57,7 @@ impl Evidence {
             let both = bits.fixed(6)? as u8;
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
         })?;
+        read_list(&mut bits, &mut self.stray_gaps, read_stray_gap)?;
         self.depth.iter_mut().try_for_each(|steps| {
             let mut depth = 0u16;
             read_list(&mut bits, steps, |bits, offset| {
@@ -142,6 +144,19 @@ fn read_site(bits: &mut Reader, offset: u32) -> Result<Site> {
 }
 
 const BEST_MAPQ_SQUARED: u32 = 60 * 60;
+
+fn write_stray_gap(out: &mut Writer, gap: &StrayGap) {
+    out.number(gap.change.unsigned_abs() << 1 | u32::from(gap.change < 0), 2);
+    out.number(gap.reads, 1);
+    out.fixed(gap.quality.min(63).into(), 6);
+}
+
+fn read_stray_gap(bits: &mut Reader, offset: u32) -> Result<StrayGap> {
+    let signed = bits.number(2)?;
+    let change = (signed >> 1) as i32 * if signed & 1 == 0 { 1 } else { -1 };
+    let reads = bits.number(1)?.min(0xffff);
+    Ok(StrayGap { offset, change, reads, quality: bits.fixed(6)? as u8 })
+}
 
 fn write_allele(out: &mut Writer, allele: &Allele) {
     match allele {

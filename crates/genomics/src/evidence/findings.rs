@@ -1,11 +1,13 @@
 //! What a caller found in one sample's region, and its cutting into windows.
 
+use std::iter::Peekable;
+
 use anyhow::Result;
 
-use super::{Evidence, Site, Stray};
+use super::{Evidence, Site, Stray, StrayGap};
 use crate::{coverage::Coverage, grid::WINDOW};
 
-/// Offsets count from the region's start, and lie where there is coverage.
+/// Offsets count from the region's start. What lies in a window without coverage is dropped.
 pub struct Findings {
     /// Settled.
     pub coverage: Coverage,
@@ -13,13 +15,15 @@ pub struct Findings {
     pub sites: Vec<Site>,
     /// By offset.
     pub strays: Vec<Stray>,
+    /// By offset.
+    pub stray_gaps: Vec<StrayGap>,
     evidence: Evidence,
 }
 
 impl Findings {
     pub fn new(region_size: u64) -> Self {
-        let (sites, strays, evidence) = Default::default();
-        Self { coverage: Coverage::new(region_size), sites, strays, evidence }
+        let (sites, strays, stray_gaps, evidence) = Default::default();
+        Self { coverage: Coverage::new(region_size), sites, strays, stray_gaps, evidence }
     }
 
     /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.
@@ -34,18 +38,13 @@ impl Findings {
         self.sites.dedup_by_key(|site| (site.offset, site.kind));
         let mut sites = self.sites.drain(..).peekable();
         let mut strays = self.strays.drain(..).peekable();
+        let mut gaps = self.stray_gaps.drain(..).peekable();
         let evidence = &mut self.evidence;
         for window in self.coverage.windows() {
-            let (size, end) = (WINDOW as u32, ((window + 1) * WINDOW) as u32);
             (evidence.sample, evidence.arrivals) = (sample, arrivals[window]);
-            evidence.sites.clear();
-            while let Some(site) = sites.next_if(|site| site.offset < end) {
-                evidence.sites.push(Site { offset: site.offset % size, ..site });
-            }
-            evidence.strays.clear();
-            while let Some(stray) = strays.next_if(|stray| stray.offset < end) {
-                evidence.strays.push(Stray { offset: stray.offset % size, ..stray });
-            }
+            take_window(window, &mut sites, &mut evidence.sites, |site| &mut site.offset);
+            take_window(window, &mut strays, &mut evidence.strays, |stray| &mut stray.offset);
+            take_window(window, &mut gaps, &mut evidence.stray_gaps, |gap| &mut gap.offset);
             self.coverage.steps(window, &mut evidence.depth);
             if evidence.depth.iter().any(|steps| !steps.is_empty()) {
                 emit((origin / WINDOW as u64) as u32 + window as u32, evidence)?;
@@ -53,5 +52,24 @@ impl Findings {
         }
         self.coverage.clear();
         Ok(())
+    }
+}
+
+/// Makes `taken` the next `items` that lie in `window`, with offsets that count from its start.
+fn take_window<T>(
+    window: usize,
+    items: &mut Peekable<impl Iterator<Item = T>>,
+    taken: &mut Vec<T>,
+    offset: impl Fn(&mut T) -> &mut u32,
+) {
+    taken.clear();
+    let start = (window * WINDOW) as u32;
+    while items.peek_mut().is_some_and(|item| *offset(item) < start + WINDOW as u32)
+        && let Some(mut item) = items.next()
+    {
+        if let Some(within) = offset(&mut item).checked_sub(start) {
+            *offset(&mut item) = within;
+            taken.push(item);
+        }
     }
 }

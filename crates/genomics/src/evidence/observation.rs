@@ -2,8 +2,13 @@
 
 use smallvec::SmallVec;
 
-use super::{Evidence, Site, Support, Weight, genotype_index, genotypes, weight};
-use crate::allele::{Allele, Kind};
+use super::{Depth, Evidence, Site, Support, Weight, genotype_index, genotypes, weight};
+use crate::{
+    allele::{Allele, Kind},
+    errors::chance,
+    prior,
+    repeat::Repeat,
+};
 
 /// A place where the cohort may vary.
 #[derive(Clone, Debug)]
@@ -33,11 +38,16 @@ impl Locus {
 
     /// The chance that two chromosomes differ here by `allele`, before any read is seen.
     pub fn prior(&self, allele: &Allele) -> f64 {
-        match self.kind {
-            Kind::Snp => 1e-3,
-            Kind::Indel if allele.slack(&self.reference[1..]) >= 10 => 2e-3,
-            Kind::Indel => 2e-4,
-        }
+        chance(prior::decibels(allele, &self.reference))
+    }
+
+    /// How many positions after its own a read must cover to tell all its alleles apart.
+    fn reach(&self) -> u32 {
+        let after = self.reference.get(1..).unwrap_or_default();
+        let indels = self.alleles.iter().filter(|allele| allele.change() != 0);
+        // An aligner needs a few bases past the repeat, or it would not have shown a gap.
+        let reach = |allele| Repeat::of(allele, after).tract.saturating_sub(allele.deleted()) + 3;
+        indels.map(reach).max().unwrap_or(0) as u32
     }
 
     fn number(&self, allele: &Allele) -> Option<u32> {
@@ -116,34 +126,58 @@ impl Evidence {
         }
     }
 
-    /// Where the reads were not weighed, every one that is not a stray shows the reference.
+    /// Where the reads were not weighed, every one that crosses the locus and is not a stray shows
+    /// the reference.
     fn infer(&self, offset: u32, locus: &Locus) -> Observation {
         let mut weights = SmallVec::<[Weight; 4]>::from_slice(&[Weight::default()]);
         let mut numbers = SmallVec::<[Option<u32>; 4]>::from_slice(&[Some(0)]);
-        let mut strays = 0;
-        for stray in self.strays_at(offset).filter(|_| locus.kind == Kind::Snp) {
-            strays += 1;
-            let number = locus.number(&Allele::Base(stray.base));
+        let mut add_stray = |number: Option<usize>, weight| {
+            let number = number.map(|number| number as u32);
             let index = numbers.iter().position(|&known| known == number).unwrap_or_else(|| {
                 numbers.push(number);
                 weights.push(Weight::default());
                 numbers.len() - 1
             });
-            weights[index] += Weight::of(1, stray.quality);
+            weights[index] += weight;
+        };
+        let alleles = || locus.alleles.iter();
+        match locus.kind {
+            Kind::Snp => self.strays_at(offset).for_each(|stray| {
+                let number = alleles().position(|allele| *allele == Allele::Base(stray.base));
+                add_stray(number, Weight::of(1, stray.quality));
+            }),
+            Kind::Indel => {
+                self.stray_gaps.iter().filter(|gap| gap.offset == offset).for_each(|gap| {
+                    let number = alleles().skip(1).position(|allele| allele.change() == gap.change);
+                    add_stray(number.map(|it| it + 1), Weight::of_slips(gap.reads, gap.quality));
+                })
+            }
         }
-        let depth = self.depth_at(offset);
-        let matching = (depth.sure + depth.unsure).saturating_sub(strays);
-        let unsure = depth.unsure.min(matching);
-        weights[0] += Weight::of(matching - unsure, USUAL_QUALITY);
-        weights[0] += Weight::of(unsure, UNSURE_QUALITY);
+
+        let strays: u32 = weights.iter().map(|weight| weight.reads).sum();
+        let Depth { sure, unsure } = self.depth_at(offset);
+        let reach = locus.reach();
+        let crossing = self.depth_across(offset, reach);
+        let matching = (crossing.sure + crossing.unsure).saturating_sub(strays);
+        let doubtful = crossing.unsure.min(matching);
+        weights[0] += Weight::of(matching - doubtful, usual_quality(reach));
+        weights[0] += Weight::of(doubtful, UNSURE_QUALITY);
 
         let likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
         let supports =
             weights.iter().map(|weight| Support { reads: weight.reads, ..Support::default() });
-        Observation::new(matching + strays, numbers.into_iter().zip(supports), &likelihoods)
+        Observation::new(
+            (sure + unsure).max(strays),
+            numbers.into_iter().zip(supports),
+            &likelihoods,
+        )
     }
 }
 
-/// Nearly any quality would do: a good read tells `0/0` from `0/1` by 3 decibels and no more.
-const USUAL_QUALITY: u8 = 25;
+/// That of a read of the reference. Nearly any would do, as a good read tells `0/0` from `0/1` by 3
+/// decibels and no more. But a read of a long repeat may have slipped from another allele.
+fn usual_quality(reach: u32) -> u8 {
+    (25 - reach.min(30) / 2) as u8
+}
+
 const UNSURE_QUALITY: u8 = 2;

@@ -32,6 +32,11 @@ impl Weight {
         Self { reads, two_copies: reads * two_copies, one_copy: reads * one_copy }
     }
 
+    /// The same for reads of a gap, where `quality` is for that one wrong allele and not for three.
+    pub fn of_slips(reads: u32, quality: u8) -> Self {
+        Self::of(reads, quality.saturating_sub(5).max(2))
+    }
+
     /// How much likelier a sample's reads are with this allele than with `rival` alone, in decibels.
     pub fn advantage_over(self, rival: Self) -> i32 {
         let best = self.two_copies.max(self.one_copy + rival.one_copy);

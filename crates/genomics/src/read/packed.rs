@@ -1,179 +1,181 @@
 //! A read as its differences from the reference, for the built-in caller.
 //!
 //! Most bases match and are about as good as the rest of their read, so they take no room. The body
-//! is the mean quality, the strand, the gaps, the mismatches, then the matches of poor quality.
+//! is a [`Head`], the bases that face no position, the mismatches, then the matches of poor quality.
+//! Every base can be had back from that, so the caller is free to align the read anew.
+
+use std::ops::Range;
 
 use anyhow::{Context, Result};
-use logstep_align::{Genome, Operation};
+use logstep_align::Genome;
+use serde::{Deserialize, Serialize};
 
-use super::{Aligned, Envelope, Written, append, mean_quality};
-use crate::allele::{self, Allele, BASES};
+use super::{Envelope, Written, append, segment::Segment};
+use crate::allele::{self, BASES};
 
 /// Packs reads.
 pub struct Packer<'a> {
     genome: &'a Genome,
     reference: Vec<u8>,
-    /// Bases and qualities, first as in the read and then one for each position of `reference`.
-    as_read: [Vec<u8>; 2],
-    facing: [Vec<u8>; 2],
-    gaps: Vec<(usize, Allele)>,
-    marks: [Vec<u8>; 2],
+    /// The gaps, the mismatches and the poor matches.
+    lists: [Vec<u8>; 3],
 }
 
 /// A packed read's body. Offsets count from its start.
 pub struct Body<'a> {
+    /// The mean of its qualities.
     pub quality: u8,
-    pub reverse: bool,
-    /// Left-aligned, by their anchors.
-    pub gaps: Vec<(u16, Allele)>,
+    /// The quality of one base drawn at random. Many reads' probes show how qualities are spread.
+    pub probe: u8,
+    /// The bases before this offset count as read forwards, and the others as read backwards.
+    pub turn: u16,
+    pub gaps: Gaps<'a>,
     pub mismatches: Marks<'a>,
     pub poor_matches: Marks<'a>,
 }
 
-/// Some single bases of a read.
+/// A read's gaps and soft clips, in order.
+#[derive(Clone, Copy)]
+pub struct Gaps<'a>(pub &'a [u8]);
+
+/// A gap as the aligner placed it, or a soft clip if it lies at either end of the read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap<'a> {
+    /// Of the first position after the bases that come before it.
+    pub offset: u16,
+    pub deleted: u16,
+    /// Each is a [`Call`].
+    pub inserted: &'a [u8],
+}
+
+/// Some single bases of a read, in order.
 #[derive(Clone, Copy)]
 pub struct Marks<'a> {
     bytes: &'a [u8],
     offset: u16,
 }
 
-/// One base of a read.
+/// A base and its quality in one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
-    pub offset: u16,
-    pub base: u8,
-    pub quality: u8,
+pub struct Call(pub u8);
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    quality: u8,
+    probe: u8,
+    /// One more than [`Body::turn`], so that a forward read's wraps to 0 and takes one byte.
+    turn: u16,
+    gap_bytes: usize,
+    mismatch_bytes: usize,
 }
 
 impl<'a> Packer<'a> {
     pub fn new(genome: &'a Genome) -> Self {
-        let (reference, as_read, facing, gaps, marks) = Default::default();
-        Self { genome, reference, as_read, facing, gaps, marks }
+        Self { genome, reference: Vec::new(), lists: Default::default() }
     }
 
-    /// Appends `read` to `out`, unless its mate says all that it does.
-    pub fn pack(&mut self, read: &Aligned, out: &mut Vec<u8>) -> Result<Option<Written>> {
-        let hit = &read.hit;
-        let span = start_past_mate(read)..hit.end;
-        if span.is_empty() {
-            return Ok(None);
-        }
-        let skipped = (span.start - hit.start) as usize;
-        self.genome.fetch(hit.start..hit.end, &mut self.reference);
-        self.face(read);
-        self.gaps.retain(|&(anchor, _)| anchor >= skipped);
-        let quality = mean_quality(read.read.qualities);
-        self.mark(skipped, quality);
+    /// Appends `read` to `out`, unless none of it is aligned. The envelope's length is filled in.
+    pub fn pack(
+        &mut self,
+        read: &Segment,
+        envelope: Envelope,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<Written>> {
+        let Some(span) = read.span() else { return Ok(None) };
+        let sum: u32 = read.qualities.iter().map(|&quality| u32::from(quality)).sum();
+        let quality = ((sum / read.qualities.len() as u32) as u8).saturating_sub(b'!');
+        let drawn = (u64::from(sum.wrapping_mul(0x9e37_79b9)) * read.qualities.len() as u64) >> 32;
 
-        let stray = read.number.is_some() && !hit.proper;
-        let mapping_quality = hit.quality.min(if stray { STRAY_MAPPING_QUALITY } else { u8::MAX });
-        let length = (span.end - span.start) as u16;
-        let envelope = Envelope { molecule: read.molecule(), length, mapping_quality };
-        append(&(envelope, quality, hit.reverse, self.gaps.len(), self.marks[0].len()), out)?;
-        for (anchor, gap) in &self.gaps {
-            append(&((anchor - skipped) as u16, gap.deleted() as u32, gap.inserted()), out)?;
-        }
-        self.marks.iter().for_each(|marks| out.extend_from_slice(marks));
+        self.lists.iter_mut().for_each(Vec::clear);
+        self.list_gaps(read, span.start)?;
+        self.list_marks(read, span.clone(), quality);
+        let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
+        let head = Head {
+            quality,
+            probe: read.qualities[drawn as usize].saturating_sub(b'!'),
+            turn: turn.wrapping_add(1),
+            gap_bytes: self.lists[0].len(),
+            mismatch_bytes: self.lists[1].len(),
+        };
+        append(&(Envelope { length: (span.end - span.start) as u16, ..envelope }, head), out)?;
+        self.lists.iter().for_each(|list| out.extend_from_slice(list));
         Ok(Some(Written { span, mean_quality: quality }))
     }
 
-    /// Lines the read up with the reference, and takes out its gaps.
-    fn face(&mut self, read: &Aligned) {
-        let [bases, qualities] = &mut self.as_read;
-        read.orient(bases, qualities);
-        let [facing_bases, facing_qualities] = &mut self.facing;
-        facing_bases.clear();
-        facing_qualities.clear();
-        self.gaps.clear();
-        let mut at = read.hit.clipped[0] as usize;
-        for &operation in read.hit.cigar {
-            let offset = facing_bases.len();
-            let mut gap = match operation {
-                Operation::Match(length) => {
-                    let next = at + length as usize;
-                    facing_bases.extend_from_slice(&bases[at..next]);
-                    facing_qualities.extend_from_slice(&qualities[at..next]);
-                    at = next;
-                    continue;
-                }
-                Operation::Deletion(length) => {
-                    facing_bases.extend_from_slice(&self.reference[offset..][..length as usize]);
-                    facing_qualities.resize(facing_bases.len(), b'~');
-                    Allele::Deletion(length)
-                }
-                Operation::Insertion(length) => {
-                    at += length as usize;
-                    Allele::Insertion(bases[at - length as usize..at].to_vec())
-                }
-            };
-            let anchor = offset.checked_sub(1).and_then(|old| gap.left_align(&self.reference, old));
-            if let Some(anchor) = anchor
-                && gap.inserted().iter().all(|&base| allele::is_base(base))
-            {
-                self.gaps.push((anchor, gap));
+    fn list_gaps(&mut self, read: &Segment, start: u64) -> Result<()> {
+        let (first, last) = (read.blocks[0], read.blocks[read.blocks.len() - 1]);
+        let mut add = |position: u64, deleted: u64, bases: Range<usize>| {
+            if deleted == 0 && bases.is_empty() {
+                return Ok(());
             }
+            let list = &mut self.lists[0];
+            // As postcard would write a `Gap`.
+            append(&((position - start) as u16, deleted as u16, bases.len()), list)?;
+            list.extend(bases.map(|i| Call::of_text(read.bases[i], read.qualities[i]).0));
+            anyhow::Ok(())
+        };
+
+        // The far end of a clip is worth keeping only as far as it is legible.
+        let is_legible = |&index: &usize| read.qualities[index] >= b'!' + LEGIBLE_QUALITY;
+        let mut left = first.first.saturating_sub(LONGEST_CLIP)..first.first;
+        add(first.start, 0, left.find(is_legible).unwrap_or(first.first)..first.first)?;
+        for [before, after] in read.blocks.array_windows() {
+            add(before.end(), after.start - before.end(), before.bases().end..after.first)?;
         }
+        let aligned = last.bases().end;
+        let mut right = aligned..read.bases.len().min(aligned + LONGEST_CLIP);
+        add(last.end(), 0, aligned..right.rfind(is_legible).map_or(aligned, |index| index + 1))
     }
 
-    /// Lists the bases that differ from the reference or are poor, looking at eight at a time.
-    fn mark(&mut self, skipped: usize, mean_quality: u8) {
+    /// Lists the bases that differ from the reference or are poor.
+    fn list_marks(&mut self, read: &Segment, span: Range<u64>, mean_quality: u8) {
+        self.genome.fetch(span.clone(), &mut self.reference);
         let poor_below = b'!' + POOR_QUALITY.min(mean_quality.saturating_sub(6));
-        let [bases, qualities] = &mut self.facing;
-        let padded = skipped + (bases.len() - skipped).next_multiple_of(8);
-        for text in [&mut *bases, qualities, &mut self.reference] {
-            text.resize(padded, b'~');
-        }
-        let texts = [&*bases, qualities, &self.reference].map(|text| &text[skipped..]);
-        let [bases, qualities, reference] = texts;
-        let word = |text: &[u8], index: usize| u64::from_le_bytes(text.as_chunks().0[index]);
-        let each = |byte: u8| u64::from_le_bytes([byte; 8]);
-
-        self.marks.iter_mut().for_each(Vec::clear);
         let mut last = [0; 2];
-        for index in 0..bases.len() / 8 {
-            // All bytes are ASCII, so no sum carries into the next.
-            let differs = (word(bases, index) ^ word(reference, index)) + each(0x7f);
-            let poor = !(word(qualities, index) + each(0x80 - poor_below));
-            let mut notable = (differs | poor) & each(0x80);
-            while notable != 0 {
-                let at = index * 8 + notable.trailing_zeros() as usize / 8;
-                notable &= notable - 1;
-                let (base, quality) = match (bases[at], reference[at]) {
-                    (_, b'N') => continue,
-                    (base, _) if allele::is_base(base) => (base, qualities[at] - b'!'),
-                    (_, reference) => (reference, 0),
+        for block in &read.blocks {
+            let offset = (block.start - span.start) as usize;
+            let reference = &self.reference[offset..][..block.length];
+            let (bases, qualities) = (&read.bases[block.bases()], &read.qualities[block.bases()]);
+            each_notable([bases, reference, qualities], poor_below, |index| {
+                let call = match (bases[index], reference[index]) {
+                    (_, b'N') => return,
+                    (base, _) if allele::is_base(base) => Call::of_text(base, qualities[index]),
+                    (_, reference) => Call::of_text(reference, b'!'),
                 };
-                let list = usize::from(base == reference[at]);
-                push_mark(&mut self.marks[list], at - last[list], base, quality);
-                last[list] = at;
-            }
+                let list = usize::from(call.base() == reference[index]);
+                push_mark(&mut self.lists[1 + list], offset + index - last[list], call);
+                last[list] = offset + index;
+            });
         }
     }
 }
 
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        let ((quality, reverse, gap_count, mismatch_bytes), mut rest): (
-            (u8, bool, usize, usize),
-            _,
-        ) = postcard::take_from_bytes(bytes)?;
-        let mut gaps = Vec::new();
-        for _ in 0..gap_count {
-            let (anchor, deleted, inserted): (u16, u32, &[u8]);
-            ((anchor, deleted, inserted), rest) = postcard::take_from_bytes(rest)?;
-            gaps.push(match deleted {
-                0 => (anchor, Allele::Insertion(inserted.to_vec())),
-                _ => (anchor, Allele::Deletion(deleted)),
-            });
-        }
-        let (wrong, poor) = rest.split_at_checked(mismatch_bytes).context("a read is cut short")?;
+        let (head, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
+        let (gaps, rest) = rest.split_at_checked(head.gap_bytes).context(CUT_SHORT)?;
+        let (wrong, poor) = rest.split_at_checked(head.mismatch_bytes).context(CUT_SHORT)?;
         Ok(Self {
-            quality,
-            reverse,
-            gaps,
+            quality: head.quality,
+            probe: head.probe,
+            turn: head.turn.wrapping_sub(1),
+            gaps: Gaps(gaps),
             mismatches: Marks::new(wrong),
             poor_matches: Marks::new(poor),
         })
+    }
+}
+
+impl<'a> Iterator for Gaps<'a> {
+    type Item = Gap<'a>;
+
+    fn next(&mut self) -> Option<Gap<'a>> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let gap;
+        (gap, self.0) = postcard::take_from_bytes(self.0).ok()?;
+        Some(gap)
     }
 }
 
@@ -188,35 +190,70 @@ impl<'a> Marks<'a> {
 }
 
 impl Iterator for Marks<'_> {
-    type Item = Mark;
+    /// An offset, and what was read there.
+    type Item = (u16, Call);
 
-    fn next(&mut self) -> Option<Mark> {
+    fn next(&mut self) -> Option<(u16, Call)> {
         while let [u8::MAX, rest @ ..] = self.bytes {
             (self.offset, self.bytes) = (self.offset.wrapping_add(u8::MAX.into()), rest);
         }
-        let (&[step, both], rest) = self.bytes.split_first_chunk()?;
+        let (&[step, call], rest) = self.bytes.split_first_chunk()?;
         (self.offset, self.bytes) = (self.offset.wrapping_add(step.into()), rest);
-        Some(Mark { offset: self.offset, base: BASES[usize::from(both & 3)], quality: both >> 2 })
+        Some((self.offset, Call(call)))
+    }
+}
+
+impl Call {
+    /// The best quality that fits.
+    pub const BEST_QUALITY: u8 = 63;
+
+    /// From the letters of a FASTQ file. An unknown base has a quality of 0.
+    fn of_text(base: u8, quality: u8) -> Self {
+        let quality = if allele::is_base(base) { quality.saturating_sub(b'!') } else { 0 };
+        Self(quality.min(Self::BEST_QUALITY) << 2 | allele::code(base))
+    }
+
+    pub fn base(self) -> u8 {
+        BASES[usize::from(self.0 & 3)]
+    }
+
+    pub fn quality(self) -> u8 {
+        self.0 >> 2
     }
 }
 
 /// Below this, a matching base is too likely an error to pass for its read's mean.
-const POOR_QUALITY: u8 = 15;
+const POOR_QUALITY: u8 = 18;
 
-/// The most that a read is trusted if its mate is not where it should be.
-const STRAY_MAPPING_QUALITY: u8 = 15;
+const LEGIBLE_QUALITY: u8 = 8;
+const LONGEST_CLIP: usize = 250;
 
-/// Where mates overlap they read one molecule, which must count once. The later mate gives way.
-fn start_past_mate(read: &Aligned) -> u64 {
-    let (hit, Some(mate)) = (&read.hit, &read.mate) else { return read.hit.start };
-    let later = (mate.start, mate.reverse) < (hit.start, hit.reverse);
-    if later { hit.start.max(mate.end) } else { hit.start }
+const CUT_SHORT: &str = "a read is cut short";
+
+/// Calls `found` with each index at which the bases differ or the quality is low, in order.
+fn each_notable(texts: [&[u8]; 3], poor_below: u8, mut found: impl FnMut(usize)) {
+    const STEP: usize = 16;
+    let [bases, reference, qualities] = texts.map(|text| text.as_chunks::<STEP>().0);
+    for (step, ((bases, reference), qualities)) in
+        bases.iter().zip(reference).zip(qualities).enumerate()
+    {
+        // Written so that it compiles to a few vector instructions.
+        let flag = |i: usize| u8::from((bases[i] != reference[i]) | (qualities[i] < poor_below));
+        let mut flags = u128::from_le_bytes(std::array::from_fn(flag));
+        while flags != 0 {
+            found(step * STEP + flags.trailing_zeros() as usize / 8);
+            flags &= flags - 1;
+        }
+    }
+    let [all, reference, qualities] = texts;
+    let rest = bases.len() * STEP..all.len();
+    rest.filter(|&i| (all[i] != reference[i]) | (qualities[i] < poor_below)).for_each(found);
 }
 
-fn push_mark(marks: &mut Vec<u8>, mut step: usize, base: u8, quality: u8) {
+fn push_mark(marks: &mut Vec<u8>, mut step: usize, call: Call) {
     while step >= u8::MAX.into() {
         marks.push(u8::MAX);
         step -= usize::from(u8::MAX);
     }
-    marks.extend_from_slice(&[step as u8, quality.min(63) << 2 | allele::code(base)]);
+    marks.extend_from_slice(&[step as u8, call.0]);
 }

@@ -7,7 +7,7 @@ use logstep_align::Operation;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Aligned, Envelope, Written, append, mean_quality};
+use super::{Aligned, Written, append, mean_quality};
 use crate::allele;
 
 /// A plain read's body: the fields of SAM.
@@ -50,9 +50,7 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
         bases: &bases,
         qualities: &qualities,
     };
-    let length = (hit.end - hit.start) as u16;
-    let envelope = Envelope { molecule: read.molecule(), length, mapping_quality: hit.quality };
-    append(&(envelope, body), out)?;
+    append(&(read.envelope(), body), out)?;
     Ok(Written { span: hit.start..hit.end, mean_quality: mean_quality(&qualities) })
 }
 

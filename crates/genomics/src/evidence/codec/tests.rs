@@ -35,7 +35,14 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         base: BASES[rng.usize(..4)],
         quality: 4 * rng.u8(..16),
     };
+    let gap = |offset, rng: &mut Rng| StrayGap {
+        offset,
+        change: rng.i32(-99..99),
+        reads: rng.u32(1..9),
+        quality: rng.u8(..64),
+    };
     Evidence {
+        stray_gaps: offsets(rng).into_iter().map(|offset| gap(offset, rng)).collect(),
         sample: rng.u32(..1 << 20),
         arrivals: rng.u32(..1 << 31),
         sites: offsets(rng).into_iter().map(|offset| site(offset, rng)).collect(),

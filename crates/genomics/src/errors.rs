@@ -1,0 +1,28 @@
+//! How a sample's reads err, as learnt from those reads.
+//!
+//! Each region learns for itself, since a region's reads are all that one reducer is sure to see:
+//! anything gathered over a range of keys would depend on where the range was cut.
+
+mod quality;
+mod slippage;
+
+pub use self::{
+    quality::{BaseCounts, Calibration},
+    slippage::{RepeatReads, SlipCounts, Slippage},
+};
+
+/// The rates by which reads are weighed.
+pub struct ErrorModel {
+    pub calibration: Calibration,
+    pub slippage: Slippage,
+}
+
+/// The Phred score of a probability.
+pub fn phred(chance: f64) -> f64 {
+    -10.0 * libm::log10(chance)
+}
+
+/// The probability of a Phred score.
+pub fn chance(phred: f64) -> f64 {
+    libm::exp10(phred / -10.0)
+}

@@ -1,0 +1,80 @@
+//! How often the bases of each reported quality are wrong.
+
+use super::{chance, phred};
+use crate::read::packed::Call;
+
+/// Bases and errors, by their reported quality.
+#[derive(Clone, Default)]
+pub struct BaseCounts {
+    bases: [f64; BINS],
+    errors: [f64; BINS],
+}
+
+/// The observed quality for each reported one.
+#[derive(Clone)]
+pub struct Calibration([u8; QUALITIES]);
+
+impl BaseCounts {
+    /// Counts a read of `length` bases, one of which was drawn at random and has `quality`.
+    pub fn add_read(&mut self, length: u32, quality: u8) {
+        self.bases[bin(quality)] += f64::from(length);
+    }
+
+    /// Counts a mismatch, which is an error rather than a variant with this chance.
+    pub fn add_mismatch(&mut self, quality: u8, chance: f64) {
+        self.errors[bin(quality)] += chance;
+    }
+
+    /// Corrects each bin by the ratio of its errors to those that its quality foretold.
+    pub fn fit(&self) -> Calibration {
+        let corrections: [f64; BINS] = std::array::from_fn(|bin| {
+            let foretold = self.bases[bin] * chance(trusted((bin * BIN_WIDTH + 1) as u8) + 0.5);
+            phred((self.errors[bin] + PRIOR_ERRORS) / (foretold + PRIOR_ERRORS))
+        });
+        Calibration(std::array::from_fn(|quality| match quality as u8 {
+            // These mark a base as unusable, whatever its errors.
+            quality @ 0..=2 => quality,
+            quality => {
+                (trusted(quality) + corrections[bin(quality)]).clamp(2.0, 50.0).round() as u8
+            }
+        }))
+    }
+}
+
+impl Calibration {
+    pub fn quality(&self, reported: u8) -> u8 {
+        self.0[usize::from(reported.min(Call::BEST_QUALITY))]
+    }
+}
+
+const QUALITIES: usize = Call::BEST_QUALITY as usize + 1;
+const BIN_WIDTH: usize = 4;
+const BINS: usize = QUALITIES / BIN_WIDTH;
+
+/// The reported qualities are believed as much as this many errors.
+const PRIOR_ERRORS: f64 = 4.0;
+
+/// A sequencer knows nothing of the errors that were made in the library, so its best scores are
+/// believed only once the reads have borne them out.
+fn trusted(quality: u8) -> f64 {
+    quality.min(35).into()
+}
+
+fn bin(quality: u8) -> usize {
+    usize::from(quality.min(Call::BEST_QUALITY)) / BIN_WIDTH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_boastful_quality_is_corrected_and_an_unseen_one_is_left() {
+        let mut counts = BaseCounts::default();
+        (0..1000).for_each(|_| counts.add_read(100, 37));
+        (0..1000).for_each(|_| counts.add_mismatch(37, 1.0));
+        let calibration = counts.fit();
+        assert!((20..=21).contains(&calibration.quality(37)));
+        assert_eq!([2, 12].map(|quality| calibration.quality(quality)), [2, 12]);
+    }
+}

@@ -1,0 +1,119 @@
+//! Weighs reads against whole haplotypes, where the aligner's word cannot be taken base by base.
+//!
+//! 1. The haplotypes are those that the reads spell (`proposals`), and those that their soft clips
+//!    assemble into (`assembly`).
+//! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
+//!    likelihood that allows for slips (`diplotypes`).
+//! 3. The neighbours of the best pair, one event away, join the haplotypes, and step 2 is repeated.
+//! 4. The pairs are projected onto single sites (`sites`).
+
+mod alignment;
+mod assembly;
+mod candidates;
+mod diplotypes;
+mod event;
+mod proposals;
+mod sites;
+
+use std::ops::Range;
+
+pub use self::{assembly::assemble, event::Event};
+use self::{candidates::Candidates, diplotypes::Diplotypes};
+use crate::{errors::ErrorModel, evidence::Site, pile::Pile};
+
+/// A stretch of the reference whose variants must be weighed together.
+#[derive(Debug, Default)]
+pub struct Window {
+    /// With a margin on both sides in which nothing seems to vary.
+    pub span: Range<i32>,
+    /// The length of the longest indel that was seen in it.
+    pub longest_gap: i32,
+    /// Its plausible SNPs.
+    pub snps: Vec<Event>,
+    /// The events of each haplotype that was assembled. Some may lie outside it.
+    pub assembled: Vec<Vec<Event>>,
+}
+
+/// What a window's reads came to.
+pub struct Verdict {
+    /// By position.
+    pub sites: Vec<(i32, Site)>,
+    /// The indexes of the reads that best fit a haplotype with a gap, whose mismatches mean nothing.
+    pub realigned: Vec<usize>,
+}
+
+impl Window {
+    /// No window may be longer.
+    pub const LONGEST: usize = 700;
+
+    pub fn weigh(&self, pile: &Pile, model: &ErrorModel) -> Verdict {
+        let room = 16 + 2 * self.longest_gap;
+        let span = pile.reference.clamp(self.span.start - room..self.span.end + room);
+        let mut candidates =
+            Candidates::new(pile, self.span.clone(), span.clone(), &model.calibration);
+        for events in &self.assembled {
+            let inside = events.iter().filter(|event| self.span.contains(&event.position));
+            candidates.add_events(&inside.cloned().collect::<Vec<_>>());
+        }
+        let mut common = self.snps.clone();
+        for (bases, reads) in proposals::from_reads(pile, self, span) {
+            let known = candidates.haplotypes.len();
+            candidates.add(bases);
+            let added = candidates.haplotypes[known..].iter().filter(|_| reads > 1);
+            common.extend(added.flat_map(|haplotype| haplotype.events.clone()));
+        }
+
+        let mut diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
+        let mut explored = None;
+        for _ in 0..ROUNDS {
+            let (best, known) =
+                (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
+            if explored.replace(best) != Some(best) {
+                add_neighbours(&mut candidates, best, &common);
+            }
+            if candidates.haplotypes.len() == known {
+                break;
+            }
+            diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
+        }
+        Verdict {
+            sites: sites::sites(&candidates, &diplotypes, pile),
+            realigned: realigned(&candidates),
+        }
+    }
+}
+
+const ROUNDS: usize = 3;
+
+/// The most events that one round tries to add or remove.
+const MOST_EVENTS: usize = 10;
+
+/// Adds what each haplotype of `pair` becomes if it gains or loses one event.
+///
+/// That finds a haplotype which no one read crosses, and it gives each event its closest rival.
+fn add_neighbours(candidates: &mut Candidates, pair: [usize; 2], common: &[Event]) {
+    let pair = pair.map(|index| candidates.haplotypes[index].events.clone());
+    let mut events: Vec<&Event> = Vec::new();
+    for event in pair.iter().flatten().chain(common) {
+        if events.len() < MOST_EVENTS && !events.contains(&event) {
+            events.push(event);
+        }
+    }
+    for event in events {
+        for haplotype in &pair {
+            let others = haplotype.iter().filter(|other| !other.excludes(event));
+            let gained = Some(event).filter(|event| !haplotype.contains(event));
+            let mut neighbour: Vec<Event> = others.chain(gained).cloned().collect();
+            neighbour.sort_unstable();
+            candidates.add_events(&neighbour);
+        }
+    }
+}
+
+fn realigned(Candidates { reads, haplotypes, .. }: &Candidates) -> Vec<usize> {
+    let is_gapped = |&(index, _): &(usize, _)| {
+        let best = haplotypes.iter().min_by_key(|haplotype| haplotype.misfits[index]);
+        best.is_some_and(|best| best.events.iter().any(|event| event.change() != 0))
+    };
+    reads.iter().enumerate().filter(is_gapped).map(|(_, excerpt)| excerpt.read).collect()
+}

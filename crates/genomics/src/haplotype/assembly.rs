@@ -1,0 +1,142 @@
+//! Local assembly of what lies behind soft clips: indels too long for the aligner to open a gap.
+//!
+//! A clipped read is the seed of a contig, which grows by the vote of the reads that overlap its end
+//! until it is back on the reference. The reads with the longest overlaps count most, so this gets
+//! through any repeat that a read can cross, with no length of k-mer to choose.
+
+use std::ops::Range;
+
+use memchr::memmem::Finder;
+
+use super::event::Event;
+use crate::{
+    allele::{self, BASES},
+    pile::{Pile, Read, Spelling},
+};
+
+/// Assembles from `seeds`, which are reads clipped near one place on `side` (1 for the right).
+/// Gives the events of each haplotype that was found.
+pub fn assemble(pile: &Pile, seeds: &[&Read], side: usize) -> Vec<Vec<Event>> {
+    let edge = |read: &Read| if side == 1 { read.span.end } else { read.span.start };
+    let place = edge(seeds[0]);
+    let span = pile.reference.clamp(place - REACH..place + REACH);
+    // A left clip is the mirror image of a right one.
+    let turned = |mut text: Vec<u8>| {
+        (side == 0).then(|| text.reverse());
+        text
+    };
+    let spell = |read: &Read, window: Range<i32>| {
+        let mut spelling = Spelling::default();
+        pile.spell(read, window, &mut spelling);
+        Text { bases: turned(spelling.bases), qualities: turned(spelling.qualities) }
+    };
+    let reference = turned(pile.reference.get(span.clone()).to_vec());
+    // Beyond a deletion, the reads that matter are clipped on their other side.
+    let matters = |read: &&Read| {
+        read.clips[1 - side] > 0 || read.extent().contains(&place) || read.clips[side] > 0
+    };
+    let reads = pile.over(span.clone()).map(|(_, read)| read).filter(matters);
+    let reads: Vec<Text> = reads.take(MOST_READS).map(|read| spell(read, span.clone())).collect();
+
+    let (mut contigs, mut found) = (Vec::<Vec<u8>>::new(), Vec::new());
+    let mut tries = 0;
+    for seed in seeds {
+        let stem = STEM.min(seed.span.len() as i32);
+        let (window, start) = match side {
+            1 => (edge(seed) - stem..span.end, edge(seed) - stem - span.start),
+            _ => (span.start..edge(seed) + stem, span.end - edge(seed) - stem),
+        };
+        let seed = spell(seed, window);
+        if contigs.iter().any(|contig| seed.agrees(0, contig)) {
+            continue;
+        }
+        let contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
+        if let Some(bases) = grow(contig, &reads, &reference, start.max(0) as usize) {
+            contigs.push(bases[start.max(0) as usize..].to_vec());
+            found.extend(Event::all(&pile.reference, span.clone(), &turned(bases)));
+        }
+        tries += 1;
+        if tries == MOST_TRIES {
+            break;
+        }
+    }
+    found
+}
+
+/// How far from the clip the reference is searched, which bounds the length of a deletion.
+const REACH: i32 = 400;
+const LONGEST_CONTIG: usize = 500;
+const MOST_READS: usize = 600;
+const MOST_TRIES: usize = 3;
+
+/// A contig starts with this many of its seed's aligned bases, and then this many clipped ones.
+const STEM: i32 = 24;
+const TRUSTED: usize = 6;
+
+/// The last bases of a contig, by which reads and the reference are searched.
+const TIP: usize = 18;
+
+/// The bases that one round of votes adds.
+const STRIDE: usize = 20;
+
+struct Text {
+    bases: Vec<u8>,
+    qualities: Vec<u8>,
+}
+
+impl Text {
+    /// Whether errors can explain how its bases from `first` on differ from `other`.
+    fn agrees(&self, first: usize, other: &[u8]) -> bool {
+        let each = self.bases[first..].iter().zip(&self.qualities[first..]).zip(other);
+        let cost =
+            each.filter(|((a, _), b)| a != b).map(|((_, &quality), _)| u32::from(quality.min(30)));
+        cost.sum::<u32>() <= 45
+    }
+}
+
+/// Grows `contig`, which leaves the `reference` at `start`, and gives the whole haplotype.
+fn grow(mut contig: Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> Option<Vec<u8>> {
+    while contig.len() < LONGEST_CONTIG {
+        let before = contig.len();
+        extend(&mut contig, reads);
+        let tip = contig.last_chunk::<TIP>()?;
+        let mut places = places(&Finder::new(tip), reference).into_iter();
+        match (places.next(), places.next()) {
+            (Some(place), None) => {
+                return Some(
+                    [reference.get(..start)?, &contig, &reference[place + TIP..]].concat(),
+                );
+            }
+            _ if contig.len() == before => break,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Adds up to a [`STRIDE`] of bases, as far as any read reaches.
+fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
+    let Some(tip) = contig.last_chunk::<TIP>() else { return };
+    let (tip, mut votes) = (Finder::new(tip), [[0u64; 4]; STRIDE]);
+    for read in reads {
+        // In a repeat, the longest overlap that agrees is the likeliest.
+        let ends = places(&tip, &read.bases).into_iter().rev().map(|place| place + TIP);
+        let overlap = |end: usize| end.min(contig.len());
+        let agrees =
+            |&end: &usize| read.agrees(end - overlap(end), &contig[contig.len() - overlap(end)..]);
+        let Some(end) = ends.into_iter().find(agrees) else { continue };
+        let next = read.bases[end..].iter().zip(&read.qualities[end..]);
+        for (votes, (&base, &quality)) in votes.iter_mut().zip(next) {
+            votes[usize::from(allele::code(base))] +=
+                u64::from(quality) * (overlap(end) as u64).pow(3);
+        }
+    }
+    let winner = |votes: [u64; 4]| votes.into_iter().zip(BASES).max().filter(|it| it.0 > 0);
+    contig.extend(votes.into_iter().map_while(winner).map(|(_, base)| base));
+}
+
+/// Every index at which the needle starts, even where two overlap.
+fn places(needle: &Finder, text: &[u8]) -> Vec<usize> {
+    let after = |&last: &usize| Some(last + 1 + needle.find(&text[last + 1..])?);
+    std::iter::successors(needle.find(text), after).collect()
+}

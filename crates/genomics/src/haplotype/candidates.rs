@@ -1,0 +1,137 @@
+//! The candidate haplotypes of a window, and how well each read fits each.
+//!
+//! A read is laid on a haplotype without gaps, at each of the few offsets that its own alignment and
+//! the haplotype's gaps suggest. That is enough, because every gap that a read has makes a
+//! haplotype of its own. Slips are accounted for later, between haplotypes.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::event::Event;
+use crate::{
+    errors::Calibration,
+    pile::{Pile, Reference, Spelling},
+};
+
+/// A window's reads and haplotypes. The first haplotype is the reference.
+pub struct Candidates<'a> {
+    pub reference: &'a Reference,
+    /// What the haplotypes stand for: the window, and room for reads that reach out of it.
+    pub span: Range<i32>,
+    pub reads: Vec<Excerpt>,
+    pub haplotypes: Vec<Haplotype>,
+    /// The bases of all reads, and what it costs in decibels if each is wrong.
+    bases: Vec<u8>,
+    costs: Vec<u8>,
+}
+
+/// The part of a read that lies in the window.
+pub struct Excerpt {
+    /// Its index in the pile.
+    pub read: usize,
+    /// What its errors should cost, in decibels.
+    pub expected_cost: u32,
+    bases: Range<usize>,
+    diagonals: SmallVec<[i32; 4]>,
+}
+
+/// One version of the window.
+pub struct Haplotype {
+    pub bases: Vec<u8>,
+    /// In order, each with the odds against it in decibels.
+    pub events: Vec<Event>,
+    pub priors: SmallVec<[f64; 4]>,
+    /// For each read, the decibels of the errors that it must have if it is a copy of this.
+    pub misfits: Vec<u16>,
+}
+
+impl<'a> Candidates<'a> {
+    /// The most haplotypes of a window.
+    pub const MOST: usize = 48;
+
+    /// The reads of `window`, with the reference over `span` as the only haplotype.
+    pub fn new(pile: &'a Pile, window: Range<i32>, span: Range<i32>, model: &Calibration) -> Self {
+        let (reads, haplotypes, bases, costs) = Default::default();
+        let mut this = Self { reference: &pile.reference, span, reads, haplotypes, bases, costs };
+        let mut spelling = Spelling::default();
+        for (index, read) in pile.over(window.clone()) {
+            pile.spell(read, window.clone(), &mut spelling);
+            if spelling.bases.is_empty() {
+                continue;
+            }
+            let bases = this.bases.len()..this.bases.len() + spelling.bases.len();
+            this.bases.extend_from_slice(&spelling.bases);
+            let costs = spelling.qualities.iter().map(|&it| COSTS[usize::from(model.quality(it))]);
+            this.costs.extend(costs.clone().map(|[cost, _]| cost));
+            let expected_cost = costs.map(|[_, expected]| u32::from(expected)).sum::<u32>() / 16;
+            let diagonals = spelling.diagonals.clone();
+            this.reads.push(Excerpt { read: index, expected_cost, bases, diagonals });
+        }
+        this.add(pile.reference.get(this.span.clone()).to_vec());
+        this
+    }
+
+    /// Adds the haplotype that has `events`, which may be in any form.
+    pub fn add_events(&mut self, events: &[Event]) {
+        if self.haplotypes.iter().all(|known| known.events != events)
+            && let Some(bases) = Event::apply(events, self.reference, self.span.clone())
+        {
+            self.add(bases);
+        }
+    }
+
+    /// Adds a haplotype, unless it is known or there is no room.
+    pub fn add(&mut self, bases: Vec<u8>) {
+        let known = &self.haplotypes;
+        if known.len() >= Self::MOST || known.iter().any(|known| known.bases == bases) {
+            return;
+        }
+        let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };
+        // How far a base of the reference has moved, before the first gap and after each.
+        let mut shifts = SmallVec::<[i32; 4]>::from_slice(&[0]);
+        for change in events.iter().map(Event::change).filter(|&change| change != 0) {
+            shifts.push(shifts[shifts.len() - 1] + change);
+        }
+        let misfits = self.reads.iter().map(|read| self.misfit(read, &bases, &shifts)).collect();
+        let priors = events.iter().map(|event| event.prior(self.reference)).collect();
+        self.haplotypes.push(Haplotype { bases, events, priors, misfits });
+    }
+
+    fn misfit(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> u16 {
+        let (bases, costs) = (&self.bases[read.bases.clone()], &self.costs[read.bases.clone()]);
+        let mut least = u16::MAX;
+        for diagonal in &read.diagonals {
+            for shift in shifts {
+                let offset = usize::try_from(diagonal - self.span.start + shift).ok();
+                let Some(faced) = offset.and_then(|it| haplotype.get(it..it + bases.len())) else {
+                    continue;
+                };
+                least = least.min(mismatch_cost(bases, costs, faced));
+                if least == 0 {
+                    return 0;
+                }
+            }
+        }
+        least
+    }
+}
+
+/// The sum of the `costs` of those `bases` that differ from what they face.
+fn mismatch_cost(bases: &[u8], costs: &[u8], faced: &[u8]) -> u16 {
+    let each = bases.iter().zip(faced).zip(costs);
+    let sum = each.map(|((a, b), &cost)| u16::from(if a == b { 0 } else { cost }));
+    // No window is long enough to wrap this round.
+    sum.fold(0, u16::wrapping_add)
+}
+
+/// For each quality, the decibels by which a base is likelier right than any one wrong letter, and
+/// the mean of that cost in sixteenths.
+static COSTS: std::sync::LazyLock<[[u8; 2]; 256]> = std::sync::LazyLock::new(|| {
+    use crate::errors::{chance, phred};
+    std::array::from_fn(|quality| {
+        let wrong = chance(quality.min(40) as f64).min(0.75);
+        let cost = phred(wrong / 3.0 / (1.0 - wrong));
+        [cost.round() as u8, (16.0 * wrong * cost).round() as u8]
+    })
+});

@@ -1,0 +1,146 @@
+//! The likelihood of a window's reads under each pair of its haplotypes.
+
+use super::{
+    alignment,
+    candidates::{Candidates, Haplotype},
+};
+use crate::{
+    errors::{Slippage, chance, phred},
+    evidence::{genotype_index, genotypes},
+    pile::Pile,
+    repeat::Repeat,
+};
+
+/// Phred-scaled likelihoods, in the order of [`genotypes`].
+pub struct Diplotypes {
+    haplotypes: usize,
+    likelihoods: Vec<f64>,
+}
+
+impl Diplotypes {
+    pub fn new(candidates: &Candidates, pile: &Pile, slippage: &Slippage) -> Self {
+        let fits = fits(candidates, pile);
+        let slips = slips(&candidates.haplotypes, slippage);
+        // Repeats of one length and unit differ in how often they slip, so several rates are tried.
+        let slippery = slips.iter().any(|slip| slip.chance > 1e-4);
+        let scales: &[_] = if slippery { &SCALES } else { &[(1.0, 1.0)] };
+        let tables = scales.iter().map(|&(scale, _)| pairs(&with_slips(&fits, &slips, scale)));
+        let tables: Vec<Vec<f64>> = tables.collect();
+
+        let mix = |pair: usize| {
+            let best = tables.iter().map(|table| table[pair]).fold(f64::MAX, f64::min);
+            let each = tables.iter().zip(scales);
+            best + phred(each.map(|(table, (_, share))| share * chance(table[pair] - best)).sum())
+        };
+        Self { haplotypes: fits.len(), likelihoods: (0..tables[0].len()).map(mix).collect() }
+    }
+
+    /// Each pair of haplotypes, with its Phred-scaled likelihood times its prior.
+    pub fn posteriors<'a>(
+        &'a self,
+        haplotypes: &'a [Haplotype],
+    ) -> impl Iterator<Item = ([usize; 2], f64)> + 'a {
+        genotypes(self.haplotypes).map(|pair| {
+            let [a, b] = pair.map(|index| &haplotypes[index]);
+            // A variant is half as often on both chromosomes as on one.
+            let second = b.events.iter().zip(&b.priors);
+            let second = second
+                .map(|(event, &prior)| if a.events.contains(event) { SECOND_COPY } else { prior });
+            let prior = a.priors.iter().sum::<f64>() + second.sum::<f64>();
+            (pair, self.likelihoods[genotype_index(pair)] + prior)
+        })
+    }
+
+    /// The likeliest pair.
+    pub fn best(&self, haplotypes: &[Haplotype]) -> [usize; 2] {
+        let best = self.posteriors(haplotypes).min_by(|a, b| a.1.total_cmp(&b.1));
+        best.map_or([0, 0], |(pair, _)| pair)
+    }
+}
+
+/// The odds in decibels against the other chromosome's having an event too.
+pub const SECOND_COPY: f64 = 3.0;
+
+/// Multiples of the fitted rate of slips, and the share of repeats that has each.
+const SCALES: [(f64, f64); 3] = [(0.4, 0.25), (1.0, 0.6), (3.0, 0.15)];
+
+/// No one read is believed more, in decibels.
+const MOST_BELIEF: u32 = 40;
+
+/// A read whose errors cost this many decibels more than expected probably belongs elsewhere.
+const OUTLIER: u32 = 80;
+
+/// A read of haplotype `from` may come out as a copy of `to`.
+struct Slip {
+    from: usize,
+    to: usize,
+    chance: f64,
+}
+
+/// For each haplotype, the likelihood of each read as a copy of it, over that of the read's best.
+fn fits(candidates: &Candidates, pile: &Pile) -> Vec<Vec<f64>> {
+    let Candidates { reads, haplotypes, .. } = candidates;
+    let mut fits = vec![Vec::with_capacity(reads.len()); haplotypes.len()];
+    for (index, read) in reads.iter().enumerate() {
+        let misfits = haplotypes.iter().map(|haplotype| u32::from(haplotype.misfits[index]));
+        let best = misfits.clone().min().unwrap_or(0);
+        let belief = (OUTLIER + read.expected_cost).saturating_sub(best).min(MOST_BELIEF);
+        let floor = ratio(belief.min(pile.reads[read.read].mapping_quality.into()));
+        fits.iter_mut().zip(misfits).for_each(|(fits, it)| fits.push(ratio(it - best) + floor));
+    }
+    fits
+}
+
+/// The pairs of haplotypes that differ by one gap.
+fn slips(haplotypes: &[Haplotype], slippage: &Slippage) -> Vec<Slip> {
+    let mut slips = Vec::new();
+    for pair in genotypes(haplotypes.len()) {
+        let [a, b] = pair.map(|index| &haplotypes[index].bases);
+        if a.len() == b.len() {
+            continue;
+        }
+        let (start, [gap, []] | [[], gap]) = alignment::differing(a, b) else { continue };
+        for [from, to] in [pair, [pair[1], pair[0]]] {
+            let (original, copy) = (&haplotypes[from].bases, &haplotypes[to].bases);
+            let repeat = Repeat::of_gap(gap, &original[start..]);
+            let chance = slippage.chance(repeat, copy.len() as i32 - original.len() as i32);
+            slips.push(Slip { from, to, chance });
+        }
+    }
+    slips
+}
+
+/// For each haplotype, the likelihood of each read if it comes from that one.
+fn with_slips(fits: &[Vec<f64>], slips: &[Slip], scale: f64) -> Vec<Vec<f64>> {
+    let mixed = (0..).zip(fits).map(|(from, own)| {
+        let slips = slips.iter().filter(|slip| slip.from == from);
+        let total: f64 = slips.clone().map(|slip| slip.chance).sum();
+        // The scale multiplies the odds, so that the chances never add up to more than 1.
+        let scale = scale / (1.0 + total * (scale - 1.0)).max(total * scale * 2.0);
+        let mut mixed: Vec<f64> = own.iter().map(|fit| fit * (1.0 - total * scale)).collect();
+        for slip in slips {
+            let each = mixed.iter_mut().zip(&fits[slip.to]);
+            each.for_each(|(mixed, fit)| *mixed += slip.chance * scale * fit);
+        }
+        mixed
+    });
+    mixed.collect()
+}
+
+/// The Phred-scaled likelihood of all reads under each pair of haplotypes.
+fn pairs(likelihoods: &[Vec<f64>]) -> Vec<f64> {
+    // So many reads' product cannot underflow.
+    const READS: usize = 48;
+    let of_pair = |[a, b]: [usize; 2]| {
+        let chunks = likelihoods[a].chunks(READS).zip(likelihoods[b].chunks(READS));
+        chunks.map(|(a, b)| phred(a.iter().zip(b).map(|(a, b)| (a + b) / 2.0).product())).sum()
+    };
+    genotypes(likelihoods.len()).map(of_pair).collect()
+}
+
+/// The probability that lies so many decibels below 1.
+fn ratio(decibels: u32) -> f64 {
+    static RATIOS: std::sync::LazyLock<[f64; 80]> =
+        std::sync::LazyLock::new(|| std::array::from_fn(|decibels| chance(decibels as f64)));
+    RATIOS.get(decibels as usize).copied().unwrap_or(0.0)
+}

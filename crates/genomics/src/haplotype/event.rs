@@ -1,0 +1,105 @@
+//! The differences of a haplotype from the reference, in the one form that all samples agree on.
+
+use std::ops::Range;
+
+use super::alignment::{self, Gap};
+use crate::{
+    allele::{self, Allele, Kind},
+    pile::Reference,
+    prior,
+};
+
+/// A SNP, or a left-aligned indel by its anchor.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Event {
+    pub position: i32,
+    pub allele: Allele,
+}
+
+impl Event {
+    /// The events that turn `span` of the reference into `bases`, unless that is too hard to say.
+    pub fn all(reference: &Reference, span: Range<i32>, bases: &[u8]) -> Option<Vec<Self>> {
+        let original = reference.get(span.clone());
+        let mut events = Vec::new();
+        let (mut ours, mut theirs) = (0, 0);
+        let end = Gap { position: original.len(), deleted: 0, inserted: 0 };
+        for Gap { position, deleted, inserted } in
+            alignment::gaps(original, bases)?.into_iter().chain([end])
+        {
+            let faced = (theirs..position).zip(&bases[ours..]);
+            events.extend(faced.filter(|&(index, &base)| original[index] != base).map(
+                |(index, &base)| Self {
+                    position: span.start + index as i32,
+                    allele: Allele::Base(base),
+                },
+            ));
+            ours += position - theirs;
+            let allele = match (deleted, inserted) {
+                (0, 0) => break,
+                (0, _) => Allele::Insertion(bases[ours..ours + inserted].to_vec()),
+                _ => Allele::Deletion(deleted as u32),
+            };
+            events.push(Self { position: span.start + position as i32 - 1, allele });
+            (ours, theirs) = (ours + inserted, position + deleted);
+        }
+        events.iter().all(|event| event.can_be_written(reference)).then_some(events)
+    }
+
+    /// What `events` make of `span` of the reference, unless they overlap or reach outside it.
+    pub fn apply(events: &[Self], reference: &Reference, span: Range<i32>) -> Option<Vec<u8>> {
+        let (mut bases, mut done) = (Vec::with_capacity(span.len() + 16), span.start);
+        for event in events {
+            let replaced = event.replaced();
+            if replaced.start < done || replaced.end > span.end {
+                return None;
+            }
+            bases.extend_from_slice(reference.get(done..replaced.start));
+            match &event.allele {
+                Allele::Base(base) => bases.push(*base),
+                allele => bases.extend_from_slice(allele.inserted()),
+            }
+            done = replaced.end;
+        }
+        bases.extend_from_slice(reference.get(done..span.end));
+        Some(bases)
+    }
+
+    /// The site whose allele it is.
+    pub fn site(&self) -> (i32, Kind) {
+        (self.position, if let Allele::Base(_) = self.allele { Kind::Snp } else { Kind::Indel })
+    }
+
+    /// The positions whose bases it takes away.
+    pub fn replaced(&self) -> Range<i32> {
+        match self.allele {
+            Allele::Base(_) => self.position..self.position + 1,
+            _ => self.position + 1..self.position + 1 + self.allele.deleted() as i32,
+        }
+    }
+
+    /// How many bases longer it makes a haplotype.
+    pub fn change(&self) -> i32 {
+        self.allele.change()
+    }
+
+    /// Whether one haplotype cannot have both.
+    pub fn excludes(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.replaced(), other.replaced());
+        self.site() == other.site() || (ours.start < theirs.end && theirs.start < ours.end)
+    }
+
+    /// The odds against it in decibels, before any read is seen.
+    pub fn prior(&self, reference: &Reference) -> f64 {
+        prior::decibels(&self.allele, reference.from(self.position))
+    }
+
+    /// Whether a VCF can have it: its bases are known, and lie in one contig.
+    pub fn can_be_written(&self, reference: &Reference) -> bool {
+        let letters = match &self.allele {
+            Allele::Base(base) => std::slice::from_ref(base),
+            allele => allele.inserted(),
+        };
+        letters.iter().chain([&reference.at(self.position)]).all(|&base| allele::is_base(base))
+            && reference.is_contiguous(self.position..self.replaced().end)
+    }
+}

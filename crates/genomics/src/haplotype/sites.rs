@@ -1,0 +1,129 @@
+//! From pairs of haplotypes to the genotypes of single sites, which is what samples can share.
+//!
+//! A genotype is as likely as the best pair of haplotypes that has it, counting the priors of that
+//! pair's other events. So two ways of explaining the same reads compete, and are not both called.
+
+use super::{
+    candidates::{Candidates, Haplotype},
+    diplotypes::{Diplotypes, SECOND_COPY},
+};
+use crate::{
+    allele::{Allele, Kind},
+    evidence::{Site, Support, genotype_index, genotypes},
+    pile::Pile,
+};
+
+/// Each site at which a haplotype differs from the reference and the reads leave it a chance.
+pub fn sites(candidates: &Candidates, diplotypes: &Diplotypes, pile: &Pile) -> Vec<(i32, Site)> {
+    let posteriors: Vec<_> = diplotypes.posteriors(&candidates.haplotypes).collect();
+    let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.events);
+    let mut places: Vec<_> = events.map(|event| event.site()).collect();
+    places.sort_unstable();
+    places.dedup();
+    let weigh = |(position, kind)| {
+        let locus = Locus::new(&candidates.haplotypes, position, kind);
+        Some((position, locus.site(&locus.likelihoods(&posteriors), candidates, pile)?))
+    };
+    places.into_iter().filter_map(weigh).collect()
+}
+
+/// A SNP that is less likely than this, in decibels, leaves only strays.
+const HOPELESS: f64 = 20.0;
+
+/// A read shows an allele if it fits that one better than all others by this many decibels.
+const CLEAR: u16 = 8;
+
+/// One site's alleles among the haplotypes.
+struct Locus<'a> {
+    position: i32,
+    kind: Kind,
+    /// The reference's first, each with its prior.
+    alleles: Vec<(&'a Allele, f64)>,
+    /// The index of each haplotype's allele.
+    carried: Vec<usize>,
+}
+
+impl<'a> Locus<'a> {
+    fn new(haplotypes: &'a [Haplotype], position: i32, kind: Kind) -> Self {
+        let mut alleles = vec![(&Allele::Reference, 0.0)];
+        let mut index = |haplotype: &'a Haplotype| {
+            let mut events = haplotype.events.iter().zip(&haplotype.priors);
+            let (event, &prior) = events.find(|(event, _)| event.site() == (position, kind))?;
+            alleles.iter().position(|(known, _)| **known == event.allele).or_else(|| {
+                alleles.push((&event.allele, prior));
+                Some(alleles.len() - 1)
+            })
+        };
+        let carried = haplotypes.iter().map(|haplotype| index(haplotype).unwrap_or(0)).collect();
+        Self { position, kind, alleles, carried }
+    }
+
+    /// The Phred-scaled likelihood of each genotype, with the best at 0.
+    fn likelihoods(&self, posteriors: &[([usize; 2], f64)]) -> Vec<f64> {
+        let mut table = vec![f64::MAX; genotype_index([0, self.alleles.len()])];
+        for (pair, posterior) in posteriors {
+            let [a, b] = pair.map(|haplotype| self.carried[haplotype]);
+            let second = if a == b && a != 0 { SECOND_COPY } else { self.alleles[b].1 };
+            let cell = &mut table[genotype_index([a, b])];
+            *cell = cell.min(posterior - self.alleles[a].1 - second);
+        }
+        let best = table.iter().copied().fold(f64::MAX, f64::min);
+        table.iter().map(|likelihood| likelihood - best).collect()
+    }
+
+    fn site(&self, table: &[f64], candidates: &Candidates, pile: &Pile) -> Option<Site> {
+        let best_with = |allele: usize| {
+            let others = 0..self.alleles.len();
+            others.map(|other| table[genotype_index([allele, other])]).fold(f64::MAX, f64::min)
+        };
+        let is_possible = |allele: usize| best_with(allele) < HOPELESS;
+        if self.kind == Kind::Snp && !(1..self.alleles.len()).any(is_possible) {
+            return None;
+        }
+        let (supports, depth) = self.supports(candidates, pile);
+        let is_shown = |&allele: &usize| allele == 0 || supports[allele].reads > 0;
+        let kept: Vec<usize> = (0..self.alleles.len()).filter(is_shown).collect();
+        if kept.len() == 1 && self.kind == Kind::Snp {
+            return None;
+        }
+
+        // An allele that no read shows explains none, so it halves the chance of each that does.
+        let with_unseen =
+            |a: usize| table[genotype_index([a, a])] + 3.0 * f64::from(supports[a].reads);
+        let shown: u32 = supports.iter().map(|support| support.reads).sum();
+        let all_unseen =
+            kept.iter().map(|&a| with_unseen(a)).fold(0.0, f64::max) + 10.0 * f64::from(shown);
+        let likelihood = |[low, high]: [usize; 2]| match (kept.get(low), kept.get(high)) {
+            (Some(&a), Some(&b)) => table[genotype_index([a, b])],
+            (Some(&a), None) => with_unseen(a),
+            _ => all_unseen,
+        };
+        let likelihoods = genotypes(kept.len() + 1).map(likelihood);
+        let best = likelihoods.clone().fold(f64::MAX, f64::min);
+        Some(Site {
+            offset: self.position as u32,
+            kind: self.kind,
+            alleles: kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect(),
+            depth,
+            likelihoods: likelihoods.map(|it| (it - best).round() as u16).collect(),
+        })
+    }
+
+    /// The reads that show each allele, and the number that show one or cover the site.
+    fn supports(&self, candidates: &Candidates, pile: &Pile) -> (Vec<Support>, u32) {
+        let (mut supports, mut depth) = (vec![Support::default(); self.alleles.len()], 0);
+        for (index, excerpt) in candidates.reads.iter().enumerate() {
+            let each = candidates.haplotypes.iter().zip(&self.carried);
+            let misfits = each.map(|(haplotype, &allele)| (haplotype.misfits[index], allele));
+            let (least, allele) = misfits.clone().min().unwrap_or_default();
+            let is_clear =
+                misfits.filter(|it| it.1 != allele).all(|(misfit, _)| misfit - least >= CLEAR);
+            let read = &pile.reads[excerpt.read];
+            if is_clear {
+                supports[allele].add_read(read.is_reverse_at(self.position), read.mapping_quality);
+            }
+            depth += u32::from(is_clear || read.span.contains(&self.position));
+        }
+        (supports, depth)
+    }
+}

@@ -1,0 +1,189 @@
+//! Some of a region's reads, and the reference under them. Positions count from the region's start.
+
+mod reference;
+mod spelling;
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use logstep_align::Genome;
+
+pub use self::{reference::Reference, spelling::Spelling};
+use crate::{
+    read::packed::{Body, Call, Gap, Gaps, Marks},
+    sieve::Kept,
+};
+
+/// Reads by ascending start.
+#[derive(Default)]
+pub struct Pile {
+    pub reads: Vec<Read>,
+    /// Reaches well past all reads, once the pile is [settled](Self::settle).
+    pub reference: Reference,
+    /// The packed parts of all reads.
+    bytes: Vec<u8>,
+    /// The depth at each position of `reference`, counting deleted bases too.
+    depths: Vec<i16>,
+    /// The most that any read reaches to the left of its start, and to the right.
+    reach: [i32; 2],
+}
+
+/// One read, or two mates merged.
+#[derive(Clone)]
+pub struct Read {
+    pub span: Range<i32>,
+    /// The bases clipped from each end.
+    pub clips: [u8; 2],
+    /// At least 2.
+    pub mapping_quality: u8,
+    pub sure: bool,
+    /// That of a matching base which is not poor.
+    pub quality: u8,
+    pub probe: u8,
+    turn: u16,
+    /// Where its gaps, its mismatches and its poor matches start in the pile's bytes, and end.
+    parts: [u32; 4],
+}
+
+impl Pile {
+    /// Adds a read that starts no sooner than the last.
+    pub fn add(&mut self, Kept { span, envelope, body }: Kept) -> Result<&Read> {
+        let body = Body::parse(body)?;
+        let mut parts = [self.bytes.len() as u32; 4];
+        let lists = [body.gaps.0, body.mismatches.as_bytes(), body.poor_matches.as_bytes()];
+        for (list, end) in lists.into_iter().zip(&mut parts[1..]) {
+            self.bytes.extend_from_slice(list);
+            *end = self.bytes.len() as u32;
+        }
+        let (mut clips, mut passed) = ([0; 2], 0);
+        for gap in body.gaps {
+            let end = u32::from(gap.offset) + u32::from(gap.deleted);
+            ensure!(passed <= gap.offset.into() && end <= envelope.length.into(), DAMAGED);
+            passed = end;
+            if gap.offset == 0 || gap.offset == envelope.length {
+                clips[usize::from(gap.offset > 0)] = gap.inserted.len().min(255) as u8;
+            }
+        }
+        let right = span.len() as i32 + i32::from(clips[1]);
+        self.reach = [self.reach[0].max(clips[0].into()), self.reach[1].max(right)];
+        Ok(self.reads.push_mut(Read {
+            span,
+            clips,
+            mapping_quality: envelope.mapping_quality.max(2),
+            sure: envelope.is_sure(),
+            quality: body.quality,
+            probe: body.probe,
+            turn: body.turn,
+            parts,
+        }))
+    }
+
+    /// Fetches the reference, whose position 0 is `origin` of the genome, and counts the depth.
+    pub fn settle(&mut self, genome: &Genome, origin: u64) {
+        let (Some(first), Some(last)) = (self.reads.first(), self.reads.last()) else { return };
+        let start = first.span.start - Reference::MARGIN;
+        self.reference.load(
+            genome,
+            origin,
+            start..last.span.start + self.reach[1] + Reference::MARGIN,
+        );
+        self.depths.clear();
+        self.depths.resize(self.reference.span().len(), 0);
+        for Read { span, .. } in &self.reads {
+            self.depths[(span.start - start) as usize] += 1;
+            self.depths[(span.end - start) as usize] -= 1;
+        }
+        let mut depth = 0i16;
+        for cell in &mut self.depths {
+            depth = depth.wrapping_add(*cell);
+            *cell = depth;
+        }
+    }
+
+    /// Forgets the reads that end before `position`.
+    pub fn drop_before(&mut self, position: i32) {
+        let mut end = 0;
+        self.reads.retain_mut(|read| {
+            let stays = read.extent().end >= position;
+            if stays {
+                let [first, .., last] = read.parts;
+                self.bytes.copy_within(first as usize..last as usize, end as usize);
+                read.parts = read.parts.map(|part| part - first + end);
+                end = read.parts[3];
+            }
+            stays
+        });
+        self.bytes.truncate(end as usize);
+        if self.reads.is_empty() {
+            self.reach = [0; 2];
+        }
+    }
+
+    /// The memory that its reads take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.reads[..]) + self.bytes.len()
+    }
+
+    pub fn depth(&self, position: i32) -> u32 {
+        let index = position.wrapping_sub(self.reference.span().start) as usize;
+        self.depths.get(index).map_or(0, |&depth| depth.max(0) as u32)
+    }
+
+    /// The reads whose [extent](Read::extent) meets `span`, with their indexes.
+    pub fn over(&self, span: Range<i32>) -> impl Iterator<Item = (usize, &Read)> {
+        let first =
+            self.reads.partition_point(|read| read.span.start + self.reach[1] <= span.start);
+        let end = span.end + self.reach[0];
+        let near = (first..).zip(&self.reads[first..]).take_while(move |it| it.1.span.start < end);
+        near.filter(move |(_, read)| {
+            read.extent().start < span.end && span.start < read.extent().end
+        })
+    }
+
+    /// A read's gaps without its clips, each with its position.
+    pub fn gaps(&self, read: &Read) -> impl Iterator<Item = (i32, Gap<'_>)> + use<'_> {
+        let Range { start, end } = read.span;
+        let placed = Gaps(self.part(read, 0)).map(move |gap| (start + i32::from(gap.offset), gap));
+        placed.filter(move |&(position, _)| start < position && position < end)
+    }
+
+    /// The [`Call`]s of a read's left clip, or with `side` 1 of its right.
+    pub fn clip(&self, read: &Read, side: usize) -> &[u8] {
+        let offset = side * read.span.len();
+        let clip = Gaps(self.part(read, 0)).find(|gap| usize::from(gap.offset) == offset);
+        clip.map_or(&[], |gap| gap.inserted)
+    }
+
+    pub fn mismatches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
+        self.marks(read, 1)
+    }
+
+    pub fn poor_matches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
+        self.marks(read, 2)
+    }
+
+    fn marks(&self, read: &Read, part: usize) -> impl Iterator<Item = (i32, Call)> + use<'_> {
+        let Range { start, end } = read.span;
+        let marks = Marks::new(self.part(read, part));
+        let placed = marks.map(move |(offset, call)| (start + i32::from(offset), call));
+        placed.take_while(move |&(position, _)| position < end)
+    }
+
+    fn part(&self, read: &Read, part: usize) -> &[u8] {
+        &self.bytes[read.parts[part] as usize..read.parts[part + 1] as usize]
+    }
+}
+
+impl Read {
+    /// Its span with its clips laid along the reference.
+    pub fn extent(&self) -> Range<i32> {
+        self.span.start - i32::from(self.clips[0])..self.span.end + i32::from(self.clips[1])
+    }
+
+    /// Whether its base at `position` counts as read backwards.
+    pub fn is_reverse_at(&self, position: i32) -> bool {
+        (position - self.span.start).max(0) >= self.turn.into()
+    }
+}
+
+const DAMAGED: &str = "a read's gaps are damaged";

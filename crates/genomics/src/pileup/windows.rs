@@ -1,0 +1,123 @@
+//! Finds the stretches where reads must be weighed against haplotypes: around gaps that slips do not
+//! explain, piles of soft clips, and SNPs that lie close together.
+
+use std::{cmp::Reverse, ops::Range};
+
+use super::indel::{self, Indel};
+use crate::{
+    errors::Slippage,
+    haplotype::{self, Event, Window},
+    pile::{Pile, Read},
+    read::packed::Call,
+};
+
+/// The windows of a pile, in order. `snps` are its plausible ones, in order.
+pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) -> Vec<Window> {
+    let mut seeds = around_gaps(pile, indels, slippage);
+    seeds.extend([0, 1].into_iter().flat_map(|side| around_clips(pile, side)));
+    seeds.extend(
+        snps.iter().map(|snp| Window { snps: vec![snp.clone()], ..seed(snp.replaced(), 0) }),
+    );
+    seeds.sort_by_key(|seed| seed.span.start);
+
+    let mut windows = Vec::<Window>::new();
+    for mut seed in seeds {
+        // Only the margins may overlap, or else the two become one.
+        match windows.last_mut().filter(|last| seed.span.start + MARGIN < last.span.end) {
+            Some(last) if (last.span.start..seed.span.end).len() <= Window::LONGEST => {
+                last.span.end = last.span.end.max(seed.span.end);
+                last.longest_gap = last.longest_gap.max(seed.longest_gap);
+                last.snps.append(&mut seed.snps);
+                last.assembled.append(&mut seed.assembled);
+            }
+            _ if seed.span.len() <= Window::LONGEST => windows.push(seed),
+            _ => {}
+        }
+    }
+    windows.retain(|window| window.longest_gap > 0 || window.span.len() > 2 * MARGIN as usize + 1);
+    windows
+}
+
+/// An aligner prefers a few mismatches to a gap this near a read's end.
+const MARGIN: i32 = 14;
+
+fn seed(span: Range<i32>, longest_gap: i32) -> Window {
+    Window { span: span.start - MARGIN..span.end + MARGIN, longest_gap, ..Window::default() }
+}
+
+/// One indel may come as several gaps in different reads, so gaps that touch are judged together.
+fn around_gaps(pile: &Pile, indels: &[Indel], slippage: &Slippage) -> Vec<Window> {
+    let mut seeds = Vec::new();
+    let mut rest = indels;
+    while let Some(first) = rest.first() {
+        let end_of = |indel: &Indel| indel.event.position + 4 + indel.repeat.tract as i32;
+        let (mut count, mut end) = (1, end_of(first));
+        while let Some(next) = rest.get(count).filter(|next| next.event.position < end) {
+            (count, end) = (count + 1, end.max(end_of(next)));
+        }
+        let cluster;
+        (cluster, rest) = rest.split_at(count);
+        if may_be_variant(pile, cluster, end, slippage) {
+            // Among many reads, a gap that only one has need not widen the window.
+            let most = cluster.iter().map(|indel| indel.reads).max().unwrap_or(0);
+            let events =
+                cluster.iter().filter(|indel| 20 * indel.reads >= most).map(|it| &it.event);
+            seeds.extend(
+                events.map(|it| seed(indel::ambit(it, &pile.reference), it.change().abs())),
+            );
+        }
+    }
+    seeds
+}
+
+/// A generous guess, since the aligner gives a gap to only some of the reads that have it.
+fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage) -> bool {
+    let weight = |indel: &Indel| {
+        let each = u32::from(indel.quality(slippage).clamp(6, 40))
+            + 3 * (indel.event.change().unsigned_abs() - 1);
+        each * indel.sure_reads + 3 * indel.reads
+    };
+    let reads: u32 = cluster.iter().map(|indel| indel.reads).sum();
+    let gained = cluster.iter().map(weight).sum::<u32>() + if reads > 1 { 15 } else { 0 };
+    let start = cluster[0].event.position;
+    let crosses = |(_, read): &(usize, &Read)| read.span.start < start - 4 && end < read.span.end;
+    let is_repeat = end - start > MARGIN;
+    let depth = if is_repeat {
+        pile.over(start..end).filter(crosses).count() as u32
+    } else {
+        pile.depth(start)
+    };
+    gained >= 2 * depth
+}
+
+/// Assembles wherever several reads are clipped on `side` at about one place.
+fn around_clips(pile: &Pile, side: usize) -> Vec<Window> {
+    let is_telling = |read: &&Read| {
+        let clip = pile.clip(read, side);
+        let nearest = if side == 1 {
+            &clip[..clip.len().min(12)]
+        } else {
+            &clip[clip.len().saturating_sub(12)..]
+        };
+        read.sure && nearest.iter().filter(|&&call| Call(call).quality() >= 15).count() >= 6
+    };
+    let edge = |read: &Read| [read.span.start, read.span.end][side];
+    let mut clipped: Vec<&Read> =
+        pile.reads.iter().filter(|read| read.clips[side] >= 6).filter(is_telling).collect();
+    clipped.sort_by_key(|read| edge(read));
+
+    let mut seeds = Vec::new();
+    for reads in clipped.chunk_by_mut(|a, b| edge(b) - edge(a) <= 8) {
+        if reads.len() < (pile.depth(edge(reads[0]) - side as i32) as usize / 25).max(2) {
+            continue;
+        }
+        reads.sort_by_key(|read| Reverse(read.clips[side]));
+        for events in haplotype::assemble(pile, reads, side) {
+            for gap in events.iter().filter(|event| event.change() != 0) {
+                let seed = seed(indel::ambit(gap, &pile.reference), gap.change().abs());
+                seeds.push(Window { assembled: vec![events.clone()], ..seed });
+            }
+        }
+    }
+    seeds
+}

@@ -1,0 +1,55 @@
+//! Turns the one or two reads of a molecule into the one or two segments that stand for it.
+
+use super::{Aligned, Envelope, adapter, mates, segment::Segment};
+use crate::grid::LONGEST_SPAN;
+
+/// Holds the segments of one molecule after another.
+#[derive(Default)]
+pub struct Fragment {
+    reads: [Segment; 2],
+    merged: Segment,
+}
+
+impl Fragment {
+    /// The segment of a read that has no mate aligned.
+    pub fn single(&mut self, read: &Aligned) -> (&Segment, Envelope) {
+        let segment = &mut self.reads[0];
+        segment.load(read);
+        let length = segment.bases.len();
+        let clipped = read.hit.clipped[usize::from(!read.hit.reverse)] as usize;
+        let kept = adapter::bases_before(read.read.bases, clipped);
+        segment.keep(if read.hit.reverse { length - kept..length } else { 0..kept });
+        (segment, envelope(read))
+    }
+
+    /// The segments of two mates: one if they could be merged.
+    pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&Segment, Envelope)>; 2] {
+        let first_is_forward = !reads[0].hit.reverse;
+        let [left, right] = if first_is_forward { reads } else { [reads[1], reads[0]] };
+        let [forward, reverse] = &mut self.reads;
+        forward.load(left);
+        reverse.load(right);
+
+        let (a, b) = (&left.hit, &right.hit);
+        if a.reverse != b.reverse && a.start < b.end && b.start < a.end {
+            if b.end - a.start <= LONGEST_SPAN
+                && mates::merge([forward, reverse], first_is_forward, &mut self.merged)
+            {
+                let mapping_quality = a.quality.max(b.quality);
+                let envelope = Envelope { mapping_quality, reads: 2, ..envelope(left) };
+                return [Some((&self.merged, envelope)), None];
+            }
+            mates::separate(forward, reverse);
+        }
+        [Some((forward, envelope(left))), Some((reverse, envelope(right)))]
+    }
+}
+
+/// The most that a read is trusted if its mate is not where it should be.
+const STRAY_MAPPING_QUALITY: u8 = 15;
+
+fn envelope(read: &Aligned) -> Envelope {
+    let stray = read.number.is_some() && !read.hit.proper;
+    let mapping_quality = read.hit.quality.min(if stray { STRAY_MAPPING_QUALITY } else { u8::MAX });
+    Envelope { mapping_quality, ..read.envelope() }
+}

@@ -1,0 +1,53 @@
+use super::*;
+
+const MOLECULE: &str = "TTGACCATGCATTTGACGAGTACCATTGACAGGCTAAGCTCGATCCGTA";
+
+/// A read of Q30 that is aligned without gaps from `start` on.
+fn read(start: u64, bases: &str) -> Segment {
+    let blocks = vec![Block { first: 0, start, length: bases.len() }];
+    Segment { bases: bases.into(), qualities: vec![b'!' + 30; bases.len()], blocks, turn: 0 }
+}
+
+fn merged(forward: &Segment, reverse: &Segment) -> Option<Segment> {
+    let mut merged = Segment::default();
+    merge([forward, reverse], true, &mut merged).then_some(merged)
+}
+
+#[test]
+fn the_better_base_wins_and_agreement_adds_up() {
+    let (mut forward, reverse) = (read(100, &MOLECULE[..35]), read(110, &MOLECULE[10..]));
+    (forward.bases[30], forward.qualities[30]) = (b'T', b'!' + 10);
+    let merged = merged(&forward, &reverse).unwrap();
+    assert_eq!((&merged.bases[..], merged.span()), (MOLECULE.as_bytes(), Some(100..149)));
+    assert_eq!([5, 20, 30, 40].map(|index| merged.qualities[index] - b'!'), [30, 60, 20, 30]);
+}
+
+#[test]
+fn adapters_go_even_if_they_were_aligned() {
+    let forward = read(100, &format!("{MOLECULE}AGAT"));
+    let reverse = read(96, &format!("ATCT{MOLECULE}"));
+    let merged = merged(&forward, &reverse).unwrap();
+    assert_eq!((&merged.bases[..], merged.span()), (MOLECULE.as_bytes(), Some(100..149)));
+}
+
+#[test]
+fn a_gap_that_only_one_mate_was_given_is_kept() {
+    let mut forward = read(100, &MOLECULE[..40]);
+    forward.blocks = vec![
+        Block { first: 0, start: 100, length: 15 },
+        Block { first: 15, start: 118, length: 25 },
+    ];
+    let merged = merged(&forward, &read(115, &MOLECULE[12..])).unwrap();
+    assert_eq!(merged.bases, MOLECULE.as_bytes());
+    assert_eq!(merged.blocks, [forward.blocks[0], Block { first: 15, start: 118, length: 34 }]);
+}
+
+#[test]
+fn mates_that_meet_inside_a_repeat_stay_apart_and_share_no_position() {
+    let repeat = "CA".repeat(12);
+    let mut forward = read(100, &format!("{}{repeat}", &MOLECULE[..20]));
+    let mut reverse = read(124, &format!("{repeat}{}", &MOLECULE[20..]));
+    assert_eq!(merged(&forward, &reverse), None);
+    separate(&mut forward, &mut reverse);
+    assert_eq!([forward.span(), reverse.span()], [Some(100..144), Some(144..177)]);
+}

@@ -1,0 +1,98 @@
+//! Tandem repeats, where polymerases slip: in the library, and in people's ancestors.
+
+use std::ops::Range;
+
+use crate::allele::Allele;
+
+/// The repeat of which an indel adds or removes whole units. Most indels' has one unit or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Repeat {
+    /// The length of its unit.
+    pub unit: usize,
+    /// Its length before the change. Only a read that crosses all of it can show the indel.
+    pub tract: usize,
+}
+
+impl Repeat {
+    /// The longest unit of a short tandem repeat.
+    pub const LONGEST_UNIT: usize = 6;
+
+    /// That of a left-aligned indel, given the bases `after` its anchor.
+    pub fn of(allele: &Allele, after: &[u8]) -> Self {
+        match allele {
+            Allele::Insertion(bases) => Self::of_gap(bases, after),
+            _ => Self::of_gap(&after[..allele.deleted().min(after.len())], after),
+        }
+    }
+
+    /// The same, given the bases that come or go.
+    pub fn of_gap(gap: &[u8], after: &[u8]) -> Self {
+        let is_period = |&unit: &usize| {
+            gap.len().is_multiple_of(unit) && gap[unit..] == gap[..gap.len() - unit]
+        };
+        let unit = (1..gap.len()).find(is_period).unwrap_or(gap.len());
+        let tract = after.iter().zip(gap.iter().cycle()).take_while(|(a, b)| a == b).count();
+        Self { unit: unit.max(1), tract }
+    }
+
+    /// Whether it is a short tandem repeat that is long enough to slip more than other sequence.
+    pub fn is_tandem(self) -> bool {
+        self.unit <= Self::LONGEST_UNIT && self.tract >= shortest_tract(self.unit)
+    }
+
+    /// Hands `found` each repeat that [is tandem](Self::is_tandem), with the index of its start.
+    pub fn scan(bases: &[u8], mut found: impl FnMut(usize, Self)) {
+        for unit in 1..=Self::LONGEST_UNIT {
+            // Any such repeat holds a whole word of four bases at one of these steps, and its copy.
+            let step = shortest_tract(unit) - unit - 3;
+            let mut index = 0;
+            while let Some(pair) = bases.get(index..index + unit + 4) {
+                if pair.first_chunk::<4>() != pair.last_chunk::<4>() {
+                    index += step;
+                    continue;
+                }
+                let Range { start, end } = run_around(bases, index, unit);
+                let repeat = Self::of_gap(&bases[start..start + unit], &bases[start..end]);
+                if repeat.unit == unit && repeat.is_tandem() && bases[start] != b'N' {
+                    found(start, repeat);
+                }
+                index = end - unit + 1;
+            }
+        }
+    }
+}
+
+fn shortest_tract(unit: usize) -> usize {
+    if unit == 1 { 6 } else { unit + 7 }
+}
+
+/// The longest stretch with a period of `unit` that holds the unit at `index`.
+fn run_around(bases: &[u8], index: usize, unit: usize) -> Range<usize> {
+    let repeats = |&index: &usize| bases[index] == bases[index + unit];
+    let before = (0..index).rev().take_while(repeats).count();
+    index - before..index + unit + (index..bases.len() - unit).take_while(repeats).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_indels_repeat_has_the_shortest_unit_that_spells_it() {
+        let of = |allele| Repeat::of(&allele, b"CACACACGG");
+        assert_eq!(of(Allele::Deletion(4)), Repeat { unit: 2, tract: 7 });
+        assert_eq!(of(Allele::Insertion(b"CA".to_vec())), Repeat { unit: 2, tract: 7 });
+        assert_eq!(of(Allele::Deletion(3)), Repeat { unit: 3, tract: 3 });
+        assert_eq!(of(Allele::Insertion(b"TT".to_vec())), Repeat { unit: 1, tract: 0 });
+    }
+
+    #[test]
+    fn the_shortest_tandem_repeats_are_found_once_wherever_they_start() {
+        for start in 1..9 {
+            let bases = format!("{}AAAAAAGCTCTCTCTCGAAAAATNNNNNNNNNNNN", &"GTCGCTGC"[..start]);
+            let mut found = Vec::new();
+            Repeat::scan(bases.as_bytes(), |at, it| found.push((at - start, it.unit, it.tract)));
+            assert_eq!(found, [(0, 1, 6), (7, 2, 9)]);
+        }
+    }
+}

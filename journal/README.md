@@ -26,6 +26,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
+- [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
 
 ## Measurements
 

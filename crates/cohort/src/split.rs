@@ -80,7 +80,8 @@ fn read_input(options: &Options) -> Result<(Sheet, PathBuf)> {
         (Some(path), _) => Ok((Sheet::read(path)?, sheet::folder_of(path))),
         (None, Some(name)) if !name.is_empty() => {
             let files = options.fastq.iter().map(|path| Ok((path.clone(), FileStamp::of(path)?)));
-            let lanes = vec![Lane { sample: 0, files: files.collect::<Result<_>>()? }];
+            let lanes =
+                vec![Lane { name: String::new(), sample: 0, files: files.collect::<Result<_>>()? }];
             let names = vec![name.clone()];
             let sexes = vec![Default::default(); names.len()];
             Ok((Sheet { patients: names.clone(), sexes, samples: names, lanes }, PathBuf::new()))

@@ -65,10 +65,11 @@ impl Writer {
                     sys::hts_fmt_option_CRAM_OPT_SEQS_PER_SLICE,
                     READS_PER_CONTAINER,
                 ),
+                sys::hts_set_opt(file, sys::hts_fmt_option_CRAM_OPT_STORE_NM, 1),
                 sys::sam_hdr_write(file, header),
             ]
         };
-        ensure!(statuses == [0; 5], "htslib cannot start a CRAM");
+        ensure!(statuses == [0; 6], "htslib cannot start a CRAM");
         Ok(writer)
     }
 
@@ -114,6 +115,12 @@ impl Writer {
             )
         };
         ensure!(set >= 0, refused());
+        if let Some(edits) = read.edit_distance {
+            // SAFETY: The record is set, and the tag has two letters.
+            let added =
+                unsafe { sys::bam_aux_update_int(self.record, c"NM".as_ptr(), edits.into()) };
+            ensure!(added == 0, refused());
+        }
         for (tag, text) in read.tags {
             let length = c_int::try_from(text.len()).with_context(refused)?;
             // SAFETY: A tag has two letters. htslib copies `length` bytes, and adds the final zero.

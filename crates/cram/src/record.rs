@@ -35,6 +35,8 @@ pub struct Record<'a> {
     pub bases: &'a [u8],
     /// Phred scores, one for each base.
     pub qualities: &'a [u8],
+    /// The `NM` tag. htslib could work it out when it reads the file, but Picard cannot.
+    pub edit_distance: Option<u32>,
     /// Tags of text, such as `RG`.
     pub tags: &'a [([u8; 2], &'a [u8])],
 }

@@ -12,7 +12,8 @@ use std::{
 
 use logstep_align::Index;
 use logstep_api::{
-    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, WrittenPart,
+    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, Values,
+    WrittenPart,
 };
 
 use self::{joint::Joint, tasks::Tasks};
@@ -20,9 +21,11 @@ use crate::{
     Options,
     align::{self, Crew, Router},
     bcftools,
+    cram::{Bin, Cram},
     evidence::Findings,
     fastq::Reader,
-    grid::{Blocks, EvidenceKey, ReadKey, Regions},
+    grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, Regions},
+    index::Dictionary,
     pileup::{self, Pileup},
     sheet,
     sieve::Sieve,
@@ -37,6 +40,7 @@ pub struct Campaign {
     options: Options,
     index: OnceLock<Index>,
     study: OnceLock<Study>,
+    dictionary: OnceLock<Dictionary>,
     crew: Crew,
 }
 
@@ -56,8 +60,8 @@ impl Campaign {
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
-        let (index, study, crew) = Default::default();
-        Self { reference, sheet, options, index, study, crew }
+        let (index, study, dictionary, crew) = Default::default();
+        Self { reference, sheet, options, index, study, dictionary, crew }
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -65,9 +69,23 @@ impl Campaign {
         if let Some(index) = self.index.get() {
             return Ok(index);
         }
-        let name = self.reference.file_name().map_or(Path::new(""), Path::new);
-        let index = Index::open(&cx.shared_dir().join(name))?;
+        let index = Index::open(&self.index_prefix(cx))?;
         Ok(self.index.get_or_init(|| index))
+    }
+
+    fn index_prefix(&self, cx: &Context) -> PathBuf {
+        cx.shared_dir().join(self.reference.file_name().map_or(Path::new(""), Path::new))
+    }
+
+    fn cram(&self, sample: u32, cx: &Context) -> Result<Cram<'_>> {
+        let dictionary = match self.dictionary.get() {
+            Some(dictionary) => dictionary,
+            None => {
+                let dictionary = Dictionary::load(&self.index_prefix(cx))?;
+                self.dictionary.get_or_init(|| dictionary)
+            }
+        };
+        Cram::new(self.index(cx)?.genome(), dictionary, self.study(cx)?, sample)
     }
 
     /// The plan's study, decoded on first use.
@@ -103,6 +121,8 @@ impl Job for Campaign {
         let reader = Reader::open(&sheet::folder_of(&self.sheet), &lane.files, cx)?;
         let (index, paired) = (self.index(cx)?, lane.files.len() == 2);
         let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
+        let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
+        let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
         align::Task::new(index, reader, router, cx).run(&self.crew)
     }
 
@@ -114,6 +134,10 @@ impl Job for Campaign {
         let blocks = Blocks::new(self.study(cx)?.samples.len());
         let (mut owner, mut bytes) = (None, Vec::new());
         while let Some(mut values) = pairs.next_key()? {
+            if let Some(bin) = Bin::decode(values.key()) {
+                self.cram(bin.sample, cx)?.encode(bin, &mut values, out)?;
+                continue;
+            }
             let key = ReadKey::decode(values.key())?;
             owner = Some(key.sample());
             let ReadKey::Region { sample, region } = key else {
@@ -142,7 +166,10 @@ impl Job for Campaign {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        self.joint(cx)?.reduce(pairs, out, cx)
+        let write_file = |file: FileKey, pieces: &mut Values| match file.kind {
+            FileKind::Cram => self.cram(file.sample, cx)?.join(pieces, cx),
+        };
+        self.joint(cx)?.reduce(pairs, out, write_file, cx)
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {

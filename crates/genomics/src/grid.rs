@@ -6,7 +6,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 
 /// The positions in a window.
 pub const WINDOW: usize = 1024;
@@ -44,9 +44,35 @@ pub struct Blocks {
 pub enum EvidenceKey {
     /// Named by its first window. A pair's order is the number of its own window.
     Block(u32),
+    /// The pieces of one sample's file.
+    File(FileKey),
     Tally {
         sample: u32,
     },
+}
+
+/// Names a file that the output has for each sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileKey {
+    /// The window that it sorts beside.
+    beside: u32,
+    pub sample: u32,
+    pub kind: FileKind,
+}
+
+/// What such a file holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    Cram,
+}
+
+impl FileKey {
+    /// Its pieces are large, so only references to them are shuffled, and it weighs next to nothing.
+    /// Neighbours would then all fall to one reducer, so the samples are spread among the windows.
+    pub fn new(kind: FileKind, sample: u32, samples: usize, genome_size: u64) -> Self {
+        let beside = genome_size / WINDOW as u64 * u64::from(sample) / samples as u64;
+        Self { beside: beside as u32, sample, kind }
+    }
 }
 
 impl Regions {
@@ -109,11 +135,20 @@ impl EvidenceKey {
     pub fn encode(self) -> Vec<u8> {
         match self {
             Self::Block(window) => window.to_be_bytes().to_vec(),
+            Self::File(FileKey { beside, sample, kind }) => {
+                [&join(beside, sample)[..], &[kind as u8]].concat()
+            }
             Self::Tally { sample } => join(TALLY, sample).to_vec(),
         }
     }
 
     pub fn decode(key: &[u8]) -> Result<Self> {
+        if let Some((both, &[kind])) = key.split_first_chunk::<8>() {
+            let (beside, sample) = split(both)?;
+            let kind = [FileKind::Cram].into_iter().find(|it| *it as u8 == kind);
+            let kind = kind.context("a key names no file of this job's")?;
+            return Ok(Self::File(FileKey { beside, sample, kind }));
+        }
         Ok(match key.try_into() {
             Ok(window) => Self::Block(u32::from_be_bytes(window)),
             Err(_) => Self::Tally { sample: split(key)?.1 },

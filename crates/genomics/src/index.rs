@@ -2,6 +2,7 @@
 //!
 //! A manifest, written last, vouches for the aligner's files and says what they were made from.
 
+mod dictionary;
 mod fasta;
 
 use std::{
@@ -15,6 +16,8 @@ use logstep_align::{AltContigs, Genome, Index, SUFFIXES, with_suffix};
 use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+pub(crate) use self::dictionary::Dictionary;
 
 /// What an index was made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,17 +117,22 @@ pub fn shared_files(reference: &Path) -> Vec<PathBuf> {
 }
 
 fn files(reference: &Path) -> Vec<PathBuf> {
-    SUFFIXES.iter().map(|suffix| with_suffix(reference, suffix)).collect()
+    SUFFIXES
+        .iter()
+        .chain([&dictionary::SUFFIX])
+        .map(|suffix| with_suffix(reference, suffix))
+        .collect()
 }
 
 const MANIFEST: &str = ".logstep";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 fn write_files(reference: &Path, stamp: FileStamp, prefix: &Path) -> Result<Manifest> {
     let contigs = fasta::survey(reference)?;
     let tails: Vec<u64> = contigs.iter().map(|contig| contig.unknown_tail).collect();
     Index::build(reference, &tails, prefix)
         .with_context(|| format!("cannot index {}", reference.display()))?;
+    Dictionary::of(fasta::open(reference)?)?.save(prefix)?;
     let digest = digest(reference)?;
     stamp.check(&File::open(reference)?, reference)?;
 

@@ -16,6 +16,7 @@ mod annotation;
 mod bcftools;
 mod campaign;
 mod coverage;
+mod cram;
 mod errors;
 mod evidence;
 pub mod fastq;

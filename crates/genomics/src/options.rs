@@ -25,6 +25,10 @@ pub struct Options {
     /// are built in
     #[arg(long, value_name = "BED")]
     pub par: Option<PathBuf>,
+
+    /// Also keep every read, sorted and indexed, in samples/NAME.cram
+    #[arg(long)]
+    pub cram: bool,
 }
 
 impl Options {
@@ -33,6 +37,7 @@ impl Options {
         vec![
             Setting::new("--caller", self.caller),
             Setting::new("--keep-duplicates", self.keep_duplicates),
+            Setting::new("--cram", self.cram),
         ]
     }
 }

@@ -38,6 +38,8 @@ pub struct Sheet {
 pub struct Lane {
     /// Its place in [`Sheet::samples`].
     pub sample: u32,
+    /// The `lane` of its row, which names its read group.
+    pub name: String,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
 }
@@ -58,6 +60,7 @@ impl Sheet {
         let mut stamps = stamps::of_all(&files_of(&found).collect::<Vec<_>>(), folder)?.into_iter();
         let lane = |(row, paths): Found| Lane {
             sample: row.sample,
+            name: row.lane.clone(),
             files: paths.into_iter().zip(&mut stamps).collect(),
         };
         let lanes = found.into_iter().map(lane).collect();
@@ -79,6 +82,7 @@ pub fn folder_of(path: &Path) -> PathBuf {
 
 struct Row {
     sample: u32,
+    lane: String,
     files: Vec<Cell>,
 }
 
@@ -195,7 +199,8 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
         let files = [first, second].into_iter().filter(|cell| !cell.text.is_empty()).collect();
-        rows.push(Row { sample: *number, files });
+        let lane = column("lane").ok().and_then(|(column, _)| record.get(column));
+        rows.push(Row { sample: *number, lane: lane.unwrap_or_default().to_owned(), files });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
     Ok((samples, phenotypes.into_sexes(), rows))

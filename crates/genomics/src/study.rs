@@ -37,6 +37,8 @@ pub struct Sample {
     pub name: String,
     pub patient: String,
     pub sex: Sex,
+    /// The names of its lanes, ascending. Only `--cram` needs them.
+    pub lanes: Vec<String>,
 }
 
 impl Study {
@@ -55,6 +57,7 @@ impl Study {
             name: name.clone(),
             patient: patient.clone(),
             sex,
+            lanes: Vec::new(),
         };
         Ok((Self { samples: columns.map(sample).collect(), karyotype, targets }, warnings))
     }

@@ -10,6 +10,7 @@ mod answers;
 mod bad_input;
 mod bench;
 mod call;
+mod cram;
 mod crashes;
 mod examples;
 mod faults;

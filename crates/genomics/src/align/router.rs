@@ -5,7 +5,7 @@ use logstep_align::{Alignments, Genome};
 use logstep_api::{Context, Emit};
 
 use crate::{
-    Caller,
+    Caller, cram,
     fastq::Batch,
     grid::{LONGEST_SPAN, ReadKey, Regions},
     read::{Aligned, Fragment, Written, packed::Packer, plain},
@@ -18,6 +18,7 @@ pub struct Router<'a> {
     caller: Caller,
     fragment: Fragment,
     packer: Packer<'a>,
+    cram: Option<cram::Emitter<'a>>,
     tally: Tally,
     outlet: Outlet<'a>,
 }
@@ -40,7 +41,12 @@ impl<'a> Router<'a> {
     ) -> Self {
         let outlet = Outlet { sample, regions: caller.regions(), value: Vec::new(), out };
         let (fragment, tally) = Default::default();
-        Self { paired, caller, fragment, packer: Packer::new(genome), tally, outlet }
+        Self { paired, caller, fragment, packer: Packer::new(genome), cram: None, tally, outlet }
+    }
+
+    /// Also emits every read whole, if there is an emitter for `--cram`.
+    pub fn with_cram(self, cram: Option<cram::Emitter<'a>>) -> Self {
+        Self { cram, ..self }
     }
 
     pub fn is_paired(&self) -> bool {
@@ -48,6 +54,9 @@ impl<'a> Router<'a> {
     }
 
     pub fn route(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
+        if let Some(cram) = &self.cram {
+            cram.emit(batch, hits, self.paired, self.outlet.out)?;
+        }
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
@@ -65,6 +74,7 @@ impl<'a> Router<'a> {
 
     /// Sends the lane's counts after its reads.
     pub fn finish(self, cx: &Context) -> Result<()> {
+        self.cram.map_or(Ok(()), |cram| cram.finish(self.outlet.out))?;
         cx.count("reads", self.tally.reads);
         cx.count("bases", self.tally.bases);
         let key = ReadKey::Tally { sample: self.outlet.sample };

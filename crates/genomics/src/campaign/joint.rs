@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use logstep_align::Genome;
-use logstep_api::{Context, Finish, Pairs, Part, Result, WrittenPart};
+use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
 
 use crate::{
     Caller, Campaign,
@@ -11,7 +11,7 @@ use crate::{
     bcftools,
     evidence::Evidence,
     genotype::{self, Genotyper, Model, Sink, Variant},
-    grid::EvidenceKey,
+    grid::{EvidenceKey, FileKey},
     study::Study,
     summary::{Summary, Tally},
     vcf::{self, Tiles, cohort::Record},
@@ -29,7 +29,13 @@ impl Joint<'_> {
         vcf::cohort::header(self.genome, self.study, &source, self.filters())
     }
 
-    pub fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+    pub fn reduce(
+        &self,
+        pairs: &mut Pairs,
+        out: &mut Part,
+        write_file: impl Fn(FileKey, &mut Values) -> Result<()>,
+        cx: &Context,
+    ) -> Result<()> {
         let model: Model = match self.caller {
             Caller::Builtin => genotype::call_builtin,
             Caller::Bcftools => bcftools::call,
@@ -43,6 +49,7 @@ impl Joint<'_> {
                 EvidenceKey::Tally { sample } => {
                     output.summary.add_tally(sample, Tally::sum(&mut values)?)
                 }
+                EvidenceKey::File(file) => write_file(file, &mut values)?,
                 EvidenceKey::Block(_) => {
                     genotyper.genotype(&mut values, &mut output)?;
                     output.records.end_block()?;

@@ -8,14 +8,19 @@ use logstep_api::{Input, Layout, Plan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, tasks::Tasks};
-use crate::{Options, bcftools, index, sheet::Sheet, study::Study};
+use crate::{Options, bcftools, cram, index, sheet::Sheet, study::Study};
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let manifest = index::check(reference)?;
     let sheet = Sheet::read(sheet)?;
     hint_at_splitting(&sheet);
-    let (study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
+    let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
     warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
+
+    let mut settings = study.settings()?;
+    if options.cram {
+        settings.push(cram::plan(&sheet, &mut study)?);
+    }
 
     let tasks = sheet.lanes.len() as u64;
     let lanes = || (0..tasks).zip(&sheet.lanes);
@@ -46,7 +51,7 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         stages: 2,
         inputs,
         shared: index::shared_files(reference),
-        settings: study.settings()?,
+        settings,
         layout: Layout::Joined(Campaign::VCF.into()),
         data: Tasks::encode(&study, &sheet.lanes)?,
         ..Plan::new(tasks)

@@ -9,7 +9,7 @@ use logstep_cram::flags;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Bin,
+    bin::Bin,
     duplicates::Candidate,
     read::{Read, Value},
 };
@@ -66,10 +66,19 @@ impl Emitter<'_> {
         Ok(())
     }
 
+    /// Leaves a mark in a bin, so that a sample has one even if it has no reads.
+    pub fn finish(&self, out: &mut dyn Emit) -> Result<()> {
+        out.emit(
+            &Bin::unmapped(self.sample, self.task).encode(),
+            &postcard::to_stdvec(&Value::End)?,
+        )
+    }
+
     /// Picard's sum of the qualities from 15 up, and then a hash to break ties.
     fn score(&self, fragment: &[Aligned], index: usize) -> u64 {
         let good = |&quality: &u8| if quality >= b'!' + 15 { u32::from(quality - b'!') } else { 0 };
-        let sum: u32 = fragment.iter().map(|it| it.read.qualities.iter().map(good).sum::<u32>()).sum();
+        let sum: u32 =
+            fragment.iter().map(|it| it.read.qualities.iter().map(good).sum::<u32>()).sum();
         let name = fragment[0].read.name.to_bytes();
         u64::from(sum) << 40 | xxh3_64_with_seed(name, self.task.0 << 16 ^ index as u64) >> 24
     }
@@ -101,7 +110,8 @@ impl Emitter<'_> {
             cigar: hit.iter().flat_map(cigar).collect(),
             mate_position: mate.and(mate_hit.or(hit)).map(|hit| hit.start),
             mate_cigar,
-            template_length: both.map_or(0, |(hit, mate)| self.template_length(&hit, &mate, number)),
+            template_length: both
+                .map_or(0, |(hit, mate)| self.template_length(&hit, &mate, number)),
             bases,
             qualities,
             read_group: self.read_group,
@@ -140,7 +150,9 @@ impl Emitter<'_> {
 /// SAM gives mates one name, where the Sequence Read Archive ends theirs in `.1` and `.2`.
 fn shared_name<'a>(fragment: &[Aligned<'a>]) -> Result<&'a [u8]> {
     let name = match fragment[0].read.name.to_bytes() {
-        [name @ .., _, _] if fragment.iter().any(|it| it.read.name != fragment[0].read.name) => name,
+        [name @ .., _, _] if fragment.iter().any(|it| it.read.name != fragment[0].read.name) => {
+            name
+        }
         name => name,
     };
     ensure!(

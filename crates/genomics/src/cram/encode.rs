@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result};
 use logstep_align::Genome;
-use logstep_api::{Emit, Values};
+use logstep_api::Values;
 use logstep_cram::{Encoder, Position, Record, flags};
 
 use super::{
-    Bin, Header,
+    bin::Bin,
     duplicates::Duplicates,
+    header::Header,
     read::{Read, Value},
 };
 use crate::fastq::LONGEST_READ;
@@ -15,20 +16,17 @@ use crate::fastq::LONGEST_READ;
 /// No read covers more of the reference, deletions included.
 const LONGEST_SPAN: u64 = 4 * LONGEST_READ as u64;
 
-/// Encodes the reads of `bin`, and emits the containers under `key`.
+/// Encodes the reads of `bin`, and hands each container to `sink`.
 pub fn encode(
     header: &Header,
     bin: Bin,
     values: &mut Values,
-    key: &[u8],
-    out: &mut dyn Emit,
+    sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
-    let mut containers = 0;
-    let mut encoder = Encoder::new(&header.text(), |container| {
-        containers += 1;
-        out.emit_ordered(key, bin.container_order(containers), container)
-    })?;
-    let (mut duplicates, mut contig, mut letters) = (Duplicates::default(), None, Vec::new());
+    let mut encoder = Encoder::new(&header.text(), sink)?;
+    let read_groups: Vec<_> = header.read_groups().collect();
+    let (mut duplicates, mut contig) = (Duplicates::default(), None);
+    let (mut span, mut letters) = (0..0, Vec::new());
     while let Some(value) = values.next_value()? {
         let read = match postcard::from_bytes(value)? {
             Value::Candidate(candidate) => {
@@ -36,20 +34,24 @@ pub fn encode(
                 continue;
             }
             Value::Read(read) => read,
+            Value::End => continue,
         };
         let position = read.position.map(|start| locate(header.genome, start));
         if let Some((start, position)) = read.position.zip(position)
             && contig.replace(position.contig) != Some(position.contig)
         {
             let whole = header.genome.contig_at(start).span;
-            let span = start..whole.end.min(bin.span().end + LONGEST_SPAN);
+            span = start..whole.end.min(bin.span().end + LONGEST_SPAN);
             header.genome.fetch(span.clone(), &mut letters);
             header.dictionary.restore(&span, &mut letters);
             encoder.set_reference(position, &letters, whole.end - whole.start)?;
         }
         let is_duplicate = read.candidate.is_some_and(|it| duplicates.is_duplicate(&it));
-        let Read { name, mapping_quality, mate_cigar, template_length, bases, qualities, .. } = read;
-        let read_group = header.read_groups.get(read.read_group as usize);
+        let Read { name, mapping_quality, mate_cigar, template_length, bases, qualities, .. } =
+            read;
+        let under = read.position.and_then(|start| letters.get((start - span.start) as usize..));
+        let under = under.filter(|_| !read.cigar.is_empty());
+        let read_group = read_groups.get(read.read_group as usize);
         let read_group = read_group.context("a read names no read group of its sample")?;
         let tags = [(*b"RG", read_group.as_bytes()), (*b"MC", mate_cigar)];
         encoder.write(&Record {
@@ -62,10 +64,31 @@ pub fn encode(
             template_length,
             bases,
             qualities,
+            edit_distance: under.map(|under| edit_distance(&read.cigar, bases, under)),
             tags: &tags[..if mate_cigar.is_empty() { 1 } else { 2 }],
         })?;
     }
     encoder.finish()
+}
+
+/// Mismatches, and bases in gaps. `reference` starts where the alignment does.
+fn edit_distance(cigar: &[u32], mut bases: &[u8], mut reference: &[u8]) -> u32 {
+    let mut edits = 0;
+    for word in cigar {
+        let (length, operation) = (word >> 4, b"MIDNS".get(*word as usize & 15));
+        let own = matches!(operation, Some(b'M' | b'I' | b'S'))
+            .then(|| bases.split_off(..length as usize));
+        let theirs =
+            matches!(operation, Some(b'M' | b'D')).then(|| reference.split_off(..length as usize));
+        edits += match (own.flatten(), theirs.flatten()) {
+            (Some(own), Some(theirs)) => {
+                own.iter().zip(theirs).filter(|(a, b)| a != b).count() as u32
+            }
+            _ if operation == Some(&b'S') => 0,
+            _ => length,
+        };
+    }
+    edits
 }
 
 fn locate(genome: &Genome, position: u64) -> Position {

@@ -1,4 +1,4 @@
-//! What the map sends to a [`Bin`](super::Bin).
+//! What the map sends to a [`Bin`](super::bin::Bin).
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,8 @@ pub enum Value<'a> {
     Candidate(Candidate),
     #[serde(borrow)]
     Read(Read<'a>),
+    /// A task has no more.
+    End,
 }
 
 /// A read with all that its record needs. Positions count through the whole genome.

@@ -3,6 +3,7 @@
 use std::{fs, io::BufRead, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
+use logstep_align::with_suffix;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
 
@@ -44,13 +45,16 @@ impl Dictionary {
         }
     }
 
-    pub fn load(path: &Path) -> Result<Self> {
+    /// Reads that of the index at `prefix`.
+    pub fn load(prefix: &Path) -> Result<Self> {
+        let path = &with_suffix(prefix, SUFFIX);
         let read = || anyhow::Ok(postcard::from_bytes(&fs::read(path)?)?);
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    pub fn save(&self, path: &Path) -> Result<()> {
-        Ok(fs::write(path, postcard::to_stdvec(self)?)?)
+    /// Adds it to the index at `prefix`.
+    pub fn save(&self, prefix: &Path) -> Result<()> {
+        Ok(fs::write(with_suffix(prefix, SUFFIX), postcard::to_stdvec(self)?)?)
     }
 
     /// Puts the true letters into the `bases` of `span`, where the aligner's genome has `N`.

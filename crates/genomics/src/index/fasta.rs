@@ -27,7 +27,7 @@ pub fn survey(path: &Path) -> Result<Vec<Outline>> {
 /// A tabix index cannot address more.
 const LONGEST_CONTIG: u64 = 1 << 29;
 
-fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
+pub fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
     Ok(match file.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(BufReader::new(MultiGzDecoder::new(file))),

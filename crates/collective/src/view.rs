@@ -82,6 +82,14 @@ impl View {
         Self { epoch, hosts, excluded: Vec::new() }
     }
 
+    /// How many more hosts may be excluded for being slow: a quarter of all, but at least one, and
+    /// never the last.
+    pub fn room_for_slow_exclusions(&self) -> usize {
+        let limit = ((self.hosts.len() + self.excluded.len()) / 4).max(1);
+        let slow = self.excluded.iter().filter(|it| it.is_slow).count();
+        limit.saturating_sub(slow).min(self.hosts.len().saturating_sub(1))
+    }
+
     /// The number of nodes.
     pub fn node_count(&self) -> usize {
         self.hosts.iter().map(|host| host.nodes.len()).sum()

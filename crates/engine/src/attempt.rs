@@ -34,7 +34,11 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
 
 /// Names a task that failed, with its input.
 pub fn task_failed(job: &dyn Job, task: TaskId, cx: &Context) -> String {
-    let input = panics::catch("describe", || Ok(job.describe(task, cx))).ok().flatten();
-    let input = input.map(|input| format!(" ({input})")).unwrap_or_default();
+    let input = input_of(job, task, cx).map(|input| format!(" ({input})")).unwrap_or_default();
     format!("task {task}{input} failed")
+}
+
+/// What the job says that a task reads.
+pub fn input_of(job: &dyn Job, task: TaskId, cx: &Context) -> Option<String> {
+    panics::catch("describe", || Ok(job.describe(task, cx))).ok().flatten()
 }

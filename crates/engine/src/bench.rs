@@ -74,7 +74,7 @@ fn run(
                 Ending::Halted(Halt::Failed(format!("{error:#}")))
             }
         };
-        let _ = bootstrap.to_host.send(ToHost::Ended(ending));
+        bootstrap.to_host.tell(ToHost::Ended(ending));
     });
     if status != ExitCode::SUCCESS {
         trial.clean_up();

@@ -25,7 +25,7 @@ mod write_coalescer;
 use std::{path::Path, process::ExitCode, sync::Arc, time::UNIX_EPOCH};
 
 use anyhow::Result;
-pub use child::Bootstrap;
+pub use child::{Bootstrap, HostLine};
 use logstep_io::{process, task, thread, time};
 use logstep_launcher::{self, options::ClusterOptions};
 use logstep_protocol::message::{

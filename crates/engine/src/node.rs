@@ -13,6 +13,7 @@ mod local_runs;
 mod map_output;
 mod mapper;
 mod member;
+mod monitor;
 mod node_state;
 mod outbox;
 mod pack;
@@ -29,6 +30,7 @@ use std::{
     sync::Arc,
 };
 
+use logstep_io::task;
 use logstep_protocol::message::local::ToNode;
 use node_state::NodeState;
 use runtime::JobRuntime;
@@ -41,6 +43,8 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let node_state = Arc::new(NodeState::new(spec, &node_config, to_host));
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     let mut silence = pin!(node_state.mapper.watch_for_silence());
+    let monitor = node_state.monitor.clone();
+    task::spawn(async move { monitor.enforce_timeout().await });
     loop {
         let message = tokio::select! {
             biased;
@@ -60,6 +64,9 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             }
             Some(ToNode::Loaded(loaded)) => {
                 JobRuntime::open_in_background(node_state.clone(), loaded)
+            }
+            Some(ToNode::History { epoch, failures, has_recovered }) => {
+                node_state.monitor.handle_history(epoch, failures, has_recovered);
             }
             Some(ToNode::Stop) => node_state.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {

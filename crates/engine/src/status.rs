@@ -16,7 +16,7 @@ use logstep_io::fs;
 use logstep_protocol::message::{
     heartbeat::Heartbeat,
     local::Ending,
-    progress::Progress,
+    progress::{LongestRunning, Progress},
     record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
 };
 use logstep_store::{
@@ -53,6 +53,8 @@ pub struct Status {
     pub total_tasks: u64,
     /// What a running job's nodes are doing.
     pub activity: Option<String>,
+    /// What has been running longest, if anything has for a second.
+    pub longest_running: Option<LongestRunning>,
     /// What holds the job up.
     pub waiting_for: Option<String>,
     /// Why it failed.
@@ -137,6 +139,7 @@ impl fmt::Display for Status {
             ("nodes", (*live_nodes > 0).then(members)),
             ("lost hosts", Some(self.lost_hosts.clone())),
             ("doing", self.activity.clone()),
+            ("longest", self.longest_running.as_ref().map(ToString::to_string)),
             ("waiting for", self.waiting_for.clone()),
             ("cause", self.error.clone()),
         ];
@@ -212,6 +215,7 @@ impl LogTail {
         status.waiting_for = heartbeat.waiting_for.clone();
         if let Some(progress) = &heartbeat.progress {
             status.done_tasks = status.done_tasks.max(progress.done_tasks);
+            status.longest_running = progress.longest_running.clone();
             status.activity = Some(progress.activity.clone());
         }
     }

@@ -65,6 +65,14 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_silence)]
     pub suspect_after: Duration,
 
+    /// An attempt at a map or a reduce that takes longer has failed [default: none]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub task_timeout: Option<Duration>,
+
+    /// When a task has failed for good, do and save all other work, then name every such task
+    #[arg(long)]
+    pub keep_going: bool,
+
     /// How long to wait for every host before starting; a later one joins the running job
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,

@@ -13,6 +13,7 @@
 
 mod ages;
 mod damage;
+mod health;
 mod members;
 mod save;
 mod scheduler;
@@ -25,8 +26,9 @@ mod wave;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
+use health::Health;
+pub use health::Renewal;
 use logstep_api::Stage;
-use logstep_collective::view::Exclusion;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
 use save::{Save, Saved};
@@ -77,7 +79,7 @@ pub struct Coordinator {
     effect: Option<Effect>,
     awaiting_outcome: bool,
     commands: Vec<Command>,
-    exclusions: Vec<Exclusion>,
+    health: Health,
     /// Of the last orders.
     sequence: u64,
     /// The orders that told the nodes to forget damaged files, until all have said what they lost.
@@ -146,7 +148,7 @@ enum Activity {
     Assembling(Box<Answer>),
     /// Other hosts are looking for reported damage.
     Verifying(Box<Answer>),
-    /// A host is being excluded, and the next epoch will go on without it.
+    /// A step has failed, and the next epoch will do it again.
     AwaitingEpoch,
     Over,
 }
@@ -169,7 +171,7 @@ impl Coordinator {
             effect: None,
             awaiting_outcome: false,
             commands: Vec::new(),
-            exclusions: Vec::new(),
+            health: Health::default(),
             sequence: 0,
             unseen_forget: None,
             silent: 0,
@@ -191,6 +193,13 @@ impl Coordinator {
         Self { throttle: Throttle::new(task_bytes), ..self }
     }
 
+    /// If `keep_going`, a bad task fails the job only once all other work is saved.
+    #[must_use]
+    pub fn keeping_going(mut self, keep_going: bool) -> Self {
+        self.health.keep_going = keep_going;
+        self
+    }
+
     /// Takes the time that storage took over an empty request, or has taken so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
         self.throttle.handle_delay(delay, now);
@@ -204,6 +213,9 @@ impl Coordinator {
         }
         self.silent = report.silent.len();
         self.unseen_forget.take_if(|sequence| report.silent.is_empty() && report.seen >= *sequence);
+        if self.health.is_swamped(self.members.threads()) {
+            report.claims.demand = Demand::default();
+        }
         report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
         (self.fullest, self.loading) = (report.fullest, report.loading);
         self.members.set_slow(&report.claims.slow);
@@ -213,7 +225,11 @@ impl Coordinator {
             // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
             self.ending.get_or_insert(Halt::Stopped);
         }
-        if let Some(failure) = report.failure.take() {
+        let health = mem::take(&mut report.health);
+        self.health.handle_report(health, &mut self.scheduler, &mut self.members, now);
+        if let Some(failure) =
+            report.failure.take().or_else(|| self.health.fatal(&self.members, false))
+        {
             self.ending.get_or_insert(Halt::Failed(failure));
         }
         self.handle_save(&mut report, now);
@@ -225,7 +241,9 @@ impl Coordinator {
     /// Gives the orders that answer the last report.
     pub fn poll_orders(&mut self, now: Duration) -> Orders {
         self.sequence += 1;
-        if self.is_settled() && self.unseen_forget.is_none() {
+        self.commands.extend(self.health.poll_orders().map(Command::Health));
+        let is_worthwhile = self.ending.is_some() || !self.health.is_renewing();
+        if self.is_settled() && self.unseen_forget.is_none() && is_worthwhile {
             self.start_work(now);
             self.start_save(now);
         }
@@ -266,9 +284,10 @@ impl Coordinator {
         Some(tasks.within(self.scheduler.held())).filter(|tasks| !tasks.is_empty())
     }
 
-    /// Gives the hosts that the next epoch is to do without.
-    pub fn poll_exclusions(&mut self) -> Vec<Exclusion> {
-        mem::take(&mut self.exclusions)
+    /// Gives the request for a new epoch, once a failure calls for one.
+    pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
+        // A job that is ending has no use for one, unless its last save has stalled.
+        self.health.poll_renewal(now).filter(|it| self.ending.is_none() || !it.stalls.is_empty())
     }
 
     /// Takes what came of the last effect.
@@ -312,7 +331,7 @@ impl Coordinator {
             _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
             Activity::Wave(wave) => wave.activity(self.members.nodes()),
             Activity::Verifying(_) => "checking files that seem damaged".to_owned(),
-            Activity::AwaitingEpoch => "excluding a host".to_owned(),
+            Activity::AwaitingEpoch => "recovering from a failure".to_owned(),
             Activity::Staging(_) | Activity::Assembling(_) | Activity::Over => {
                 "writing the output".to_owned()
             }
@@ -322,7 +341,9 @@ impl Coordinator {
             }
             _ => "mapping".to_owned(),
         };
-        Progress { done_tasks: self.scheduler.done().len(), activity, ..self.announced.clone() }
+        let (done_tasks, longest_running) =
+            (self.scheduler.done().len(), self.health.longest_running());
+        Progress { done_tasks, activity, longest_running, ..self.announced.clone() }
     }
 
     /// Whether a new epoch would throw away more than a save.
@@ -344,6 +365,7 @@ impl Coordinator {
     fn settle(&mut self) {
         let saved = self.ledger.saved_tasks();
         self.scheduler.handle_saved(&saved);
+        self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {
             self.ledger.consumed(stage).ranges().iter().take(CONSUMED_STRETCHES).cloned().collect()
@@ -372,7 +394,9 @@ impl Coordinator {
             && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);
         let due =
             !spared && self.scheduler.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
-        if !held.is_empty() && (needed || due || self.ending.is_some()) {
+        if !held.is_empty()
+            && (needed || due || self.ending.is_some() || self.health.expects_crash(now))
+        {
             let write_id = self.write_id.advance();
             self.save = Some(Save::new(write_id, self.sequence, held.clone()));
             self.commands.push(Command::Save(write_id));
@@ -394,6 +418,8 @@ impl Coordinator {
                     self.changes.push_back(Change::Mapped { write_id, tasks, saved_runs });
                 }
             }
+            // The next epoch will save again.
+            Saved::Failed(_) if self.ending.is_none() && self.health.is_renewing() => {}
             Saved::Failed(failure) => {
                 let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
                 self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
@@ -407,6 +433,7 @@ impl Coordinator {
             Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
                 self.changes.push_back(change);
             }
+            Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Nothing if self.ledger.is_finished() => {
                 let write_id = self.write_id.advance();
                 self.effect = Some(Effect::PrepareOutput { write_id });
@@ -424,10 +451,22 @@ impl Coordinator {
                     );
                     self.commands.push(Command::Step(step));
                     (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
+                } else if self.is_map_over() {
+                    self.ending = self.health.fatal(&self.members, true).map(Halt::Failed);
                 }
             }
             unchanged => self.work = unchanged,
         }
+    }
+
+    /// Whether the last tasks are to be saved before a reducer gets another chance to crash.
+    fn must_save_first(&self, now: Duration) -> bool {
+        self.health.expects_crash(now) && self.is_map_over() && !self.scheduler.held().is_empty()
+    }
+
+    /// Whether every task is done, or has failed for good.
+    fn is_map_over(&self) -> bool {
+        self.scheduler.done().plus(self.health.bad_tasks()).covers(&self.ledger.shape().tasks())
     }
 
     /// The groups to reduce now, if any.
@@ -438,9 +477,8 @@ impl Coordinator {
             None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
         };
         // Waves cost little but their files, and a group reduced in time need never be saved.
-        let time_for_one = done.covers(&shape.tasks())
-            || self.fullest >= CROWDED
-            || since_a_wave >= self.save_every / 4;
+        let time_for_one =
+            self.is_map_over() || self.fullest >= CROWDED || since_a_wave >= self.save_every / 4;
         shape.stages().find_map(|stage| {
             if let Some((group, _)) = self.ledger.open(stage) {
                 return Some((stage, group.into()));
@@ -453,10 +491,8 @@ impl Coordinator {
     }
 
     fn handle_step(&mut self, answer: Answer, now: Duration) {
-        if let Some(failure) = answer.failure {
-            // The step then never ends. What is finished is saved, and the launch halts.
-            self.ending.get_or_insert(Halt::Failed(failure));
-            return;
+        if answer.failure.is_some() && !matches!(self.work, Activity::Over) {
+            self.work = Activity::AwaitingEpoch;
         }
         let answers = match &mut self.work {
             Activity::Wave(wave) => &mut wave.answers,
@@ -469,7 +505,7 @@ impl Coordinator {
         }
         let answers = mem::take(answers);
         match mem::replace(&mut self.work, Activity::Nothing) {
-            Activity::Verifying(_) => self.conclude_verification(&answers),
+            Activity::Verifying(_) => self.conclude_verification(&answers, now),
             _ if !answers.damaged.is_empty() => self.handle_damage(&answers.damaged),
             Activity::Wave(mut wave) => {
                 match wave.advance(answers, &self.ledger, &self.members, &mut self.write_id, now) {
@@ -510,11 +546,9 @@ impl Coordinator {
         }
     }
 
-    fn conclude_verification(&mut self, answers: &Answer) {
+    fn conclude_verification(&mut self, answers: &Answer, now: Duration) {
         let damage::Findings { confirmed, unfit } = damage::weigh(answers, &self.members);
-        if !unfit.is_empty() {
-            (self.exclusions, self.work) = (unfit, Activity::AwaitingEpoch);
-        }
+        self.health.exclude(unfit, now);
         if !confirmed.is_empty() {
             self.discard(confirmed.into_iter().map(|damage| damage.file).collect());
         }

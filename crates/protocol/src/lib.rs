@@ -10,6 +10,7 @@
 )]
 
 pub mod aggregator;
+pub mod attempt_history;
 pub mod budget;
 pub mod coordinator;
 pub mod file_names;

@@ -151,13 +151,12 @@ impl<N: NodeSide> World<N> {
                 Local::LinkBroken { epoch, peer, timed_out }
             }
             ToHost::Fenced => Local::Fenced,
-            ToHost::Exclude(exclusion) => Local::Exclude(exclusion),
             ToHost::Progress { log_len, busy, .. } => {
                 self.hosts[pid].log_len = log_len;
                 Local::Busy(busy)
             }
             ToHost::Ended(ending) => Local::Ended(ending),
-            ToHost::Listening(_) | ToHost::Alive | ToHost::Ask { .. } => return,
+            _ => return,
         };
         self.tell(pid, local);
     }

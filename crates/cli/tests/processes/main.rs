@@ -8,6 +8,7 @@
 
 mod answers;
 mod bad_input;
+mod bad_tasks;
 mod bench;
 mod call;
 mod cram;
@@ -25,7 +26,9 @@ mod saved_work;
 mod scale;
 mod schedules;
 mod sealing;
+mod sick_hosts;
 mod silence;
+mod stalls;
 mod strangers;
 mod strays;
 mod streaming;

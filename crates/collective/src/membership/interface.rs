@@ -67,6 +67,8 @@ pub enum Local<E> {
         /// Whether the link fell silent rather than closed.
         timed_out: bool,
     },
+    /// The nodes need a new epoch, even one with the same members.
+    Renew,
     /// A member, which may be this host, is to be left out of the next view.
     Exclude(Exclusion),
     /// The leader found a record in the log that it did not write.

@@ -40,6 +40,7 @@ pub(super) struct Member {
     broken_at: Option<Duration>,
     /// Remembers who, if anyone, is the member in a seat that has refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
+    wants_renewal: bool,
     excludes: Vec<Exclusion>,
     past: Past,
 }
@@ -72,6 +73,7 @@ impl Member {
             futile_epochs: 0,
             broken_at: None,
             occupants: BTreeMap::new(),
+            wants_renewal: false,
             excludes: Vec::new(),
             past,
         }
@@ -127,6 +129,10 @@ impl Member {
         if let Some(doubt) = Watched::new(host_state, view, index).filter(|_| timed_out) {
             self.doubted.entry(id).or_insert(doubt);
         }
+    }
+
+    pub fn handle_renewal(&mut self) {
+        self.wants_renewal = true;
     }
 
     pub fn handle_exclusion(&mut self, exclusion: Exclusion) {
@@ -189,7 +195,8 @@ impl Member {
         let delay = FIRST_RENEWAL_DELAY * (1 << self.futile_epochs.min(7));
         let in_doubt =
             self.doubted.values().any(|doubt| now <= doubt.since + host_state.timing.quiet);
-        let renew = !in_doubt && self.broken_at.is_some_and(|at| now >= at + delay);
+        let renew =
+            self.wants_renewal || !in_doubt && self.broken_at.is_some_and(|at| now >= at + delay);
 
         let roll = &mut host_state.roll;
         let standing = roll.statement(author);

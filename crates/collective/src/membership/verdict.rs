@@ -27,10 +27,9 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
 }
 
 /// Grants the exclusions that members have asked for, within two limits: one host always stays, and
-/// only a quarter of the roster may be out for being slow.
+/// only a few may be out for being slow.
 fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
-    let slow_limit = (host_state.config.roster.size() / 4).max(1);
-    let mut slow = view.excluded.iter().filter(|it| it.is_slow).count();
+    let (slow_limit, mut slow) = (view.room_for_slow_exclusions(), 0);
     let mut unfit = BTreeMap::new();
     for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
         let index = view.hosts.iter().position(|host| host.address == exclusion.address);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use logstep_io::{
     process::{self, Channel, ChannelWriter},
-    task,
+    task, thread,
     time::interval,
 };
 use logstep_launcher::options::ClusterOptions;
@@ -13,7 +13,10 @@ use logstep_net::{Endpoint, identity};
 use logstep_protocol::message::local::{Ending, NodeConfig, ToHost, ToNode};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    sync::{
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+        oneshot,
+    },
 };
 
 use super::{failure, pipe, signals::StopSignals, start::listen, watchdog::alive_period};
@@ -29,7 +32,32 @@ pub struct Bootstrap {
     /// Its host's messages. The process ends before this would close.
     pub from_host: UnboundedReceiver<ToNode>,
     /// Messages for its host.
-    pub to_host: UnboundedSender<ToHost>,
+    pub to_host: HostLine,
+}
+
+/// A node's way to tell its host something, from any thread.
+#[derive(Clone, Debug)]
+pub struct HostLine(UnboundedSender<Outgoing>);
+
+#[derive(Debug)]
+enum Outgoing {
+    Message(ToHost),
+    /// Dropped once all before it has been written.
+    Flush(oneshot::Sender<()>),
+}
+
+impl HostLine {
+    /// Queues a message. With the host gone it is lost, and this process is about to end.
+    pub fn tell(&self, message: ToHost) {
+        let _ = self.0.send(Outgoing::Message(message));
+    }
+
+    /// Blocks until the host is sure to get what it has been told, even if this process then dies.
+    pub fn flush(&self) {
+        let (written, waiting) = oneshot::channel();
+        let _ = self.0.send(Outgoing::Flush(written));
+        let _ = thread::block_on(waiting);
+    }
 }
 
 /// Runs the node until its host kills it, or dies.
@@ -47,6 +75,7 @@ pub(super) async fn run(
     allocator::tune(node_config.memory_bytes);
 
     let (to_host, outbox) = unbounded_channel();
+    let to_host = HostLine(to_host);
     let (inbox, from_host) = unbounded_channel();
     task::spawn(speak(writer, outbox, alive_period(options.suspect_after)));
     // A signal to the whole group reaches the host too, but Slurm may signal only some processes.
@@ -67,20 +96,30 @@ pub(super) async fn run(
     let listening = listen(node_config.address, identity(node_config.id), node_config.secret).await;
     match listening.with_context(|| format!("a node on {} cannot start", node_config.host_name)) {
         Ok(endpoint) => {
-            let _ = to_host.send(ToHost::Listening(endpoint.port()));
+            to_host.tell(ToHost::Listening(endpoint.port()));
             node(Bootstrap { node_config, endpoint, from_host, to_host: to_host.clone() }).await;
         }
-        Err(error) => drop(to_host.send(ToHost::Ended(failure(&error)))),
+        Err(error) => to_host.tell(ToHost::Ended(failure(&error))),
     }
     // To leave now would look like a crash.
     std::future::pending().await
 }
 
-async fn speak(mut writer: ChannelWriter, mut outbox: UnboundedReceiver<ToHost>, every: Duration) {
+async fn speak(
+    mut writer: ChannelWriter,
+    mut outbox: UnboundedReceiver<Outgoing>,
+    every: Duration,
+) {
     let mut alive = interval(every);
     loop {
         let message = tokio::select! {
-            Some(message) = outbox.recv() => message,
+            Some(outgoing) = outbox.recv() => match outgoing {
+                Outgoing::Message(message) => message,
+                Outgoing::Flush(written) => {
+                    drop(written);
+                    continue;
+                }
+            },
             _ = alive.tick() => ToHost::Alive,
         };
         if writer.write_all(&pipe::encode(&message)).await.is_err() {

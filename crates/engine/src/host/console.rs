@@ -101,6 +101,10 @@ impl Screen {
     fn advance(&mut self, progress: &Progress) {
         let Progress { done_tasks: done, total_tasks: total, activity, .. } = progress;
         let text = format!("{done} of {total} tasks{}; {activity}", self.pace(*done, *total));
+        let text = match &progress.longest_running {
+            Some(longest) => format!("{text}; longest: {longest}"),
+            None => text,
+        };
         if process::stderr_is_terminal() {
             let bar = self.bar.get_or_insert_with(|| {
                 let style = ProgressStyle::with_template("{elapsed_precise} {bar:24} {wide_msg}");

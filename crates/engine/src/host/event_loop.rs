@@ -13,6 +13,7 @@ use logstep_io::{
 };
 use logstep_net::Endpoint;
 use logstep_protocol::message::{
+    health::{Cause, Failure},
     local::{Ending, NodeConfig, ToHost, ToNode},
     record::Halt,
 };
@@ -232,15 +233,28 @@ impl EventLoop {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
                 self.tell(Local::LinkBroken { epoch, peer, timed_out });
             }
-            ToHost::Exclude(exclusion) => self.tell(Local::Exclude(exclusion)),
+            ToHost::Renew { epoch, without } if Some(epoch) == self.entered_epoch() => {
+                without.into_iter().for_each(|exclusion| self.tell(Local::Exclude(exclusion)));
+                self.tell(Local::Renew);
+            }
+            ToHost::Failed(Failure {
+                attempt, host_name, cause: Cause::Stall, message, ..
+            }) => {
+                self.console
+                    .say(format!("{attempt} on {host_name} is done again, since {message}"));
+            }
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, busy } => {
                 self.progress_reporter.handle_progress(progress, log_len);
                 self.tell(Local::Busy(busy));
             }
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
-            ToHost::Listening(_) | ToHost::Alive | ToHost::Ask { .. } => {}
+            _ => {}
         }
+    }
+
+    fn entered_epoch(&self) -> Option<Epoch> {
+        self.entered.as_ref().map(|entered| entered.opening.view.epoch)
     }
 
     /// What keeps a member from loading, such as a changed file, keeps the launch from working.

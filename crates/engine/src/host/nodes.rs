@@ -3,15 +3,19 @@
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use anyhow::{Result, bail};
-use logstep_collective::view::{Node, NodeId};
+use logstep_collective::view::{Epoch, Node, NodeId};
 use logstep_io::{
     net::ReadHalf,
     process::{self, Channel, ChannelWriter},
     task,
 };
-use logstep_protocol::message::{
-    local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
-    record::Halt,
+use logstep_protocol::{
+    attempt_history::AttemptHistory,
+    message::{
+        health::Failure,
+        local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
+        record::Halt,
+    },
 };
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -52,6 +56,9 @@ pub(super) struct Nodes {
     now: Duration,
     last_loss: Duration,
     changed: bool,
+    /// The latest that they have been told of.
+    epoch: Epoch,
+    history: AttemptHistory,
     write_coalescer: WriteCoalescer,
     supervisor: Supervisor,
     events: Events,
@@ -67,6 +74,10 @@ struct Process {
     outbox: Option<UnboundedSender<Frame>>,
     lifecycle: Lifecycle,
     has_files: bool,
+    /// Whether all that it wrote has been read.
+    is_closed: bool,
+    /// How it exited, while its last words are awaited.
+    exit: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +114,8 @@ impl Nodes {
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
             changed: false,
+            epoch: Epoch::default(),
+            history: AttemptHistory::default(),
             write_coalescer: WriteCoalescer::start(),
             supervisor,
             events,
@@ -146,10 +159,30 @@ impl Nodes {
                     self.write_coalescer.handle(path, request, Requester { request_id, outbox });
                 }
             }
+            (NodeEvent::Said(_), Lifecycle::Retired) => {}
+            (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
+                self.history.handle_start(serial, attempt);
+            }
+            (NodeEvent::Said(ToHost::CallEnded { serial: call, has_mapped }), _) => {
+                if self.history.handle_end(serial, call, has_mapped) {
+                    self.pass_on(Vec::new(), true);
+                }
+            }
+            (NodeEvent::Said(ToHost::Failed(failure)), _) => {
+                self.history.handle_failure(failure.clone(), self.now);
+                return Ok(Some(ToHost::Failed(failure)));
+            }
+            (NodeEvent::Said(ToHost::Stuck), _) => self.kill(serial, Lifecycle::Retired),
             (NodeEvent::Said(message), Lifecycle::Working { .. }) => return Ok(Some(message)),
             (NodeEvent::Said(_), _) => {}
-            (NodeEvent::Closed, _) => self.kill(serial, Lifecycle::Crashed),
-            (NodeEvent::Exited(how), _) => self.replace(serial, &how)?,
+            (NodeEvent::Closed, _) => {
+                process.is_closed = true;
+                self.replace_if_gone(serial)?;
+            }
+            (NodeEvent::Exited(how), _) => {
+                process.exit = Some(how);
+                self.replace_if_gone(serial)?;
+            }
         }
         Ok(None)
     }
@@ -189,6 +222,17 @@ impl Nodes {
 
     /// Tells those of `members` that are still alive of their new epoch.
     pub fn enter(&mut self, members: &[Node], hosts: usize, epoch: &ToNode) {
+        if let ToNode::Epoch { opening, .. } = epoch {
+            self.epoch = opening.view.epoch;
+        }
+        // Before the epoch, so that it goes in the first report.
+        let failures = self.history.replay(self.now);
+        let is_alive =
+            |node: &&Node| self.processes.get(&node.serial).is_some_and(Process::is_alive);
+        if let Some(first) = members.iter().find(is_alive).filter(|_| !failures.is_empty()) {
+            let history = ToNode::History { epoch: self.epoch, failures, has_recovered: false };
+            self.processes[&first.serial].send(&pipe::encode(&history));
+        }
         self.write_coalescer.enter(hosts, members.len());
         let frame = pipe::encode(epoch);
         for member in members {
@@ -203,6 +247,7 @@ impl Nodes {
 
     /// Replaces every node that may have been in a view.
     pub fn retire(&mut self) {
+        self.history.reset();
         self.changed = true;
         for serial in self.serials(|process| process.port().is_some()) {
             self.kill(serial, Lifecycle::Retired);
@@ -237,6 +282,8 @@ impl Nodes {
             outbox: None,
             lifecycle: Lifecycle::Starting,
             has_files: false,
+            is_closed: false,
+            exit: None,
         };
         self.processes.insert(serial, process);
         self.supervisor.ask(ProcessCommand::Start { serial });
@@ -252,10 +299,42 @@ impl Nodes {
         }
     }
 
-    fn replace(&mut self, serial: u32, how: &str) -> Result<()> {
+    /// Has the leader hear of this host's failures, or that they are over.
+    fn pass_on(&self, failures: Vec<Failure>, has_recovered: bool) {
+        if let Some(first) = self.processes.values().find(|process| process.is_working()) {
+            first.send(&pipe::encode(&ToNode::History {
+                epoch: self.epoch,
+                failures,
+                has_recovered,
+            }));
+        }
+    }
+
+    /// Waits for a node's last words as well as its exit, since they say what it was running.
+    fn replace_if_gone(&mut self, serial: u32) -> Result<()> {
         self.kill(serial, Lifecycle::Crashed);
+        let is_gone = |_: &u32, process: &mut Process| process.is_closed && process.exit.is_some();
+        let Some((_, dead)) = self.processes.extract_if(serial..=serial, is_gone).next() else {
+            return Ok(());
+        };
         self.changed = true;
-        let Some(dead) = self.processes.remove(&serial) else { return Ok(()) };
+        let how = dead.exit.as_deref().unwrap_or_default();
+        let crash = (dead.lifecycle == Lifecycle::Crashed).then_some(how);
+        let (id, place) =
+            (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
+        let failures = self.history.handle_exit(id, crash, place, self.now);
+        // The leader counts a call's crashes, and ends the job if it has to.
+        if !failures.is_empty() {
+            let calls: Vec<_> = failures.iter().map(|it| it.attempt.work.to_string()).collect();
+            let (slot, host) = (dead.slot, &self.node_config.host_name);
+            self.console.say(format!(
+                "node {slot} on {host} {how} while it ran {}; starting it again",
+                calls.join(", ")
+            ));
+            self.pass_on(failures, false);
+            self.fill(dead.slot, dead.crashes);
+            return Ok(());
+        }
         if dead.lifecycle == Lifecycle::Retired {
             self.fill(dead.slot, dead.crashes);
             return Ok(());

@@ -26,6 +26,7 @@ pub fn receive(
     let limit = runtime.node_state.budget.inbox;
     let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
     for block in std::iter::from_fn(|| thread::block_on(router.recv())).flatten() {
+        runtime.node_state.monitor.note_progress();
         match parking::redeem(&block.bytes) {
             Some(parked) => pieces.push(parked),
             None => arrivals.push(&block),

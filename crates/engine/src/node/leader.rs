@@ -7,10 +7,12 @@ use std::{future::pending, mem, sync::Arc, time::Duration};
 
 use committer::Committer;
 use latency_probe::LatencyProbe;
+use logstep_collective::view::Epoch;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
-    coordinator::{Coordinator, Effect, Members, Outcome},
+    coordinator::{Coordinator, Effect, Members, Outcome, Renewal},
     message::{
+        health::Work,
         local::ToHost,
         orders::{Command, Orders},
         record::{EpochRecord, Halt},
@@ -27,6 +29,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 /// Leads one epoch.
 pub struct Leader {
     node_state: Arc<NodeState>,
+    epoch: Epoch,
     /// Away while it works.
     committer: Option<Committer>,
     back: Option<mpsc::Receiver<(Committer, Outcome)>>,
@@ -47,6 +50,7 @@ impl Leader {
     /// For the epoch whose record is at `position`.
     pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, position: u64) -> Self {
         Self {
+            epoch: opening.view.epoch,
             committer: Some(Committer::new(node_state.clone(), opening, position + 1)),
             node_state,
             back: None,
@@ -86,7 +90,8 @@ impl Leader {
         };
         self.coordinator = Some(
             Coordinator::new(members, ledger, node_state.spec.options.save_every)
-                .reading(task_bytes),
+                .reading(task_bytes)
+                .keeping_going(node_state.spec.options.keep_going),
         );
         (self.committer, self.started) = (Some(committer), Instant::now());
     }
@@ -112,8 +117,9 @@ impl Leader {
         let counted = self.counting.take_if(|(_, sequence)| report.seen >= *sequence);
         coordinator.handle_report(report, now);
         let mut orders = coordinator.poll_orders(now);
-        for exclusion in coordinator.poll_exclusions() {
-            self.node_state.tell_host(ToHost::Exclude(exclusion));
+        if let Some(Renewal { without, stalls }) = coordinator.poll_renewal(now) {
+            stalls.into_iter().for_each(|stall| self.node_state.tell_host(ToHost::Failed(stall)));
+            self.node_state.tell_host(ToHost::Renew { epoch: self.epoch, without });
         }
         let effect = coordinator.poll_effect();
         if let Some(tasks) = effect.as_ref().and_then(|effect| coordinator.tasks_saved_by(effect)) {
@@ -125,7 +131,9 @@ impl Leader {
             let (node_state, usage, (done, back)) =
                 (self.node_state.clone(), mem::take(&mut self.usage), mpsc::channel());
             self.back = Some(back);
+            let watched = node_state.monitor.watch(Work::Commit);
             drop(blocking(move || {
+                let _watched = watched;
                 // Without an outcome the epoch is over, and the committer has told the host why.
                 if let Some(outcome) = committer.carry_out(effect, usage) {
                     let _ = done.send((committer, outcome));

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use logstep_api::{Context, Counters, Pairs, Stage, TaskId};
 use logstep_io::{
     sync::{Condvar, Mutex},
@@ -11,7 +11,10 @@ use logstep_io::{
 };
 use logstep_protocol::{
     coordinator::task_queue::{BATCH_TIME, Batch, TaskQueue},
-    message::usage::add_counters,
+    message::{
+        health::{Mode, Work},
+        usage::add_counters,
+    },
     shape,
 };
 use logstep_store::{
@@ -21,7 +24,8 @@ use logstep_store::{
 use tokio::sync::Notify;
 
 use super::{
-    collector::Collector, local_runs::LocalRuns, pair_reader::PairReader, runtime::JobRuntime,
+    collector::Collector, local_runs::LocalRuns, monitor::Call, pair_reader::PairReader,
+    runtime::JobRuntime,
 };
 use crate::{attempt, panics};
 
@@ -144,10 +148,8 @@ impl<'a> Worker<'a> {
             let cx = self.runtime.context();
             let batch = node_state.mapper.next_batch(&cx);
             let started = Instant::now();
-            let output = self.run_batch(&batch.tasks, &cx);
-            let failure = output.as_ref().err().filter(|_| !cx.is_cancelled());
-            failure.inspect(|error| node_state.fail(error));
-            let failed = failure.is_some();
+            let output = self.attempt(&batch, &cx);
+            let failed = output.is_none();
             let Output { done, local_runs, counters } = output.unwrap_or_default();
             {
                 let mut usage = node_state.usage();
@@ -157,6 +159,9 @@ impl<'a> Worker<'a> {
             // Under one lock, so that no task is claimed before its pairs are in the map output store.
             let mut state = node_state.mapper.state.lock();
             state.calls.retain(|(id, _)| *id != batch.id);
+            if failed {
+                state.task_queue.handle_failure(batch.id);
+            }
             let kept = state.task_queue.handle_batch_end(
                 batch.id,
                 &done,
@@ -166,36 +171,56 @@ impl<'a> Worker<'a> {
             if state.task_queue.is_idle() || failed {
                 node_state.news.notify_one();
             }
-            if failed {
-                state.task_queue.handle_failure();
+            if batch.mode == Mode::Alone {
+                node_state.mapper.work_dealt.notify_all();
             }
         }
     }
 
-    /// Runs the first task, with retries, and as many more as succeed in a batch's time. One that
-    /// fails later ends the batch, and gets its retries as the first of another.
+    /// Gives nothing if the batch's first task has failed, and has then reported that.
+    fn attempt(&mut self, batch: &Batch, cx: &Context) -> Option<Output> {
+        let (runtime, first) = (self.runtime, batch.tasks.first().unwrap_or_default());
+        let input = || attempt::input_of(runtime.job(), TaskId(first), cx);
+        // A task that crashes its node cannot be asked for its input afterwards.
+        let call = Call {
+            cx,
+            input: batch.is_watched.then(input).flatten(),
+            is_trial: batch.mode == Mode::Trial,
+        };
+        let watched = runtime.node_state.monitor.watch_call(Work::Map(batch.tasks.clone()), call);
+        match self.run_batch(&batch.tasks, cx) {
+            Ok(output) => {
+                watched.succeed();
+                Some(output)
+            }
+            Err(_) if cx.is_cancelled() && !watched.has_timed_out() => Some(Output::default()),
+            Err(error) => {
+                watched.fail_task(first, input(), format!("{error:#}"));
+                None
+            }
+        }
+    }
+
+    /// Runs the first task, and as many more as succeed in a batch's time. One that fails later ends
+    /// the batch, and is judged as the first of another.
     fn run_batch(&mut self, tasks: &RangeSet, cx: &Context) -> Result<Output> {
         let Self { runtime, sorter, combine_sorter } = self;
         let deadline = Instant::now() + 2 * BATCH_TIME;
-        let attempt = || {
-            let (mut out, mut count, mut counters) =
-                (Collector::new(runtime, cx, sorter), 0, Counters::new());
-            for task in tasks.iter() {
-                match run_task(task, &mut out, combine_sorter, runtime, cx) {
-                    Ok(()) => count += 1,
-                    Err(error) if count == 0 => return Err(error),
-                    Err(_) => break,
-                }
-                add_counters(&mut counters, cx.take_counters());
-                if cx.is_cancelled() || Instant::now() > deadline {
-                    break;
-                }
+        let (mut out, mut count, mut counters) =
+            (Collector::new(runtime, cx, sorter), 0, Counters::new());
+        for task in tasks.iter() {
+            match run_task(task, &mut out, combine_sorter, runtime, cx) {
+                Ok(()) => count += 1,
+                Err(error) if count == 0 => return Err(error),
+                Err(_) => break,
             }
-            let done = tasks.clone().take(count);
-            Ok(Output { local_runs: out.finish(&done)?, done, counters })
-        };
-        let first = TaskId(tasks.first().unwrap_or_default());
-        attempt::retry(cx, attempt).with_context(|| attempt::task_failed(runtime.job(), first, cx))
+            add_counters(&mut counters, cx.take_counters());
+            if cx.is_cancelled() || Instant::now() > deadline {
+                break;
+            }
+        }
+        let done = tasks.clone().take(count);
+        Ok(Output { local_runs: out.finish(&done)?, done, counters })
     }
 }
 

@@ -13,6 +13,7 @@ use logstep_protocol::{
     aggregator::Aggregator,
     budget::Budget,
     message::{
+        health::{HealthOrders, Work},
         local::ToHost,
         orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
@@ -72,6 +73,7 @@ pub async fn take_part(
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), opening.clone(), position)),
         seen: 0,
+        is_drained: false,
         not_before: Duration::ZERO,
         orders,
         steps: Awaited::on(answered),
@@ -142,6 +144,8 @@ struct Member<'a> {
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
     /// the record that saves those tasks, so that each task counts once.
     counters: Counters,
+    /// Whether it is to ask for no tasks, since they keep failing on its host.
+    is_drained: bool,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -232,7 +236,8 @@ impl Member<'_> {
         let (fullest, loaded) =
             (node_state.map_output.fullness(), node_state.runtime.initialized());
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
-            let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
+            let hungry =
+                loaded && !self.is_drained && !(fullest >= FULL && task_queue.pace().relief_due);
             task_queue.poll_claims(self.me, hungry, now)
         });
         if !claims.finished.is_empty() {
@@ -253,6 +258,8 @@ impl Member<'_> {
             loading: u32::from(!loaded),
             stop: node_state.is_stopping(),
             failure: node_state.failure(),
+            // Last, so that the failure behind a returned task or an answer never comes after it.
+            health: node_state.monitor.report(self.me),
             usage,
         }
     }
@@ -276,6 +283,7 @@ impl Member<'_> {
                     map_output.release(&tasks);
                 }),
                 Command::Save(write_id) => self.save(write_id),
+                Command::Health(orders) => self.obey_health(orders),
                 Command::Count(tasks) => {
                     add_counters(
                         &mut self.counters,
@@ -298,23 +306,40 @@ impl Member<'_> {
         }
     }
 
+    fn obey_health(&mut self, HealthOrders { retries, standing, .. }: HealthOrders) {
+        self.node_state.monitor.handle_milestone(standing.milestone);
+        self.is_drained = standing.drained.contains(self.me.0.into());
+        self.node_state.mapper.with_task_queue(|task_queue, _| {
+            task_queue.handle_retries(retries.into_iter().map(|(_, it)| it), &standing.watched);
+            if self.is_drained {
+                task_queue.drain();
+            }
+        });
+    }
+
     fn save(&mut self, write_id: WriteId) {
         let (node_state, epoch, (answers, awaited)) =
             (self.node_state.clone(), self.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
         let local_runs = node_state.map_output.select(&tasks);
         self.save = (write_id, Awaited { under_way: true, ..awaited });
+        let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = node_state.runtime.get().map(|runtime| {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
             });
-            let _ = answers.send(match saved.transpose() {
+            let answer = match saved.transpose() {
                 Ok(saved_runs) => {
                     Answer { saved_runs: saved_runs.unwrap_or_default(), ..Answer::using(tasks) }
                 }
                 Err(error) => steps::failed(&node_state, [error.into()]),
-            });
+            };
+            match answer.failure.clone() {
+                Some(message) => watched.fail(message),
+                None => drop(watched),
+            }
+            let _ = answers.send(answer);
             node_state.news.notify_one();
         }));
     }

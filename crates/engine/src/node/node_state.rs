@@ -20,13 +20,13 @@ use logstep_protocol::{
     },
 };
 use logstep_store::run::Traffic;
-use tokio::sync::{Notify, SetOnce, mpsc::UnboundedSender};
+use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    map_output::MapOutputStore, mapper::Mapper, pack::PendingWrites, runtime::JobRuntime,
-    saved_pieces::OwnPieces,
+    map_output::MapOutputStore, mapper::Mapper, monitor::Monitor, pack::PendingWrites,
+    runtime::JobRuntime, saved_pieces::OwnPieces,
 };
-use crate::JobSpec;
+use crate::{JobSpec, host::HostLine};
 
 /// The parts of a node that outlive epochs, shared by all its threads.
 pub struct NodeState {
@@ -37,6 +37,7 @@ pub struct NodeState {
     pub memory_bytes: u64,
     pub budget: Budget,
     pub mapper: Mapper,
+    pub monitor: Arc<Monitor>,
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
     /// Set once the host has the shared files.
@@ -46,7 +47,7 @@ pub struct NodeState {
     pub traffic: Arc<Traffic>,
     pub pending_writes: PendingWrites,
     host_name: String,
-    to_host: UnboundedSender<ToHost>,
+    to_host: HostLine,
     epoch: AtomicU32,
     files_made: AtomicU64,
     stop: AtomicBool,
@@ -55,7 +56,7 @@ pub struct NodeState {
 }
 
 impl NodeState {
-    pub fn new(spec: JobSpec, node_config: &NodeConfig, to_host: UnboundedSender<ToHost>) -> Self {
+    pub fn new(spec: JobSpec, node_config: &NodeConfig, to_host: HostLine) -> Self {
         let budget = Budget::new(node_config.memory_bytes, node_config.threads);
         Self {
             id: node_config.id,
@@ -63,6 +64,7 @@ impl NodeState {
             memory_bytes: node_config.memory_bytes,
             budget,
             mapper: Mapper::new(budget.threads, spec.options.suspect_after),
+            monitor: Monitor::new(node_config, to_host.clone(), spec.options.task_timeout),
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             runtime: SetOnce::new(),
@@ -81,13 +83,13 @@ impl NodeState {
     }
 
     pub fn tell_host(&self, message: ToHost) {
-        // With the host gone, this process is about to end.
-        let _ = self.to_host.send(message);
+        self.to_host.tell(message);
     }
 
     pub fn enter(&self, epoch: Epoch) {
         self.epoch.store(epoch.0, Relaxed);
         self.mapper.handle_epoch();
+        self.monitor.handle_epoch(epoch);
     }
 
     /// A name for a new file of this node's own.
@@ -135,8 +137,13 @@ impl NodeState {
     pub fn take_usage(&self) -> Usage {
         let by_job = self.runtime.get().map_or(0, |runtime| runtime.node_context.take_read_bytes());
         let mut usage = std::mem::take(&mut *self.usage());
-        usage.storage_read_bytes += by_job + self.traffic.read.swap(0, Relaxed);
-        usage.storage_written_bytes += self.traffic.written.swap(0, Relaxed);
+        let [read, written] =
+            [&self.traffic.read, &self.traffic.written].map(|it| it.swap(0, Relaxed));
+        if read + written > 0 {
+            self.monitor.note_progress();
+        }
+        usage.storage_read_bytes += by_job + read;
+        usage.storage_written_bytes += written;
         usage
     }
 }

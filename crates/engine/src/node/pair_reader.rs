@@ -1,16 +1,20 @@
 //! Handing merged records to a job, one group at a time.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use logstep_api::{Context, LargePair, Pair, PairSource};
 use logstep_protocol::shape::GroupPrefix;
 use logstep_store::run::{Error, KeyRange, Merge, MergeLimits, Piece, Resolved};
 
-use super::runtime::JobRuntime;
+use super::{monitor::Monitor, runtime::JobRuntime};
 
 /// The pairs of a range of keys, as a reducer or a combiner sees them.
 pub struct PairReader<'a> {
     records: Resolved,
     cx: &'a Context,
+    /// Hears that a reducer is making progress.
+    monitor: Option<Arc<Monitor>>,
     /// Whether keys start with a group's prefix.
     prefixed: bool,
     /// That of the group being fed.
@@ -47,6 +51,7 @@ impl<'a> PairReader<'a> {
         Ok(Self {
             records,
             cx,
+            monitor: Some(runtime.node_state.monitor.clone()),
             prefixed,
             prefix: [0; 4],
             place: Place::Within,
@@ -59,7 +64,7 @@ impl<'a> PairReader<'a> {
     /// A combiner holds one large pair while it builds another, so two that waited for their turns
     /// could wait for each other.
     pub fn for_combiner(self) -> Self {
-        Self { takes_turns: false, ..self }
+        Self { takes_turns: false, monitor: None, ..self }
     }
 
     /// Moves to the first group, or past what is left of the last, and gives its number.
@@ -108,6 +113,9 @@ impl<'a> PairReader<'a> {
 impl PairSource for PairReader<'_> {
     fn advance(&mut self) -> Result<()> {
         self.cx.check_wanted()?;
+        if let Some(monitor) = &self.monitor {
+            monitor.note_progress();
+        }
         match self.place {
             Place::Before => self.place = Place::Within,
             Place::Within => {

@@ -6,7 +6,7 @@ use logstep_collective::view::Epoch;
 use logstep_io::time::Instant;
 use logstep_protocol::{
     file_names::Own,
-    message::{orders::WriteId, report::Answer, saved::SavedPart, usage::Usage},
+    message::{health::Work, orders::WriteId, report::Answer, saved::SavedPart, usage::Usage},
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -16,6 +16,7 @@ use logstep_store::{
 use super::{
     collector::Collector,
     local_runs::{self, LocalRuns},
+    monitor::Call,
     pair_reader::PairReader,
     runtime::JobRuntime,
 };
@@ -103,7 +104,10 @@ impl Reduction<'_> {
             (runtime.plan.shape.has_prefix(delivery.stage), delivery.limits(runtime));
         let reduce = |(place, keys): &(u32, KeyRange)| {
             let (cx, started) = (self.cx.fork(), Instant::now());
+            let named = Work::Reduce(abridged(keys));
             let done = attempt::retry(&cx, || {
+                let call = Call { cx: &cx, input: None, is_trial: false };
+                let _watched = runtime.node_state.monitor.watch_call(named.clone(), call);
                 let mut pair_reader = PairReader::open(
                     &delivery.pieces,
                     keys.clone(),
@@ -121,9 +125,7 @@ impl Reduction<'_> {
                 ..Usage::default()
             };
             runtime.node_state.usage().add(usage);
-            done.with_context(|| {
-                format!("the reducer of the keys from \"{}\" failed", abridged(&keys.from))
-            })
+            done.with_context(|| format!("{named} failed"))
         };
         parallel::each(&delivery.ranges, reduce).into_iter().collect()
     }
@@ -187,6 +189,8 @@ impl Reduction<'_> {
     }
 }
 
-fn abridged(key: &[u8]) -> impl std::fmt::Display {
-    key[..key.len().min(40)].escape_ascii()
+/// The same range with its keys cut short, for messages.
+fn abridged(KeyRange { from, to }: &KeyRange) -> KeyRange {
+    let short = |key: &Vec<u8>| key[..key.len().min(40)].to_vec();
+    KeyRange { from: short(from), to: to.as_ref().map(short) }
 }

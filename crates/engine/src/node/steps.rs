@@ -9,6 +9,7 @@ use logstep_net::{BrokenLink, Mesh};
 use logstep_protocol::{
     manifest::{Manifest, Scan},
     message::{
+        health::Work,
         orders::{AssemblyOp, Step, WriteId},
         record::EpochRecord,
         report::{Answer, Damage},
@@ -75,6 +76,7 @@ impl Steps {
                 broken = mesh.watch() => return Err(broken),
             };
             let Some((step, tasks, unsaved)) = order else { return Ok(()) };
+            let watched = runtime.node_state.monitor.watch(work_of(&step));
             let answer = match step {
                 Step::Survey { stage, keys, manifests, scans, .. } => {
                     match self.saved_share(manifests, scans).await {
@@ -99,8 +101,13 @@ impl Steps {
                 Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
                 Step::Verify(damage) => Ok(self.verify(damage).await),
             };
-            let _ =
-                answers.send(answer.unwrap_or_else(|error| failed(&runtime.node_state, [error])));
+            let answer = answer.unwrap_or_else(|error| failed(&runtime.node_state, [error]));
+            // A step is cancelled when one of its reducers times out, which has been reported.
+            match answer.failure.clone().filter(|_| !self.cx.is_cancelled()) {
+                Some(message) => watched.fail(message),
+                None => drop(watched),
+            }
+            let _ = answers.send(answer);
             runtime.node_state.news.notify_one();
         }
     }
@@ -172,7 +179,11 @@ impl Steps {
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
         let (me, scope) = (self.me, outbox.scope().clone());
         let (runtime, ranges) = (self.runtime.clone(), splitters.ranges_of(me, &scope.keys));
-        let sent = blocking(move || outbox.send(&splitters, &giants, me, to_router, &runtime));
+        let sending = runtime.node_state.monitor.watch(Work::Send);
+        let sent = blocking(move || {
+            let _sending = sending;
+            outbox.send(&splitters, &giants, me, to_router, &runtime)
+        });
         let runtime = self.runtime.clone();
         let received = blocking(move || inbox::receive(from_router, &runtime));
         let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
@@ -240,10 +251,19 @@ impl Drop for Steps {
     }
 }
 
+fn work_of(step: &Step) -> Work {
+    match step {
+        Step::Shuffle { .. } => Work::Shuffle,
+        Step::Reduce { .. } => Work::Store,
+        Step::Assemble { .. } => Work::Assemble,
+        _ => Work::Plan,
+    }
+}
+
 const OUT_OF_ORDER: &str = "the leader's steps came out of order";
 
-/// The answer of a node that could not do as it was told. Damage is for the leader to repair, and
-/// anything else halts the job.
+/// The answer of a node that could not do as it was told. It tells damage, which the leader
+/// repairs, from any other failure.
 pub fn failed(node_state: &NodeState, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
     let mut answer = Answer::using(RangeSet::default());
     for error in errors {

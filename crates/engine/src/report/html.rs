@@ -13,6 +13,7 @@ mod time;
 mod timeline;
 
 use logstep_launcher::options::format_size;
+use logstep_protocol::message::record::ExcludedHost;
 
 use self::markup::{count, duration, escape, facts, figure, section};
 use super::JobReport;
@@ -30,6 +31,12 @@ pub fn page(report: &JobReport) -> String {
             section("Storage", &storage(report))
         ),
     ];
+    if !report.excluded_hosts.is_empty() {
+        let item =
+            |it: &ExcludedHost| format!("<li>{}: {}</li>", escape(&it.host), escape(&it.reason));
+        let items: String = report.excluded_hosts.iter().map(item).collect();
+        sections.insert(1, section("Excluded hosts", &format!("<ul>{items}</ul>")));
+    }
     if !report.warnings.is_empty() {
         let items = report.warnings.iter().map(|warning| format!("<li>{}</li>", escape(warning)));
         sections.insert(1, section("Warnings", &format!("<ul>{}</ul>", items.collect::<String>())));

@@ -6,6 +6,7 @@ use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use crate::message::{
+    health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
     report::{Claims, Demand, Report},
 };
@@ -106,6 +107,11 @@ impl Branch {
                 let saved = self.tasks.within(saved);
                 self.tasks.remove(&saved);
                 Command::Settle { saved, consumed: consumed.clone() }
+            }
+            Command::Health(orders) => {
+                let retries = self.addressed(&orders.retries);
+                retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));
+                Command::Health(HealthOrders { retries, ..orders.clone() })
             }
             Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),

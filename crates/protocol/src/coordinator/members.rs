@@ -7,6 +7,7 @@ use std::{
 };
 
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
+use logstep_store::ranges::RangeSet;
 
 use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
 
@@ -21,7 +22,10 @@ pub struct Members {
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
     slow: BTreeSet<Rank>,
+    /// Ranks on which work has failed.
+    avoided: RangeSet,
     hosts: Vec<MemberHost>,
+    may_exclude_slow: bool,
 }
 
 /// A host of the epoch.
@@ -29,6 +33,12 @@ pub(super) struct MemberHost {
     pub id: HostId,
     pub address: SocketAddr,
     pub ranks: Range<u32>,
+}
+
+impl MemberHost {
+    pub fn rank_set(&self) -> RangeSet {
+        (u64::from(self.ranks.start)..u64::from(self.ranks.end)).into()
+    }
 }
 
 impl Members {
@@ -45,6 +55,8 @@ impl Members {
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: BTreeSet::new(),
+            avoided: RangeSet::default(),
+            may_exclude_slow: view.room_for_slow_exclusions() > 0,
             hosts: view
                 .host_ranks()
                 .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
@@ -57,8 +69,23 @@ impl Members {
         &self.hosts
     }
 
+    pub(super) fn host(&self, id: HostId) -> Option<&MemberHost> {
+        self.hosts.iter().find(|host| host.id == id)
+    }
+
+    /// The hosts that have any of these ranks.
+    pub(super) fn hosts_of(&self, ranks: &RangeSet) -> impl Iterator<Item = &MemberHost> {
+        let hosts = if ranks.is_empty() { &[][..] } else { &self.hosts };
+        hosts.iter().filter(|host| ranks.meets(&host.rank_set()))
+    }
+
     pub(super) fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Whether a host could be excluded for being slow.
+    pub(super) fn may_exclude_slow(&self) -> bool {
+        self.may_exclude_slow
     }
 
     pub(super) fn nodes(&self) -> u32 {
@@ -82,10 +109,23 @@ impl Members {
         self.plan_bytes
     }
 
-    /// If many nodes seem slow, it is their tasks that differ.
+    pub(super) fn rank_of(&self, node: NodeId) -> Option<Rank> {
+        self.ranks.get(&node).copied()
+    }
+
+    /// If many nodes seem slow, it is their tasks that differ. One host of several is never many.
     pub(super) fn set_slow(&mut self, slow: &[Rank]) {
-        let few = slow.len() * 8 <= self.threads.len();
+        let share_a_host = || {
+            let holds_all =
+                |host: &MemberHost| slow.iter().all(|rank| host.ranks.contains(&rank.0));
+            self.hosts.len() > 1 && self.hosts.iter().any(holds_all)
+        };
+        let few = slow.len() * 8 <= self.threads.len() || share_a_host();
         self.slow = slow.iter().copied().filter(|_| few).collect();
+    }
+
+    pub(super) fn set_avoided(&mut self, ranks: RangeSet) {
+        self.avoided = ranks;
     }
 
     pub(super) fn has_slow(&self) -> bool {
@@ -101,7 +141,8 @@ impl Members {
     /// Gives each part to the node that wrote it, which can check it from its cache, and spreads the
     /// other operations.
     pub(super) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
-        let able = self.ranks.iter().filter(|(_, rank)| !self.slow.contains(rank));
+        let able: BTreeSet<_> = self.able().collect();
+        let able = self.ranks.iter().filter(|(_, rank)| able.contains(rank));
         let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
         let (mut assigned, mut others) = (Vec::new(), Vec::new());
         for op in assembly {
@@ -128,8 +169,12 @@ impl Members {
             .collect()
     }
 
-    /// Everyone waits for the last reducer, so a slow node is left to map.
+    /// The nodes that share the work of a wave. Everyone waits for the last reducer, so a slow node
+    /// is left to map. So is one on which work has failed, unless that leaves none.
     fn able(&self) -> impl Iterator<Item = Rank> {
-        (0..self.nodes()).map(Rank).filter(|rank| !self.slow.contains(rank))
+        let all = || (0..self.nodes()).map(Rank);
+        let flaws = |rank: &Rank| (self.avoided.contains(rank.0.into()), self.slow.contains(rank));
+        let fewest = all().map(|rank| flaws(&rank)).min();
+        all().filter(move |rank| Some(flaws(rank)) == fewest)
     }
 }

@@ -25,6 +25,8 @@ pub struct Scheduler {
     ages: Ages,
     /// To be dealt.
     pending: RangeSet,
+    /// Failed tasks that no node has. They wait for [`Self::take_withheld`].
+    withheld: RangeSet,
     /// Tasks of which more than one attempt may be under way.
     contested: RangeSet,
     /// Overdue tasks that have been dealt again, and when they may be once more.
@@ -46,6 +48,7 @@ impl Scheduler {
             saved,
             held: RangeSet::default(),
             ages: Ages::default(),
+            withheld: RangeSet::default(),
             contested: RangeSet::default(),
             seconded: Default::default(),
             accepted: RangeSet::default(),
@@ -79,6 +82,7 @@ impl Scheduler {
 
         self.contested.add(&claims.inherited);
         self.pending.remove(&claims.inherited);
+        self.withheld.remove(&claims.inherited);
         self.pending.add(&claims.returned.plus(&claims.lost));
         (self.demand, self.reserve) = (claims.demand, claims.reserve);
         if self.pending.len() < self.demand.now {
@@ -96,6 +100,19 @@ impl Scheduler {
         self.pending = self.pending.plus(&self.saved).minus(saved);
         self.saved = saved.clone();
         self.let_go(saved);
+    }
+
+    /// Keeps these tasks from being dealt, once no node has them.
+    pub fn withhold(&mut self, tasks: &RangeSet) {
+        self.withheld = self.withheld.plus(&self.pending.within(tasks)).within(tasks);
+        self.pending.remove(tasks);
+    }
+
+    /// Hands over a task for the caller to deal, unless a node has it already.
+    pub fn take_withheld(&mut self, task: u64) -> bool {
+        let is_withheld = self.withheld.contains(task);
+        self.withheld.remove(&task.into());
+        is_withheld
     }
 
     pub fn poll_assignment(&mut self, shape: &Shape, closed: bool) -> Assignment {
@@ -138,7 +155,7 @@ impl Scheduler {
         last
     }
 
-    fn task_time(&self) -> Option<Duration> {
+    pub fn task_time(&self) -> Option<Duration> {
         Duration::try_from_secs_f64(self.timed.1 / self.timed.0).ok()
     }
 

@@ -9,13 +9,14 @@
 #[cfg(test)]
 mod tests;
 
-use std::{mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use super::ages::Ages;
 use crate::message::{
+    health::{Mode, Retry},
     orders::{Assignment, Pace, Supply},
     report::{Claims, Demand},
 };
@@ -39,6 +40,10 @@ pub struct TaskQueue {
     /// How many threads may work on it, once the node is out of touch.
     reserve_threads: u64,
     is_out_of_touch: bool,
+    /// They go before the queue.
+    retries: VecDeque<Retry>,
+    /// Tasks that are not to be batched.
+    watched: RangeSet,
     running: Vec<Running>,
     next_batch: u64,
     /// Finished, and not yet claimed.
@@ -54,7 +59,6 @@ pub struct TaskQueue {
     /// Tasks, and their seconds, with the older ones fading.
     timed: (f64, f64),
     pace: Pace,
-    has_failed: bool,
     last_assignment: Duration,
     tick: Duration,
 }
@@ -66,6 +70,10 @@ pub struct Batch {
     pub id: u64,
     /// The tasks.
     pub tasks: RangeSet,
+    /// How to run them.
+    pub mode: Mode,
+    /// Whether this is a single task that has been under suspicion.
+    pub is_watched: bool,
 }
 
 struct Running {
@@ -73,6 +81,13 @@ struct Running {
     since: Duration,
     /// Its tasks that can no longer count. If there are any, it is to be cancelled.
     revoked: RangeSet,
+}
+
+impl Running {
+    /// Whether its output may be used.
+    fn counts(&self) -> bool {
+        self.batch.mode != Mode::Trial
+    }
 }
 
 impl TaskQueue {
@@ -86,6 +101,8 @@ impl TaskQueue {
             reserve_time: suspect_after + suspect_after / 4 + RECOVERY_TIME,
             reserve_threads: 0,
             is_out_of_touch: false,
+            retries: VecDeque::new(),
+            watched: RangeSet::default(),
             running: Vec::new(),
             next_batch: 0,
             finished: RangeSet::default(),
@@ -95,7 +112,6 @@ impl TaskQueue {
             news: Claims::default(),
             timed: (0.0, 0.0),
             pace: Pace::default(),
-            has_failed: false,
             last_assignment: Duration::ZERO,
             tick: Duration::ZERO,
         }
@@ -108,12 +124,12 @@ impl TaskQueue {
 
     /// Whether it has no task, running or queued.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.running.is_empty()
+        !self.has_queue() && self.running.is_empty()
     }
 
     /// Whether a task waits for a thread.
     pub fn has_queue(&self) -> bool {
-        !self.queue.is_empty() || self.may_use_reserve()
+        !self.queue.is_empty() || !self.retries.is_empty() || self.may_use_reserve()
     }
 
     /// How the map is going elsewhere.
@@ -130,8 +146,9 @@ impl TaskQueue {
     /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
     pub fn handle_epoch(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
-        let running =
-            self.running.iter().map(|running| running.batch.tasks.minus(&running.revoked));
+        self.retries.clear();
+        let counting = self.running.iter().filter(|running| running.counts());
+        let running = counting.map(|running| running.batch.tasks.minus(&running.revoked));
         let inherited = running.fold(self.queue.clone(), |all, tasks| all.plus(&tasks));
         self.news = Claims { inherited, ..Claims::default() };
     }
@@ -153,7 +170,7 @@ impl TaskQueue {
             let limit = |usual: Duration| {
                 if excused { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
             };
-            usual.is_some_and(|usual| now - running.since > limit(usual))
+            running.counts() && usual.is_some_and(|usual| now - running.since > limit(usual))
         };
         let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
         Claims {
@@ -190,7 +207,7 @@ impl TaskQueue {
                 self.news.returned.add(&mem::replace(&mut self.queue, kept));
             }
             // Running batches are cancelled, but what they have finished still counts.
-            Supply::Closed => self.queue = RangeSet::default(),
+            Supply::Closed => (self.queue, self.retries) = Default::default(),
         }
         // The leader has yet to hear of what was taken from the reserve since the last report.
         self.queue.add(&assignment.now.plus(&assignment.ahead).minus(&self.news.inherited));
@@ -217,25 +234,53 @@ impl TaskQueue {
         self.finished.remove(tasks);
     }
 
-    /// Starts nothing more, since the job is about to halt.
-    pub fn handle_failure(&mut self) {
-        self.has_failed = true;
+    /// Takes the tasks that this node is to try again, and those that it is not to batch.
+    pub fn handle_retries(&mut self, retries: impl IntoIterator<Item = Retry>, watched: &RangeSet) {
+        self.retries.extend(retries);
+        self.watched = watched.clone();
+    }
+
+    /// Gives back the first task of a running batch, which has failed. The leader decides where it
+    /// is tried next.
+    pub fn handle_failure(&mut self, batch: u64) {
+        let running = self.running.iter_mut().find(|running| running.batch.id == batch);
+        if let Some(running) = running.filter(|running| running.counts()) {
+            self.news.returned.add(&running.batch.tasks.take(1));
+            // Out of touch, a node on which all fails would go through its whole reserve.
+            self.reserve = RangeSet::default();
+        }
+    }
+
+    /// Gives back all that is queued.
+    pub fn drain(&mut self) {
+        self.reserve = RangeSet::default();
+        self.news.returned.add(&mem::take(&mut self.queue));
     }
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        if !self.has_queue() || self.has_failed {
+        let waits_for_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
+        if self.running.iter().any(|running| waits_for_room || running.batch.mode == Mode::Alone) {
             return None;
         }
-        if self.queue.is_empty() {
+        if self.queue.is_empty() && self.retries.is_empty() && self.may_use_reserve() {
             self.queue = self.reserve.take(self.tasks_in(BATCH_TIME));
             self.news.inherited.add(&self.queue);
         }
-        let share = self.queue.len().div_ceil(self.free_threads().max(1));
-        let batch = Batch {
-            id: self.next_batch,
-            tasks: self.queue.take(self.tasks_in(BATCH_TIME).min(share)),
+        let (tasks, mode, is_watched) = match self.retries.pop_front() {
+            Some(Retry { task, mode }) => (task.into(), mode, true),
+            None if self.watched.contains(self.queue.first()?) => {
+                (self.queue.take(1), Mode::Shared, true)
+            }
+            None => {
+                let share = self.queue.len().div_ceil(self.free_threads().max(1));
+                let first_watched = self.queue.within(&self.watched).first().unwrap_or(u64::MAX);
+                let unwatched = self.queue.within(&(0..first_watched).into()).len();
+                let count = self.tasks_in(BATCH_TIME).min(share).min(unwatched);
+                (self.queue.take(count), Mode::Shared, false)
+            }
         };
+        let batch = Batch { id: self.next_batch, tasks, mode, is_watched };
         self.next_batch += 1;
         self.running.push(Running {
             batch: batch.clone(),
@@ -253,6 +298,9 @@ impl TaskQueue {
         else {
             return RangeSet::default();
         };
+        if batch.mode == Mode::Trial {
+            return RangeSet::default();
+        }
         if !done.is_empty() {
             let (tasks, time) = (done.len(), now - since);
             self.news.timed = (self.news.timed.0 + tasks, self.news.timed.1 + time);
@@ -274,13 +322,14 @@ impl TaskQueue {
     fn revoke(&mut self, tasks: &RangeSet) {
         self.queue.remove(tasks);
         self.reserve.remove(tasks);
-        for running in &mut self.running {
+        self.retries.retain(|retry| retry.mode == Mode::Trial || !tasks.contains(retry.task));
+        for running in self.running.iter_mut().filter(|running| running.counts()) {
             running.revoked.add(&running.batch.tasks.within(tasks));
         }
     }
 
     fn demand(&self) -> Demand {
-        let (free, queued) = (self.free_threads(), self.queue.len());
+        let (free, queued) = (self.free_threads(), self.queue.len() + self.retries.len() as u64);
         let ahead = self.threads * self.tasks_in(3 * self.tick.max(self.pace.pause));
         Demand {
             now: free.saturating_sub(queued),

@@ -7,6 +7,7 @@ use logstep_net::Secret;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    health::{Attempt, Failure},
     progress::Progress,
     record::{EpochRecord, Halt},
 };
@@ -41,6 +42,15 @@ pub enum ToNode {
     },
     /// The launch's shared files are in this host's memory.
     Loaded(Loaded),
+    /// For the leader of an epoch, by way of this node's report.
+    History {
+        /// The epoch.
+        epoch: Epoch,
+        /// Failures on this host that the leader may not know of.
+        failures: Vec<Failure>,
+        /// Whether a task has succeeded here since the last of them.
+        has_recovered: bool,
+    },
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].
@@ -81,8 +91,26 @@ pub enum ToHost {
         /// Whether the link fell silent, as in a cut, rather than closed, as in a crash.
         timed_out: bool,
     },
-    /// The leader has found a host unfit to go on.
-    Exclude(Exclusion),
+    /// A call into the job is about to start. Should the node die, the host will know what it ran.
+    CallStarted(Attempt),
+    /// That call is over.
+    CallEnded {
+        /// Its attempt's.
+        serial: u64,
+        /// Whether a map task was finished.
+        has_mapped: bool,
+    },
+    /// For the host to keep.
+    Failed(Failure),
+    /// A call has run out of time and does not heed its cancellation, so the node must be replaced.
+    Stuck,
+    /// The leader wants a new epoch, in which to make good a failure.
+    Renew {
+        /// The epoch that is to end.
+        epoch: Epoch,
+        /// The hosts that are unfit for the next.
+        without: Vec<Exclusion>,
+    },
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// Asks for help with a file that all nodes of this host write.

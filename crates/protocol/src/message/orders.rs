@@ -15,7 +15,7 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{report::Damage, saved::Content, splitters::Splitters};
+use super::{health::HealthOrders, report::Damage, saved::Content, splitters::Splitters};
 pub use crate::file_names::WriteId;
 use crate::manifest::{Manifest, ManifestId, Scan};
 
@@ -109,6 +109,8 @@ pub enum Command {
     Step(Step),
     /// Report what the job counted in these tasks, which are about to be saved.
     Count(RangeSet),
+    /// Deal with failures and delays.
+    Health(HealthOrders),
 }
 
 /// A step of a wave, or of the output.

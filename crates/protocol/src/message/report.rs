@@ -13,6 +13,7 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    health::HealthReport,
     orders::WriteId,
     saved::{Content, SavedPart, SavedRuns},
     usage::Usage,
@@ -47,6 +48,8 @@ pub struct Report {
     pub stop: bool,
     /// Why the job cannot go on.
     pub failure: Option<String>,
+    /// What has failed, and what takes long.
+    pub health: HealthReport,
     /// For the report.
     pub usage: Usage,
 }
@@ -153,7 +156,8 @@ impl Report {
         let slow = self.claims.slow.clone();
         let claims = Claims { outstanding, reserve, slow, ..Claims::default() };
         let silent = self.silent.clone();
-        Self { claims, seen, silent, saving, fullest, loading, ..Self::default() }
+        let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
+        Self { claims, health, seen, silent, saving, fullest, loading, ..Self::default() }
     }
 
     /// Takes in the report of other nodes.
@@ -172,6 +176,7 @@ impl Report {
         self.loading = self.loading.saturating_add(other.loading);
         self.stop |= other.stop;
         self.failure = self.failure.take().or(other.failure);
+        self.health.add(other.health);
         self.usage.add(other.usage);
     }
 }

@@ -135,7 +135,7 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
             _ => {}
         }
     }
-    if let Some(Batch { id, tasks }) = task_queue.poll_batch(now) {
+    if let Some(Batch { id, tasks, .. }) = task_queue.poll_batch(now) {
         task_queue.handle_batch_end(id, &tasks, now + TICK);
     }
     report
@@ -219,7 +219,7 @@ fn a_task_queue_outlives_garbled_orders() {
             if rng.bool() {
                 task_queue.handle_silence();
             }
-            if let Some(Batch { id, mut tasks }) = running.pop() {
+            if let Some(Batch { id, mut tasks, .. }) = running.pop() {
                 task_queue.handle_batch_end(id, &tasks.take(1000), now);
             }
             running.extend(task_queue.poll_batch(now));

@@ -287,3 +287,50 @@ impl Drop for Job {
         }
     }
 }
+
+/// For tests of hosts that differ.
+impl Job {
+    /// Starts `count` hosts on loopback addresses. Their commands find each one's index in `$HOST`.
+    pub fn start_numbered(&self, count: usize, options: &str) -> Vec<Host> {
+        let hosts = Self::loopback_hosts(count);
+        let start = |index| {
+            let options = format!("{hosts} --host-index {index} {options}");
+            self.start_under(&["env", &format!("HOST={index}")], &options)
+        };
+        (0..count).map(start).collect()
+    }
+
+    /// The index of each host that the status names as excluded, with the reason.
+    pub fn excluded(&self) -> Vec<(usize, String)> {
+        let parse = |entry: &Value| {
+            let last_byte = entry["host"].as_str().unwrap().rsplit('.').next().unwrap();
+            (last_byte.parse::<usize>().unwrap() - 1, entry["reason"].as_str().unwrap().to_owned())
+        };
+        self.status()["excluded_hosts"].as_array().into_iter().flatten().map(parse).collect()
+    }
+
+    /// Checks that just this host is excluded, for a reason with these words in it.
+    #[track_caller]
+    pub fn assert_excluded(&self, host: usize, words: &str) {
+        let excluded = self.excluded();
+        let is_right =
+            matches!(&excluded[..], [(only, why)] if *only == host && why.contains(words));
+        assert!(is_right, "{excluded:?}");
+    }
+
+    /// A job with a task for each of the numbers below `tasks`. Its commands run these scripts
+    /// before they pass their input on. Each map attempt is noted in `ran`, with its `$HOST`.
+    pub fn numbered(tasks: usize, map: &str, reduce: &str) -> Self {
+        let input: String = (0..tasks).map(|task| format!("{task:05}\n")).collect();
+        let map = format!("echo $LOGSTEP_TASK $HOST >>ran\n{map}\ncat");
+        let reduce = format!("{reduce}\ncat");
+        Self::grouping(input.as_bytes()).args([
+            "--task-lines",
+            "1",
+            "--map",
+            &map,
+            "--reduce",
+            &reduce,
+        ])
+    }
+}

@@ -1,0 +1,108 @@
+//! A task that fails wherever it runs is named, and neither its neighbours nor its hosts are blamed.
+
+use std::collections::BTreeSet;
+
+use crate::harness::{Host, Job};
+
+/// Kills the node that runs it, which is the nearest ancestor with the program's name.
+pub const CRASH: &str = r#"pid=$$; until [ "$(cat /proc/$pid/comm)" = logstep ]; do
+    pid=$(cut -d' ' -f4 /proc/$pid/stat); done; kill -9 $pid; sleep 60"#;
+
+fn job(tasks: usize, bad: &str, how: &str) -> Job {
+    Job::numbered(
+        tasks,
+        &format!("case $LOGSTEP_TASK in {bad}) [ -e mended ] || {{ {how}; }}; esac"),
+        "",
+    )
+}
+
+/// The tasks that all these hosts name as they fail.
+#[track_caller]
+fn named(hosts: Vec<Host>, words: &[&str]) -> BTreeSet<u64> {
+    let name = |line: &str| line.split_once("task ")?.1.split_once(" (in0")?.0.parse().ok();
+    let mut answers = hosts.into_iter().map(|host| {
+        let exit = host.wait();
+        exit.assert_refused(words);
+        exit.stderr.lines().filter_map(name).collect::<BTreeSet<u64>>()
+    });
+    let first = answers.next().unwrap();
+    assert!(answers.all(|other| other == first));
+    first
+}
+
+fn attempts_at(job: &Job, task: u64) -> usize {
+    job.attempts().into_iter().filter(|&ran| ran == task).count()
+}
+
+#[test]
+fn a_failing_task_is_tried_on_several_hosts_and_a_rerun_tries_afresh() {
+    let job = job(40, "7", "echo corrupt >&2; exit 3");
+    assert_eq!(named(job.start_numbered(3, "--threads 1"), &["corrupt"]), [7].into());
+    assert_eq!(job.sh("grep '^7 ' ran | sort -u | wc -l").trim(), "3");
+    assert!((4..=5).contains(&attempts_at(&job, 7)));
+    assert_eq!((job.excluded(), job.count("epoch")), (vec![], 1));
+
+    let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.write("mended", "");
+    job.finish(job.start_numbered(2, "--threads 1"));
+    assert_eq!(job.tasks_since(attempts), 40 - saved);
+}
+
+#[test]
+fn a_task_that_crashes_its_node_is_named_within_ten_epochs() {
+    for (hosts, options) in
+        [(4, "--threads 2"), (2, "--threads 1"), (1, "--nodes 3 --threads 2"), (1, "--threads 4")]
+    {
+        let job = job(200, "150", CRASH);
+        assert_eq!(named(job.start_numbered(hosts, options), &["signal 9"]), [150].into());
+        assert!(job.count("epoch") <= 10, "{}", job.status());
+        assert!(job.count("saved_tasks") > 0 && job.excluded().is_empty(), "{}", job.status());
+    }
+}
+
+#[test]
+fn keep_going_saves_all_else_and_names_every_bad_task() {
+    let map =
+        format!("[ -e mended ] || case $LOGSTEP_TASK in 3|4|5|41) exit 1;; 20) {CRASH};; esac");
+    for (hosts, options) in [(3, "--threads 1"), (1, "--nodes 2 --threads 2")] {
+        let job = Job::numbered(60, &map, "");
+        let hosts = job.start_numbered(hosts, &format!("{options} --keep-going"));
+        assert_eq!(named(hosts, &["5 tasks"]), [3, 4, 5, 20, 41].into());
+        assert_eq!((job.count("saved_tasks"), job.excluded()), (55, vec![]));
+        job.write("mended", "");
+        job.finish([job.start("")]);
+    }
+}
+
+#[test]
+fn a_task_that_always_hangs_is_ended_by_the_timeout() {
+    let job = job(20, "7", "sleep 600");
+    let hosts = job.start_numbered(2, "--threads 2 --task-timeout 2s");
+    assert_eq!(named(hosts, &["--task-timeout"]), [7].into());
+}
+
+#[test]
+fn a_reducer_that_always_hangs_fails_or_crashes_fails_the_job() {
+    for (how, word) in
+        [("sleep 600", "--task-timeout"), ("exit 4", "exit status: 4"), (CRASH, "signal 9")]
+    {
+        let reduce = format!("all=$(cat); case $all in *00013*) {how};; esac; echo \"$all\"");
+        let job = Job::numbered(30, "", &reduce);
+        for host in job.start_numbered(3, "--threads 1 --task-timeout 2s") {
+            host.wait().assert_refused(&["reducer", word]);
+        }
+        assert!(job.count("epoch") <= 10 && job.excluded().is_empty(), "{}", job.status());
+        assert_eq!(job.count("saved_tasks"), 30);
+    }
+}
+
+#[test]
+fn a_wrong_command_fails_the_job_and_no_host_is_blamed() {
+    for (map, reduce) in [("no-such-program || exit", ""), ("", "no-such-program || exit")] {
+        let job = Job::numbered(500, map, reduce);
+        for host in job.start_numbered(4, "--threads 1") {
+            host.wait().assert_refused(&["no-such-program"]);
+        }
+        assert_eq!(job.excluded(), []);
+    }
+}

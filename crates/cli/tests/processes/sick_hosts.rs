@@ -1,0 +1,68 @@
+//! A host that is alive but unwell is excluded, and a cause that is everywhere excludes nobody.
+
+use crate::{
+    bad_tasks::CRASH,
+    harness::{Job, ms, wait_until},
+};
+
+const MISSING_LIBRARY: &str = "echo 'libhts.so: not found' >&2; exit 127";
+
+fn on_host(host: usize, script: &str) -> String {
+    format!("if [ $HOST = {host} ] && [ ! -e mended ]; then {script}; fi")
+}
+
+#[test]
+fn a_host_on_which_tasks_fail_is_excluded_and_named_everywhere() {
+    for (count, sick, tasks) in [(4, 2, 100), (4, 0, 100), (2, 0, 8), (2, 1, 100)] {
+        let job =
+            Job::numbered(tasks, &format!("{}; sleep 0.05", on_host(sick, MISSING_LIBRARY)), "");
+        job.finish(job.start_numbered(count, "--nodes 2 --threads 1"));
+        job.assert_excluded(sick, "libhts.so");
+        let host = job.status()["excluded_hosts"][0]["host"].as_str().unwrap().to_owned();
+        for files in ["out.state/report.json", "out.state/report.html", "host-*.log"] {
+            assert!(
+                job.sh(&format!("grep -h -A1 '{host}' {files}")).contains("libhts.so"),
+                "{files}"
+            );
+        }
+    }
+}
+
+#[test]
+fn so_is_one_on_which_they_crash_or_hang_or_on_which_reducers_fail() {
+    for (map, reduce, words) in [
+        (on_host(1, CRASH) + "; sleep 0.1", String::new(), "signal 9"),
+        (on_host(1, "sleep 600") + "; sleep 0.1", String::new(), "--task-timeout"),
+        (String::new(), on_host(1, MISSING_LIBRARY), "libhts.so"),
+    ] {
+        let job = Job::numbered(160, &map, &reduce);
+        job.finish(job.start_numbered(3, "--threads 1 --task-timeout 1500ms"));
+        job.assert_excluded(1, words);
+    }
+}
+
+#[test]
+fn one_sound_host_in_four_finishes_the_job() {
+    let job = Job::numbered(100, &format!("[ $HOST = 2 ] || {{ {MISSING_LIBRARY}; }}"), "");
+    job.finish(job.start_numbered(4, "--threads 1"));
+    assert!(job.excluded().iter().all(|(host, _)| *host != 2));
+}
+
+#[test]
+fn tasks_that_fail_once_on_any_host_exclude_nobody() {
+    let job = Job::numbered(100, "mkdir tried-$LOGSTEP_TASK 2>/dev/null && exit 1", "");
+    job.finish(job.start_numbered(4, "--threads 1"));
+    assert_eq!(job.count("epoch"), 1);
+}
+
+#[test]
+fn some_seconds_in_which_every_task_fails_exclude_nobody() {
+    let job = Job::numbered(200, "[ -e outage ] && exit 1; sleep 0.05", "");
+    let hosts = job.start_numbered(4, "--threads 1");
+    wait_until("tasks succeed", || job.attempts().len() > 20);
+    job.write("outage", "");
+    std::thread::sleep(ms(4000));
+    job.sh("rm outage");
+    job.finish(hosts);
+    assert_eq!(job.count("epoch"), 1);
+}

@@ -1,0 +1,311 @@
+//! What a node is working on, and for how long. Failures and delays are reported from here.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use logstep_api::Context;
+use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_io::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+use logstep_protocol::{
+    coordinator::task_queue::BATCH_TIME,
+    message::{
+        health::{Attempt, Cause, Delays, Failure, HealthReport, Milestone, Running, Work},
+        local::{NodeConfig, ToHost},
+    },
+};
+
+use crate::host::HostLine;
+
+/// Younger work is not worth reporting.
+const NOTABLE: Duration = Duration::from_secs(1);
+
+/// A longer gap between two reports is a pause.
+const PAUSE: Duration = Duration::from_secs(5);
+
+/// How long a call that has timed out may take to return, before its node is replaced.
+const CANCEL_WAIT: Duration = Duration::from_secs(3);
+
+/// Watches over a node's work.
+pub struct Monitor {
+    node: NodeId,
+    host_name: String,
+    host: HostLine,
+    timeout: Option<Duration>,
+    /// Whether a wave or a save has moved anything since the last report.
+    has_moved: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By serial, and so the oldest first.
+    running: BTreeMap<u64, Entry>,
+    next_serial: u64,
+    epoch: Epoch,
+    milestone: Milestone,
+    has_worked: bool,
+    last_report: Option<Instant>,
+    last_move: Option<Instant>,
+    harmless_silence: Duration,
+    /// For the next report.
+    failures: Vec<Failure>,
+    /// From the host, for the next report of an epoch that may be yet to come.
+    history: Vec<(Epoch, Vec<Failure>, bool)>,
+}
+
+struct Entry {
+    attempt: Attempt,
+    since: Instant,
+    /// Of a call into the job.
+    cx: Option<Context>,
+    has_timed_out: bool,
+}
+
+/// Work that is under way, until this is dropped.
+pub struct Watched {
+    monitor: Arc<Monitor>,
+    serial: u64,
+    is_call: bool,
+    has_mapped: bool,
+}
+
+/// What sets a call into the job apart from other work.
+pub struct Call<'a> {
+    pub cx: &'a Context,
+    pub input: Option<String>,
+    pub is_trial: bool,
+}
+
+impl Monitor {
+    pub fn new(config: &NodeConfig, host: HostLine, timeout: Option<Duration>) -> Arc<Self> {
+        let (node, host_name) = (config.id, config.host_name.clone());
+        let (has_moved, state) = Default::default();
+        Arc::new(Self { node, host_name, host, timeout, has_moved, state })
+    }
+
+    /// Starts some of the engine's own work.
+    pub fn watch(self: &Arc<Self>, work: Work) -> Watched {
+        self.start(work, None)
+    }
+
+    /// Starts a call into the job. It blocks until the host is sure to hear of it, since the call may
+    /// crash the node at once.
+    pub fn watch_call(self: &Arc<Self>, work: Work, call: Call) -> Watched {
+        let watched = self.start(work, Some(call));
+        self.host.flush();
+        watched
+    }
+
+    /// Notes that a wave or a save has moved a pair or a byte.
+    #[inline]
+    pub fn note_progress(&self) {
+        // Mostly a read, so that threads do not fight over the cache line.
+        if !self.has_moved.load(Relaxed) {
+            self.has_moved.store(true, Relaxed);
+        }
+    }
+
+    /// Only map tasks outlive an epoch. Whatever else is stuck is no longer waited for.
+    pub fn handle_epoch(&self, epoch: Epoch) {
+        let mut state = self.state.lock();
+        state.epoch = epoch;
+        state.running.retain(|_, entry| entry.attempt.work.is_map());
+    }
+
+    pub fn handle_milestone(&self, milestone: Milestone) {
+        self.state.lock().milestone = milestone;
+    }
+
+    pub fn handle_history(&self, epoch: Epoch, failures: Vec<Failure>, has_recovered: bool) {
+        self.state.lock().history.push((epoch, failures, has_recovered));
+    }
+
+    /// This node's part of a report.
+    pub fn report(&self, me: Rank) -> HealthReport {
+        let state = &mut *self.state.lock();
+        let mut report =
+            HealthReport { failures: mem::take(&mut state.failures), ..Default::default() };
+        for (_, failures, has_recovered) in state.history.extract_if(.., |it| it.0 <= state.epoch) {
+            report.failures.extend(failures);
+            if has_recovered {
+                report.recovered = u64::from(me.0).into();
+            }
+        }
+        // Time in which this node was paused, or out of touch, is no stall.
+        if state.last_report.replace(Instant::now()).is_some_and(|last| last.elapsed() > PAUSE) {
+            state.last_move = state.last_report;
+        }
+        if self.has_moved.swap(false, Relaxed) {
+            state.end_silence();
+        }
+        HealthReport { delays: self.delays(state, me), ..report }
+    }
+
+    /// Enforces `--task-timeout`, for ever.
+    pub async fn enforce_timeout(&self) -> std::convert::Infallible {
+        let Some(timeout) = self.timeout else { return std::future::pending().await };
+        loop {
+            sleep((timeout / 16).clamp(Duration::from_millis(10), Duration::from_secs(1))).await;
+            let state = &mut *self.state.lock();
+            let mut failed = Vec::new();
+            for entry in state.running.values_mut() {
+                let Some(cx) = &entry.cx else { continue };
+                let is_batch = entry.attempt.work.is_map() && entry.attempt.work.task().is_none();
+                let limit = timeout + if is_batch { 2 * BATCH_TIME } else { Duration::ZERO };
+                let Some(overrun) = entry.since.elapsed().checked_sub(limit) else { continue };
+                if !cx.is_cancelled() {
+                    entry.has_timed_out = true;
+                    cx.cancel();
+                    // A map worker records its own, since it knows which task of the batch it was.
+                    failed.extend(
+                        (!entry.attempt.work.is_map()).then(|| (entry.attempt.clone(), false)),
+                    );
+                } else if overrun > CANCEL_WAIT && entry.attempt.work.is_map() {
+                    failed.push((entry.attempt.clone(), true));
+                    entry.cx = None;
+                }
+            }
+            for (attempt, is_stuck) in failed {
+                self.record(state, attempt, Cause::Timeout, self.timeout_message());
+                if is_stuck {
+                    self.host.tell(ToHost::Stuck);
+                }
+            }
+        }
+    }
+
+    fn start(self: &Arc<Self>, work: Work, call: Option<Call>) -> Watched {
+        let mut state = self.state.lock();
+        let (serial, milestone, is_call) = (state.next_serial, state.milestone, call.is_some());
+        let (cx, input, is_trial) =
+            call.map_or((None, None, false), |it| (Some(it.cx.clone()), it.input, it.is_trial));
+        let attempt = Attempt { serial, work, input, is_trial, milestone };
+        if is_call {
+            self.host.tell(ToHost::CallStarted(attempt.clone()));
+        }
+        state.next_serial += 1;
+        state
+            .running
+            .insert(serial, Entry { attempt, since: Instant::now(), cx, has_timed_out: false });
+        Watched { monitor: self.clone(), serial, is_call, has_mapped: false }
+    }
+
+    fn delays(&self, state: &State, me: Rank) -> Delays {
+        let describe = |entry: &Entry| Running {
+            work: entry.attempt.work.clone(),
+            node: self.node,
+            host_name: self.host_name.clone(),
+            age: entry.since.elapsed(),
+            silence: state.silence_of(entry),
+        };
+        let is_reducing =
+            state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
+        // A reducer says more than the step that it is part of.
+        let notable = state.running.values().take_while(|it| it.since.elapsed() >= NOTABLE);
+        let notable = notable.filter(|it| !(is_reducing && it.attempt.work == Work::Store));
+        let of_kind =
+            |wanted: fn(&Work) -> bool| notable.clone().filter(move |it| wanted(&it.attempt.work));
+        let holds_up = || of_kind(|work| !work.is_map() && *work != Work::Shuffle);
+        let holder = holds_up().find(|it| it.attempt.work != Work::Send).or(holds_up().next());
+        Delays {
+            longest: notable.clone().next().map(describe),
+            ranks: holder.map(|_| u64::from(me.0).into()).unwrap_or_default(),
+            most_silent: holder.map(describe).into_iter().collect(),
+            shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
+            harmless_silence: state.harmless_silence,
+        }
+    }
+
+    fn record(&self, state: &mut State, attempt: Attempt, cause: Cause, message: String) {
+        let failure = Failure {
+            attempt,
+            node: self.node,
+            host_name: self.host_name.clone(),
+            epoch: state.epoch,
+            cause,
+            message,
+            has_worked: state.has_worked,
+            has_recovered: false,
+            age: Duration::ZERO,
+        };
+        self.host.tell(ToHost::Failed(failure.clone()));
+        state.failures.push(failure);
+    }
+
+    fn timeout_message(&self) -> String {
+        let limit = humantime::format_duration(self.timeout.unwrap_or_default());
+        format!("it timed out, after the --task-timeout of {limit}")
+    }
+}
+
+impl State {
+    fn silence_of(&self, entry: &Entry) -> Duration {
+        self.last_move.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+    }
+
+    fn end_silence(&mut self) {
+        let reducers =
+            self.running.values().filter(|it| matches!(it.attempt.work, Work::Reduce(_)));
+        let longest = reducers.map(|entry| self.silence_of(entry)).max().unwrap_or_default();
+        self.harmless_silence = self.harmless_silence.max(longest);
+        self.last_move = Some(Instant::now());
+    }
+}
+
+impl Watched {
+    /// Notes that the call has finished a map task.
+    pub fn succeed(mut self) {
+        self.has_mapped = true;
+    }
+
+    /// Whether it was cancelled for taking too long.
+    pub fn has_timed_out(&self) -> bool {
+        self.monitor.state.lock().running.get(&self.serial).is_some_and(|it| it.has_timed_out)
+    }
+
+    /// Reports that the work has failed, unless its epoch is over.
+    pub fn fail(self, message: String) {
+        self.fail_as(|_| {}, message);
+    }
+
+    /// Reports that the first task of a batch, with this input, has failed or timed out.
+    pub fn fail_task(self, task: u64, input: Option<String>, message: String) {
+        self.fail_as(|it| (it.work, it.input) = (Work::Map(task.into()), input), message);
+    }
+
+    fn fail_as(self, amend: impl FnOnce(&mut Attempt), message: String) {
+        let (monitor, state) = (&self.monitor, &mut *self.monitor.state.lock());
+        if let Some(Entry { mut attempt, has_timed_out, .. }) = state.running.remove(&self.serial) {
+            amend(&mut attempt);
+            match has_timed_out {
+                true => monitor.record(state, attempt, Cause::Timeout, monitor.timeout_message()),
+                false => monitor.record(state, attempt, Cause::Error, message),
+            }
+        }
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        let mut state = self.monitor.state.lock();
+        if state.running.get(&self.serial).is_some_and(|it| !it.attempt.work.is_map()) {
+            state.end_silence();
+        }
+        state.running.remove(&self.serial);
+        state.has_worked |= self.has_mapped;
+        if self.is_call {
+            let Self { serial, has_mapped, .. } = *self;
+            self.monitor.host.tell(ToHost::CallEnded { serial, has_mapped });
+        }
+    }
+}

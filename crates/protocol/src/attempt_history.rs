@@ -1,0 +1,106 @@
+//! What a host remembers of its nodes' attempts. No I/O.
+//!
+//! A node cannot report its own crash, and a new leader knows nothing of earlier epochs. The host
+//! outlives both. It hears of each call into the job before that starts, and keeps each failure.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use logstep_collective::view::{Epoch, NodeId};
+
+use crate::message::health::{Attempt, Cause, Failure};
+
+/// The most failures that are kept.
+const CAPACITY: usize = 4096;
+
+/// How long a task's error is kept once other tasks have succeeded here.
+const ERROR_LIFE: Duration = Duration::from_secs(600);
+
+/// One host's running calls and past failures.
+#[derive(Default)]
+pub struct AttemptHistory {
+    /// By node and attempt.
+    running: BTreeMap<(u32, u64), Attempt>,
+    /// Oldest first, each with its time.
+    failures: VecDeque<(Failure, Duration)>,
+    has_worked: bool,
+    /// Whether the latest map attempt to end has failed.
+    is_failing: bool,
+}
+
+impl AttemptHistory {
+    /// The node with this serial starts a call.
+    pub fn handle_start(&mut self, node: u32, attempt: Attempt) {
+        self.running.insert((node, attempt.serial), attempt);
+    }
+
+    /// A call has ended. Says whether that is the first success after a failure.
+    pub fn handle_end(&mut self, node: u32, serial: u64, has_mapped: bool) -> bool {
+        self.running.remove(&(node, serial));
+        self.has_worked |= has_mapped;
+        let has_recovered = has_mapped && std::mem::take(&mut self.is_failing);
+        if has_recovered {
+            let unforgiven =
+                self.failures.iter_mut().rev().filter(|(it, _)| it.attempt.work.is_map());
+            unforgiven
+                .take_while(|(it, _)| !it.has_recovered)
+                .for_each(|(it, _)| it.has_recovered = true);
+        }
+        has_recovered
+    }
+
+    /// Keeps a failure for later leaders.
+    pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
+        self.is_failing |= failure.attempt.work.is_map();
+        if self.failures.len() >= CAPACITY {
+            self.failures.pop_front();
+        }
+        self.failures.push_back((failure, now));
+    }
+
+    /// A node is gone. If it crashed, in the way that `how` says, gives a failure for each call that
+    /// it was running.
+    pub fn handle_exit(
+        &mut self,
+        node: NodeId,
+        how: Option<&str>,
+        (epoch, host_name): (Epoch, &str),
+        now: Duration,
+    ) -> Vec<Failure> {
+        let calls = (node.serial, 0)..=(node.serial, u64::MAX);
+        let calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
+        let Some(how) = how else { return Vec::new() };
+        let alone = calls.iter().filter(|(_, attempt)| attempt.work.is_map()).count() <= 1;
+        let crash = |(_, attempt)| Failure {
+            attempt,
+            node,
+            host_name: host_name.to_owned(),
+            epoch,
+            cause: Cause::Crash { alone },
+            message: format!("its node {how}"),
+            has_worked: self.has_worked,
+            has_recovered: false,
+            age: Duration::ZERO,
+        };
+        let crashes: Vec<_> = calls.into_iter().map(crash).collect();
+        crashes.iter().for_each(|crash| self.handle_failure(crash.clone(), now));
+        crashes
+    }
+
+    /// What a new leader has to know.
+    pub fn replay(&mut self, now: Duration) -> Vec<Failure> {
+        self.failures.retain(|(it, then)| {
+            !(it.has_recovered && it.cause == Cause::Error && now > *then + ERROR_LIFE)
+        });
+        self.failures.iter().map(|(it, then)| Failure { age: now - *then, ..it.clone() }).collect()
+    }
+
+    /// Forgets all, since the host has been left out. Gives the task of its last failed trial.
+    pub fn reset(&mut self) -> Option<u64> {
+        let Self { failures, .. } = std::mem::take(self);
+        let trial = failures.into_iter().rev().find(|(it, _)| it.attempt.is_trial);
+        trial.filter(|(it, _)| !it.has_recovered).and_then(|(it, _)| it.attempt.work.task())
+    }
+}

@@ -1,0 +1,157 @@
+//! Hosts on which map tasks fail.
+//!
+//! A row of failures proves nothing: the tasks may be bad, or the file server may have been away.
+//! So once such a task has succeeded on another host, the suspect runs it again, as a trial. Only a
+//! host that still fails it is excluded.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use logstep_collective::view::{Exclusion, HostId, Rank};
+use logstep_store::ranges::RangeSet;
+
+use crate::{
+    coordinator::Members,
+    message::health::{Cause, Failure, Mode, Retry},
+};
+
+/// After this many failures in a row, a host gets no new tasks.
+const DRAIN_AFTER: usize = 3;
+
+/// The chance of excluding a sound host for one row of failures, where tasks fail at random.
+const FALSE_POSITIVES: f64 = 1e-4;
+
+/// How long a wave waits for the outcome of a host's trials.
+const TRIAL_WAIT: Duration = Duration::from_secs(5);
+
+/// The hosts whose latest attempts have all failed.
+#[derive(Default)]
+pub struct Suspects {
+    streaks: BTreeMap<HostId, Streak>,
+    /// Failures on hosts that have since recovered. They show how often tasks fail by chance.
+    chance_failures: usize,
+}
+
+#[derive(Default)]
+struct Streak {
+    /// One for each error or timeout, and one for each crash however many tasks it took down.
+    failures: Vec<Failure>,
+    first_trial: Option<Duration>,
+    awaits_trial: bool,
+    is_drained: bool,
+}
+
+/// What to do about the suspects.
+#[derive(Default)]
+pub struct Findings {
+    pub drained: RangeSet,
+    pub trials: Vec<(Rank, Retry)>,
+    pub unfit: Vec<Exclusion>,
+}
+
+impl Suspects {
+    pub fn handle_failure(&mut self, failure: &Failure) {
+        if failure.has_recovered {
+            self.chance_failures += usize::from(!failure.is_crash());
+            return;
+        }
+        let streak = self.streaks.entry(failure.node.host).or_default();
+        streak.awaits_trial &= !failure.attempt.is_trial;
+        let same_crash = |known: &Failure| known.is_crash() && known.node == failure.node;
+        match streak.failures.iter_mut().find(|known| failure.is_crash() && same_crash(known)) {
+            Some(known) if failure.attempt.is_trial => *known = failure.clone(),
+            Some(_) => {}
+            None => streak.failures.push(failure.clone()),
+        }
+    }
+
+    /// Takes ranks on whose hosts a task has succeeded.
+    pub fn handle_recovered(&mut self, ranks: &RangeSet, members: &Members) {
+        for host in members.hosts_of(ranks) {
+            let streak = self.streaks.remove(&host.id).unwrap_or_default();
+            self.chance_failures += streak.failures.iter().filter(|it| !it.is_crash()).count();
+        }
+    }
+
+    /// `is_explained` says whether a task has also failed on another host than the one given.
+    pub fn review(
+        &mut self,
+        done: &RangeSet,
+        unsaved: &RangeSet,
+        is_explained: impl Fn(u64, HostId) -> bool,
+        members: &Members,
+        now: Duration,
+    ) -> Findings {
+        let mut findings = Findings::default();
+        let conclusive = self.conclusive_streak(done.len());
+        for (&id, streak) in &mut self.streaks {
+            let Some(host) = members.host(id).filter(|_| members.hosts().len() > 1) else {
+                continue;
+            };
+            let is_own =
+                |it: &&Failure| !it.attempt.work.task().is_some_and(|t| is_explained(t, id));
+            let own: Vec<_> = streak.failures.iter().filter(is_own).collect();
+            streak.is_drained = own.len() >= DRAIN_AFTER;
+            if streak.is_drained {
+                findings.drained.add(&host.rank_set());
+            }
+
+            let trials: Vec<_> = own.iter().filter(|it| it.attempt.is_trial).collect();
+            if let Some(last) = trials.last()
+                && own.len() >= if last.cause == Cause::Error { conclusive } else { DRAIN_AFTER }
+            {
+                let reason = format!(
+                    "tasks fail there, and succeed on other hosts: {}: {}",
+                    last.attempt,
+                    last.summary()
+                );
+                findings.unfit.push(Exclusion { address: host.address, reason, is_slow: false });
+                continue;
+            }
+
+            let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
+            // Nodes that an outsider keeps killing are no reason to run a saved task again.
+            let is_fit_for_trial = |it: &&&Failure| {
+                let proven = if it.is_crash() && trials.is_empty() { unsaved } else { done };
+                it.attempt.work.task().is_some_and(|task| proven.contains(task))
+            };
+            let task = own.iter().rfind(is_fit_for_trial).and_then(|it| it.attempt.work.task());
+            if let Some(task) = task.filter(|_| streak.is_drained || never_worked)
+                && !std::mem::replace(&mut streak.awaits_trial, true)
+            {
+                streak.first_trial.get_or_insert(now);
+                findings.trials.push((Rank(host.ranks.start), Retry { task, mode: Mode::Trial }));
+            }
+            // With no task to try it on, only new ones can show that it has recovered.
+            let is_pending =
+                |it: &&Failure| it.attempt.work.task().is_some_and(|t| !done.contains(t));
+            if !streak.awaits_trial && !own.iter().any(is_pending) {
+                findings.drained.remove(&host.rank_set());
+            }
+        }
+        findings
+    }
+
+    pub fn is_doubted(&self, host: HostId) -> bool {
+        self.streaks.contains_key(&host)
+    }
+
+    /// The ranks that are not to be trusted with a part in a wave.
+    pub fn doubted(&self, members: &Members) -> RangeSet {
+        let doubted = self.streaks.iter().filter(|(_, it)| it.is_drained || it.awaits_trial);
+        let hosts: Vec<_> =
+            doubted.filter_map(|(&id, _)| Some(members.host(id)?.rank_set())).collect();
+        hosts.iter().collect()
+    }
+
+    pub fn is_judging(&self, now: Duration) -> bool {
+        let is_prompt = |it: &Streak| it.first_trial.is_some_and(|first| now < first + TRIAL_WAIT);
+        self.streaks.values().any(|streak| streak.awaits_trial && is_prompt(streak))
+    }
+
+    /// How many errors in a row are too many for chance, going by what has happened so far.
+    fn conclusive_streak(&self, successes: u64) -> usize {
+        let failures = self.chance_failures as f64;
+        let rate = (failures + 0.25) / (failures + successes as f64 + 1.0);
+        ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(DRAIN_AFTER + 1, 32)
+    }
+}

@@ -1,0 +1,208 @@
+//! Map tasks that have failed: where to try them next, and when to give up.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use logstep_collective::view::{HostId, Rank};
+use logstep_store::ranges::RangeSet;
+
+use crate::{
+    coordinator::{Members, scheduler::Scheduler},
+    message::health::{Cause, Failure, Mode, Retry, Work},
+};
+
+/// A task has failed for good after this many errors or timeouts,
+const ERRORS: usize = 4;
+
+/// or after this many crashes, which may be an outsider's doing.
+const CRASHES: usize = 5;
+
+/// The pause after each failure, in milliseconds. Only an outage gets as far as the last two.
+const PAUSES: [u64; 5] = [20, 400, 1500, 5000, 15_000];
+
+/// The pause before a task that has crashed twice runs again. Other work is saved meanwhile.
+const TIME_TO_SAVE: u64 = 1000;
+
+/// An error message spells out this many bad tasks. The rest get their number and input.
+const SPELLED_OUT: usize = 20;
+
+/// The tasks that have failed in this launch, and are not done.
+#[derive(Default)]
+pub struct FailedTasks {
+    unsettled: BTreeMap<u64, Case>,
+    /// Those that have failed for good, each with its name and its error.
+    verdicts: BTreeMap<u64, (String, String)>,
+    bad: RangeSet,
+    /// Tasks that were running when a node died.
+    watched: RangeSet,
+    done_count: Option<u64>,
+    last_success: Option<Duration>,
+    /// Spreads retries over hosts and nodes.
+    turn: usize,
+}
+
+#[derive(Default)]
+struct Case {
+    failures: Vec<Failure>,
+    first_failure: Duration,
+    next_attempt: Duration,
+    /// Whether it has failed since it was last judged.
+    has_news: bool,
+}
+
+impl FailedTasks {
+    pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
+        let Work::Map(tasks) = &failure.attempt.work else { return };
+        if failure.cause != Cause::Error && !failure.attempt.is_trial {
+            self.watched.add(tasks);
+        }
+        // The tasks of a batch share no blame. Each now runs by itself, and answers for itself.
+        let Some(task) = failure.attempt.work.task().filter(|_| !failure.attempt.is_trial) else {
+            return;
+        };
+        if !self.bad.contains(task) {
+            let new_case = || Case { first_failure: now, ..Case::default() };
+            let case = self.unsettled.entry(task).or_insert_with(new_case);
+            let pause = match failure.cause {
+                Cause::Error => PAUSES[case.failures.len().min(PAUSES.len() - 1)],
+                Cause::Crash { .. } if case.crashes().next().is_some() => TIME_TO_SAVE,
+                _ => PAUSES[0],
+            };
+            case.next_attempt = now + Duration::from_millis(pause).saturating_sub(failure.age);
+            case.failures.push(failure);
+            case.has_news = true;
+        }
+    }
+
+    /// Closes the cases of tasks that are done, and of those that have had their chances.
+    pub fn settle(&mut self, done: &RangeSet, members: &Members, now: Duration) {
+        if self.done_count.replace(done.len()).is_some_and(|before| before < done.len()) {
+            self.last_success = Some(now);
+        }
+        self.unsettled.retain(|&task, _| !done.contains(task));
+        self.verdicts.retain(|&task, _| !done.contains(task));
+        self.bad = self.bad.minus(done);
+        self.watched = self.watched.minus(done);
+
+        // Tasks used to succeed, and now all fail. The cause may pass, as a file server's does.
+        let all_fail = self.unsettled() >= members.threads().max(8);
+        let is_outage = |case: &Case| {
+            let since = case.first_failure + Duration::from_secs(1);
+            all_fail && self.last_success.is_some_and(|success| success < since)
+        };
+        let is_hopeless = |_: &u64, case: &mut Case| {
+            let error_limit = if is_outage(case) { PAUSES.len() + 1 } else { ERRORS };
+            std::mem::take(&mut case.has_news) && case.is_hopeless(error_limit, members)
+        };
+        for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
+            self.bad.add(&task.into());
+            self.verdicts.extend(case.verdict().map(|verdict| (task, verdict)));
+        }
+    }
+
+    /// Chooses a node for each task whose next attempt is due.
+    pub fn poll_retries(
+        &mut self,
+        scheduler: &mut Scheduler,
+        members: &Members,
+        is_doubted: impl Fn(HostId) -> bool,
+        now: Duration,
+    ) -> Vec<(Rank, Retry)> {
+        let (hosts, mut retries) = (members.hosts(), Vec::new());
+        for (&task, case) in &self.unsettled {
+            if now < case.next_attempt || !scheduler.take_withheld(task) {
+                continue;
+            }
+            self.turn += 1;
+            let in_turn = hosts.iter().cycle().skip(self.turn % hosts.len()).take(hosts.len());
+            let Some(host) = in_turn.min_by_key(|it| (case.failures_on(it.id), is_doubted(it.id)))
+            else {
+                continue;
+            };
+            let rank = host.ranks.start + (self.turn / hosts.len() % host.ranks.len()) as u32;
+            let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
+            retries.push((Rank(rank), Retry { task, mode }));
+        }
+        retries
+    }
+
+    /// Whether a task that may well crash its node is about to run.
+    pub fn expects_crash(&self, now: Duration) -> bool {
+        self.unsettled.values().any(|case| now < case.next_attempt && case.is_dangerous())
+    }
+
+    /// Whether the task is likelier to be at fault than the host.
+    pub fn has_failed_elsewhere(&self, task: u64, host: HostId) -> bool {
+        let elsewhere = |case: &Case| case.failures_on(host) < case.failures.len();
+        self.bad.contains(task) || self.unsettled.get(&task).is_some_and(elsewhere)
+    }
+
+    /// The tasks that are not to be dealt in the ordinary way.
+    pub fn failed(&self) -> RangeSet {
+        self.bad.plus(&self.unsettled.keys().map(|&task| task..task.saturating_add(1)).collect())
+    }
+
+    pub fn unsettled(&self) -> u64 {
+        self.unsettled.len() as u64
+    }
+
+    pub fn bad(&self) -> &RangeSet {
+        &self.bad
+    }
+
+    pub fn watched(&self) -> &RangeSet {
+        &self.watched
+    }
+
+    /// Names the first `most` tasks that have failed for good, if there are any.
+    pub fn indictment(&self, most: usize) -> Option<String> {
+        let line = |(at, (name, error)): (usize, &(String, String))| match at {
+            ..SPELLED_OUT => format!("{name} failed: {error}"),
+            _ => format!("{name} failed"),
+        };
+        match &self.verdicts.values().take(most).enumerate().map(line).collect::<Vec<_>>()[..] {
+            [] => None,
+            [only] => Some(only.clone()),
+            all => Some(format!("{} tasks have failed:\n{}", all.len(), all.join("\n"))),
+        }
+    }
+}
+
+impl Case {
+    fn is_hopeless(&self, error_limit: usize, members: &Members) -> bool {
+        let crashes = self.crashes().count();
+        let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
+        let is_exhausted =
+            self.failures.len() - crashes >= error_limit || crashes >= CRASHES && has_crashed_alone;
+        is_exhausted && self.host_names().len() >= members.hosts().len().min(3)
+    }
+
+    /// The task's name, and what became of it.
+    fn verdict(&self) -> Option<(String, String)> {
+        let last = self.failures.iter().max_by_key(|it| it.epoch)?;
+        let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);
+        let (times, hosts) = (self.failures.len(), self.host_names().join(", "));
+        Some((
+            named.attempt.to_string(),
+            format!("tried {times} times, on {hosts}: {}", last.message),
+        ))
+    }
+
+    fn is_dangerous(&self) -> bool {
+        self.crashes().count() >= 2
+    }
+
+    fn crashes(&self) -> impl Iterator<Item = &Failure> {
+        self.failures.iter().filter(|failure| failure.is_crash())
+    }
+
+    fn failures_on(&self, host: HostId) -> usize {
+        self.failures.iter().filter(|failure| failure.node.host == host).count()
+    }
+
+    fn host_names(&self) -> Vec<&str> {
+        let hosts = self.failures.iter().map(|it| (it.node.host, it.host_name.as_str()));
+        let mut names: Vec<_> = hosts.collect::<BTreeMap<_, _>>().into_values().collect();
+        names.sort_unstable();
+        names
+    }
+}

@@ -1,0 +1,269 @@
+//! What goes wrong on nodes, and what the leader does about it.
+
+use std::{cmp::Reverse, fmt, time::Duration};
+
+use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_store::{ranges::RangeSet, run::KeyRange};
+use serde::{Deserialize, Serialize};
+
+/// A report names this many of the delays that have gone longest without progress.
+const DELAYS: usize = 8;
+
+/// Something that a node does, and that may fail or stall.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// A batch of map tasks.
+    Map(RangeSet),
+    /// One reducer. The keys are cut short.
+    Reduce(KeyRange),
+    /// Weighing the keys of a wave, or checking a file.
+    Plan,
+    /// Reading a wave's pairs, and handing them to the router.
+    Send,
+    /// Relaying and receiving them.
+    Shuffle,
+    /// Running a wave's reducers, and storing what they made.
+    Store,
+    /// Filling the output folder.
+    Assemble,
+    /// Writing map output to storage.
+    Save,
+    /// The leader's work on the commit log and the output.
+    Commit,
+}
+
+/// Work that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Running {
+    /// What it is.
+    pub work: Work,
+    /// Where it runs.
+    pub node: NodeId,
+    /// That node's host, as the user knows it.
+    pub host_name: String,
+    /// How long it has run.
+    pub age: Duration,
+    /// How long its node has moved no pair and no byte.
+    pub silence: Duration,
+}
+
+/// An attempt that came to nothing.
+///
+/// Its host keeps it, and repeats it to every later leader. So attempts are counted across crashes,
+/// and are forgotten with the launch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    /// What was attempted.
+    pub attempt: Attempt,
+    /// Where.
+    pub node: NodeId,
+    /// That node's host, as the user knows it.
+    pub host_name: String,
+    /// The epoch in which it ended.
+    pub epoch: Epoch,
+    /// How it ended.
+    pub cause: Cause,
+    /// The error, for people.
+    pub message: String,
+    /// Whether a task had ever succeeded there.
+    pub has_worked: bool,
+    /// Whether one has succeeded there since.
+    pub has_recovered: bool,
+    /// How long ago it was.
+    pub age: Duration,
+}
+
+/// One attempt at some work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Numbers the attempts of its node.
+    pub serial: u64,
+    /// The work.
+    pub work: Work,
+    /// The input of a map task, once the job has been asked for it.
+    pub input: Option<String>,
+    /// Whether it is a [`Mode::Trial`].
+    pub is_trial: bool,
+    /// How far the job had come.
+    pub milestone: Milestone,
+}
+
+/// How an attempt failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It returned an error.
+    Error,
+    /// It ran past `--task-timeout`.
+    Timeout,
+    /// Its node died. Unless it ran alone, other work may be to blame.
+    Crash {
+        /// Whether the node ran nothing else.
+        alone: bool,
+    },
+    /// It made no progress for so long that the leader gave it up.
+    Stall,
+}
+
+/// Fingerprints of what is saved. While they stay the same, a failed wave or save has yet to be
+/// made good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// Changes with each wave.
+    pub waves: u64,
+    /// Changes with each save.
+    pub saves: u64,
+}
+
+/// Some nodes' troubles.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// Since the last report. One may come twice.
+    pub failures: Vec<Failure>,
+    /// A rank of each host on which a task has succeeded again, since the last report.
+    pub recovered: RangeSet,
+    /// What they are waiting for now.
+    pub delays: Delays,
+}
+
+/// Work that has taken more than a moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Delays {
+    /// The oldest of any kind.
+    pub longest: Option<Running>,
+    /// The ranks that hold up a step, a save or a commit. To wait in a shuffle is not to hold it up.
+    pub ranks: RangeSet,
+    /// Their most silent work, the most silent first.
+    pub most_silent: Vec<Running>,
+    /// The least silent node in a shuffle.
+    pub shuffle: Option<Running>,
+    /// The longest silence that has ended by itself.
+    pub harmless_silence: Duration,
+}
+
+/// The leader's answer to troubles. It is sent only when there is news.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HealthOrders {
+    /// Tasks for chosen nodes, ahead of their queues.
+    pub retries: Vec<(Rank, Retry)>,
+    /// Ranks whose hosts are to check their links and their storage.
+    pub examine: RangeSet,
+    /// Holds until the next orders.
+    pub standing: StandingOrders,
+}
+
+/// What every node has to bear in mind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StandingOrders {
+    /// Tasks that are not to be batched, so that a crash shows which one caused it.
+    pub watched: RangeSet,
+    /// Ranks that are to ask for no tasks, since theirs keep failing.
+    pub drained: RangeSet,
+    /// How far the job has come.
+    pub milestone: Milestone,
+}
+
+/// Another attempt at a task that has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    /// The task.
+    pub task: u64,
+    /// How to run it.
+    pub mode: Mode,
+}
+
+/// How to run a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Beside other tasks.
+    Shared,
+    /// With no other task on its node, since it may crash that.
+    Alone,
+    /// As a test of the host. The task has succeeded elsewhere, and this attempt never counts.
+    Trial,
+}
+
+impl Work {
+    /// The task, if this is a single one.
+    pub fn task(&self) -> Option<u64> {
+        match self {
+            Self::Map(tasks) if tasks.len() == 1 => tasks.first(),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a batch of map tasks.
+    pub fn is_map(&self) -> bool {
+        matches!(self, Self::Map(_))
+    }
+
+    /// Whether it is a call into the job, which `--task-timeout` limits and which may crash.
+    pub fn is_call(&self) -> bool {
+        matches!(self, Self::Map(_) | Self::Reduce(_))
+    }
+}
+
+impl fmt::Display for Work {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Map(tasks) => match (tasks.first().unwrap_or(0), tasks.len()) {
+                (task, ..=1) => write!(f, "task {task}"),
+                (first, count) => write!(f, "a batch of {count} tasks from number {first}"),
+            },
+            Self::Reduce(keys) => {
+                write!(f, "the reducer of the keys from \"{}\"", keys.from.escape_ascii())
+            }
+            Self::Plan => write!(f, "the planning of a wave"),
+            Self::Send | Self::Shuffle => write!(f, "a shuffle"),
+            Self::Store => write!(f, "the storing of a wave's result"),
+            Self::Assemble => write!(f, "the writing of the output"),
+            Self::Save => write!(f, "a save"),
+            Self::Commit => write!(f, "a commit"),
+        }
+    }
+}
+
+impl fmt::Display for Attempt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.work)?;
+        self.input.iter().try_for_each(|input| write!(f, " ({input})"))
+    }
+}
+
+impl Failure {
+    /// The same in every copy of it, and in no other failure.
+    pub fn id(&self) -> (NodeId, u64) {
+        (self.node, self.attempt.serial)
+    }
+
+    /// The start of its message, on one line.
+    pub fn summary(&self) -> String {
+        self.message.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(600).collect()
+    }
+
+    /// Whether its node died.
+    pub fn is_crash(&self) -> bool {
+        matches!(self.cause, Cause::Crash { .. })
+    }
+}
+
+impl HealthReport {
+    /// Takes in the report of other nodes.
+    pub fn add(&mut self, other: Self) {
+        self.failures.extend(other.failures);
+        self.recovered.add(&other.recovered);
+        self.delays.add(other.delays);
+    }
+}
+
+impl Delays {
+    fn add(&mut self, other: Self) {
+        self.longest = self.longest.take().into_iter().chain(other.longest).max_by_key(|it| it.age);
+        self.ranks.add(&other.ranks);
+        self.most_silent.extend(other.most_silent);
+        self.most_silent.sort_by_key(|it| Reverse(it.silence));
+        self.most_silent.truncate(DELAYS);
+        self.shuffle =
+            self.shuffle.take().into_iter().chain(other.shuffle).min_by_key(|it| it.silence);
+        self.harmless_silence = self.harmless_silence.max(other.harmless_silence);
+    }
+}

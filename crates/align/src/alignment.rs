@@ -30,6 +30,18 @@ pub struct Alignments {
     /// Each hit's CIGAR is a range of `operations`.
     hits: Vec<Option<(Hit<'static>, Range<usize>)>>,
     operations: Vec<Operation>,
+    methods: Vec<Method>,
+}
+
+/// What it took to decide where a read or a pair lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Method {
+    /// A few look-ups in the seed table proved that every other place is clearly worse.
+    Proof,
+    /// All of its seeds were looked up, and the places of the rarest compared.
+    Search,
+    /// It was left to the general aligner.
+    Minibwa,
 }
 
 /// Where one read lies.
@@ -69,13 +81,25 @@ impl Alignments {
         Some(Hit { cigar: &self.operations[cigar], ..hit })
     }
 
-    /// Starts a batch of this many reads, all unmapped.
+    /// What decided about read number `read`, which must exist. Mates have the same method.
+    pub fn method(&self, read: usize) -> Method {
+        self.methods[read]
+    }
+
+    /// Starts a batch of this many reads, all unmapped and left to minibwa.
     pub(crate) fn reset(&mut self, reads: usize) {
         self.hits.clear();
         self.hits.resize(reads, None);
         self.operations.clear();
+        self.methods.clear();
+        self.methods.resize(reads, Method::Minibwa);
     }
 
+    pub(crate) fn set_method(&mut self, read: usize, method: Method) {
+        self.methods[read] = method;
+    }
+
+    #[inline]
     pub(crate) fn set(&mut self, read: usize, hit: Hit) {
         let first = self.operations.len();
         self.operations.extend_from_slice(hit.cigar);

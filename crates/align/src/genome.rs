@@ -3,14 +3,17 @@
 //! The file is little-endian words: a header, the contigs' lengths, the runs of unknown bases, the
 //! soft-masked runs, then two bits a base. The contigs' names and comments follow.
 
-use std::{fs, io::Write, ops::Range, path::Path};
+use std::{ops::Range, path::Path};
 
 use anyhow::{Context, Result};
-use memmap2::Mmap;
+
+use crate::{files, mapping::Mapping, simd::prefetch, with_suffix};
+
+pub(crate) const MAGIC: [u8; 8] = *b"L2B\x01\0\0\0\0";
 
 /// A reference genome. Positions count from 0 through all its contigs, laid end to end.
 pub struct Genome {
-    file: Mmap,
+    file: Mapping,
     contigs: Vec<(Range<u64>, Range<usize>)>,
     unknown_runs: Range<usize>,
     bases: Range<usize>,
@@ -30,8 +33,8 @@ pub struct Contig<'a> {
 impl Genome {
     /// Maps the sequence of the index at `prefix`.
     pub fn open(prefix: &Path) -> Result<Self> {
-        let path = crate::with_suffix(prefix, ".l2b");
-        Self::parse(crate::map(&path)?).with_context(|| format!("{} is damaged", path.display()))
+        let path = with_suffix(prefix, files::SEQUENCE);
+        Self::parse(Mapping::open(&path)?).with_context(|| format!("{} is damaged", path.display()))
     }
 
     /// The number of bases.
@@ -58,7 +61,7 @@ impl Genome {
     /// Replaces `bases` with the letters of `span`, which must lie in the genome: `ACGT` or `N`.
     pub fn fetch(&self, span: Range<u64>, bases: &mut Vec<u8>) {
         let (start, end) = (span.start as usize, span.end as usize);
-        let packed = &self.file[self.bases.clone()][start / 4..end.div_ceil(4)];
+        let packed = &self.packed()[start / 4..end.div_ceil(4)];
         bases.resize(packed.len() * 4, 0);
         for (four, &byte) in bases.as_chunks_mut().0.iter_mut().zip(packed) {
             *four = UNPACKED[usize::from(byte)];
@@ -66,7 +69,7 @@ impl Genome {
         bases.drain(..start % 4);
         bases.truncate(end - start);
 
-        let runs = self.file[self.unknown_runs.clone()].as_chunks().0;
+        let runs = self.packed_unknown_runs();
         let first = runs.partition_point(|run| read_run(run).end <= span.start);
         for run in runs[first..].iter().map(read_run).take_while(|run| run.start < span.end) {
             let (from, to) = (run.start.max(span.start), run.end.min(span.end));
@@ -74,25 +77,30 @@ impl Genome {
         }
     }
 
-    /// Saves the genome with the last `tails[i]` bases of contig `i` marked as unknown.
-    ///
-    /// minibwa forgets a run of `N` that ends a contig, and leaves random bases there.
-    pub(crate) fn save_with_unknown_tails(&self, tails: &[u64], path: &Path) -> Result<()> {
-        let old = self.file[self.unknown_runs.clone()].as_chunks().0.iter().map(read_run);
-        let new = self.contigs.iter().zip(tails).map(|((span, _), tail)| span.end - tail..span.end);
-        let mut runs: Vec<_> = old.chain(new).filter(|run| !run.is_empty()).collect();
-        runs.sort_by_key(|run| run.start);
-
-        let mut head = self.file[..self.unknown_runs.start].to_vec();
-        head[24..32].copy_from_slice(&(runs.len() as u64).to_le_bytes());
-        head.extend(runs.iter().flat_map(|run| [run.start, run.end]).flat_map(u64::to_le_bytes));
-        let mut file = fs::File::create(path)?;
-        file.write_all(&head)?;
-        Ok(file.write_all(&self.file[self.unknown_runs.end..])?)
+    /// Prefetches a read's length of bases from `position` on.
+    #[inline]
+    pub(crate) fn prefetch(&self, position: u64) {
+        let at = self.bases.start + position as usize / 4;
+        prefetch(&self.file, at);
+        prefetch(&self.file, at + 40);
     }
 
-    fn parse(file: Mmap) -> Option<Self> {
-        let header = file.get(..64).filter(|header| header.starts_with(b"L2B\x01"))?;
+    /// Two bits a base, the first in the lowest bits. Unknown bases are random.
+    pub(crate) fn packed(&self) -> &[u8] {
+        &self.file[self.bases.clone()]
+    }
+
+    /// Two little-endian words for each run of unknown bases: its start and its end.
+    pub(crate) fn packed_unknown_runs(&self) -> &[[u8; 16]] {
+        self.file[self.unknown_runs.clone()].as_chunks().0
+    }
+
+    pub(crate) fn unknown_runs(&self) -> impl Iterator<Item = Range<u64>> {
+        self.packed_unknown_runs().iter().map(read_run)
+    }
+
+    fn parse(file: Mapping) -> Option<Self> {
+        let header = file.get(..64).filter(|header| header.starts_with(&MAGIC))?;
         let field = |index: usize| u64::from_le_bytes(header.as_chunks().0[index]) as usize;
         let mut end = header.len();
         let mut section = |count: usize, item_bytes: usize| {

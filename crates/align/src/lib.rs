@@ -1,39 +1,28 @@
-//! The minibwa aligner, reading an index that all processes of a host share.
+//! Aligns short reads to an index that all processes of a host share.
 //!
-//! An index is three files with a common prefix: the packed sequence (`.l2b`), the FM-index
-//! (`.mbw`) and a table of short k-mers (`.kmers`). All three are mapped, never copied.
+//! An [`Aligner`] takes a batch of reads and gives their [`Alignments`]. It tries each pair on the
+//! `fast` path, which looks seeds up in a hash table, and hands what is left to `minibwa`. The
+//! [`builder`] writes the [`Index`], whose files are mapped and never copied.
+//!
+//! An alignment depends only on the pair, the index and the insert size: never on the rest of the
+//! batch, nor on the processor.
 
+mod aligner;
 mod alignment;
 mod alt;
+pub mod builder;
+mod fast;
+mod files;
 mod genome;
+mod index;
+mod mapping;
 mod minibwa;
+mod simd;
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
-
-pub use alignment::{Alignments, Hit, InsertSize, Operation, Query};
+pub use aligner::Aligner;
+pub use alignment::{Alignments, Hit, InsertSize, Method, Operation, Query};
 pub use alt::AltContigs;
-use anyhow::{Context, Result};
+pub use files::{IndexKind, with_suffix};
 pub use genome::{Contig, Genome};
-use memmap2::Mmap;
-pub use minibwa::{Aligner, Index};
-
-/// What follows the prefix in the names of an index's files.
-pub const SUFFIXES: [&str; 3] = [".l2b", ".mbw", ".kmers"];
-
-/// The path `prefix` with `suffix` appended.
-pub fn with_suffix(prefix: &Path, suffix: &str) -> PathBuf {
-    let mut path = prefix.as_os_str().to_owned();
-    path.push(suffix);
-    path.into()
-}
-
-#[allow(unsafe_code)]
-fn map(path: &Path) -> Result<Mmap> {
-    let unreadable = || format!("cannot read {}", path.display());
-    let file = File::open(path).with_context(unreadable)?;
-    // SAFETY: Index files are replaced by renaming and never written in place.
-    unsafe { Mmap::map(&file) }.with_context(unreadable)
-}
+pub use index::Index;
+pub use simd::Simd;

@@ -4,7 +4,12 @@
 
 mod aligner;
 mod ffi;
+mod fm_index;
 mod hits;
-mod index;
+#[cfg(test)]
+pub mod tests;
 
-pub use self::{aligner::Aligner, index::Index};
+pub use self::{
+    aligner::Aligner,
+    fm_index::{FmIndex, Header},
+};

@@ -7,7 +7,7 @@
 use std::{env, path::PathBuf};
 
 use anyhow::{Context as _, Result};
-use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::{Context, FileStamp, NodeContext};
 use logstep_genomics::fastq::{Batch, Reader};
 use rustix::time::{ClockId, clock_gettime};
@@ -25,7 +25,7 @@ fn main() -> Result<()> {
     }
     let batches: Vec<Vec<Query>> = batches.iter().map(queries).collect();
 
-    let (mut aligner, mut hits) = (Aligner::new(&index), Alignments::default());
+    let (mut aligner, mut hits) = (Aligner::new(&index, Simd::detect()), Alignments::default());
     let start = cpu_seconds();
     for batch in &batches {
         aligner.align(batch, Some(INSERT), &mut hits);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use logstep_align::{Aligner, Alignments, Index, InsertSize, Query};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -118,7 +118,11 @@ impl Intake<'_> {
 
 impl<'a> Worker<'a> {
     fn new(index: &'a Index) -> Self {
-        Self { aligner: Aligner::new(index), batch: Batch::default(), hits: Alignments::default() }
+        Self {
+            aligner: Aligner::new(index, Simd::detect()),
+            batch: Batch::default(),
+            hits: Alignments::default(),
+        }
     }
 
     /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.

@@ -8,11 +8,13 @@ mod fasta;
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
+    panic,
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use logstep_align::{AltContigs, Genome, Index, SUFFIXES, with_suffix};
+use logstep_align::{AltContigs, Genome, IndexKind, builder, with_suffix};
 use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -26,7 +28,9 @@ pub struct Manifest {
     reference: FileStamp,
     /// A hash of the reference's bytes.
     pub digest: String,
-    /// The size of each of [`files`].
+    /// Whether it has the fast path's seed table.
+    pub fast_path: bool,
+    /// The size of each of its files.
     pub file_bytes: Vec<u64>,
     /// The number of contigs.
     pub contigs: usize,
@@ -34,20 +38,46 @@ pub struct Manifest {
     pub bases: u64,
 }
 
-/// Writes the index beside `reference`, unless the one there fits it.
+/// What [`build_with`] tells of its work.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress<'a> {
+    /// The reference has been read, and the real work is about to start.
+    Sized {
+        /// Those of the reference.
+        bases: u64,
+        /// The index that it will get.
+        kind: IndexKind,
+    },
+    /// This share of a step is done.
+    Step(&'a str, f64),
+}
+
+/// Writes an index with the fast path beside `reference`, unless the one there fits it.
 pub fn build(reference: &Path) -> Result<Manifest> {
+    build_with(reference, IndexKind::Fast, &mut |_| ())
+}
+
+/// Writes an index of this `kind` beside `reference`, unless the one there is that. A reference
+/// that is too large for the fast path gets a compact one.
+pub fn build_with(
+    reference: &Path,
+    kind: IndexKind,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Manifest> {
     let stamp = FileStamp::of(reference)?;
     let folder = std::path::absolute(reference)?.with_file_name("");
     let unwritable = || format!("cannot write the index in {}", folder.display());
     let scratch = tempfile::Builder::new().prefix(".logstep-index-").tempdir_in(&folder);
 
-    let manifest = match check(reference) {
-        Ok(manifest) if manifest.reference == stamp => return Ok(manifest),
+    let existing =
+        check(reference).ok().filter(|it| it.kind() == builder::possible_kind(it.bases, kind));
+    let manifest = match existing {
+        Some(manifest) if manifest.reference == stamp => return Ok(manifest),
         // The folder was copied. A new stamp spares every later job from reading the reference.
-        Ok(manifest) => Manifest { reference: stamp, ..manifest },
-        Err(_) => {
+        Some(manifest) => Manifest { reference: stamp, ..manifest },
+        None => {
             let scratch = scratch.as_ref().map_err(|error| anyhow!("{}: {error}", unwritable()))?;
-            write_files(reference, stamp, &scratch.path().join("index"))?
+            write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?
         }
     };
     let scratch = scratch.with_context(unwritable)?;
@@ -69,10 +99,11 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     })?;
     let manifest = serde_json::from_slice::<Manifest>(&text).ok();
     let manifest = manifest.filter(|manifest| manifest.format == FORMAT).with_context(|| {
-        format!("the index {} is damaged, or from another version: {remedy}", path.display())
+        let path = path.display();
+        format!("the index {path} is from an older or a newer version of logstep, or is damaged: {remedy}")
     })?;
 
-    for (file, &expected) in files(reference).iter().zip(&manifest.file_bytes) {
+    for (file, &expected) in files(reference, manifest.kind()).iter().zip(&manifest.file_bytes) {
         let name = file.display();
         let found = fs::metadata(file)
             .map_err(|error| anyhow!("the index file {name} is missing ({error}): {remedy}"))?;
@@ -113,44 +144,68 @@ pub fn check_alt_contigs(reference: &Path) -> Result<String> {
 /// The files that the nodes need: the index, and the list of ALT contigs if there is one.
 pub fn shared_files(reference: &Path) -> Vec<PathBuf> {
     let alt = Some(AltContigs::path(reference)).filter(|path| path.exists());
-    files(reference).into_iter().chain(alt).collect()
+    let manifest = fs::read(with_suffix(reference, MANIFEST)).unwrap_or_default();
+    let kind = serde_json::from_slice(&manifest).map_or(IndexKind::Fast, |it: Manifest| it.kind());
+    files(reference, kind).into_iter().chain(alt).collect()
 }
 
-fn files(reference: &Path) -> Vec<PathBuf> {
-    SUFFIXES
-        .iter()
-        .chain([&dictionary::SUFFIX])
-        .map(|suffix| with_suffix(reference, suffix))
-        .collect()
+fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
+    kind.files(prefix).into_iter().chain([with_suffix(prefix, dictionary::SUFFIX)]).collect()
+}
+
+impl Manifest {
+    fn kind(&self) -> IndexKind {
+        if self.fast_path { IndexKind::Fast } else { IndexKind::Compact }
+    }
 }
 
 const MANIFEST: &str = ".logstep";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
-fn write_files(reference: &Path, stamp: FileStamp, prefix: &Path) -> Result<Manifest> {
-    let contigs = fasta::survey(reference)?;
-    let tails: Vec<u64> = contigs.iter().map(|contig| contig.unknown_tail).collect();
-    Index::build(reference, &tails, prefix)
+fn write_files(
+    reference: &Path,
+    stamp: FileStamp,
+    kind: IndexKind,
+    prefix: &Path,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Manifest> {
+    let genome = fasta::load(reference)?;
+    let (contigs, bases) = (genome.lengths().len(), genome.lengths().iter().sum());
+    let kind = builder::possible_kind(bases, kind);
+    progress(Progress::Sized { bases, kind });
+    let digest = thread::scope(|scope| {
+        // Checksums take one core, so they are worked out meanwhile.
+        let checksums = scope.spawn(|| {
+            Dictionary::of(fasta::open(reference)?)?.save(prefix)?;
+            digest(reference)
+        });
+        builder::build(genome, prefix, kind, &mut |step, done| {
+            progress(Progress::Step(step, done))
+        })
         .with_context(|| format!("cannot index {}", reference.display()))?;
-    Dictionary::of(fasta::open(reference)?)?.save(prefix)?;
-    let digest = digest(reference)?;
+        checksums.join().unwrap_or_else(|payload| panic::resume_unwind(payload))
+    })?;
     stamp.check(&File::open(reference)?, reference)?;
 
     // An old manifest must not vouch for a mix of old and new files.
-    match fs::remove_file(with_suffix(reference, MANIFEST)) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-        _ => {}
+    for old in
+        [with_suffix(reference, MANIFEST)].into_iter().chain(files(reference, IndexKind::Fast))
+    {
+        match fs::remove_file(old) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            _ => {}
+        }
     }
     let mut file_bytes = Vec::new();
-    for (from, to) in files(prefix).iter().zip(files(reference)) {
+    for (from, to) in files(prefix, kind).iter().zip(files(reference, kind)) {
         let file = File::open(from)?;
         file.sync_all()
             .and_then(|()| fs::rename(from, &to))
             .with_context(|| format!("cannot write {}", to.display()))?;
         file_bytes.push(file.metadata()?.len());
     }
-    let (contigs, bases) = (contigs.len(), contigs.iter().map(|contig| contig.bases).sum());
-    Ok(Manifest { format: FORMAT, reference: stamp, digest, file_bytes, contigs, bases })
+    let fast_path = kind == IndexKind::Fast;
+    Ok(Manifest { format: FORMAT, reference: stamp, digest, fast_path, file_bytes, contigs, bases })
 }
 
 fn write_manifest(manifest: &Manifest, draft: &Path, reference: &Path) -> Result<()> {

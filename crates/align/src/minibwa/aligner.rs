@@ -4,19 +4,20 @@ use std::{ffi::c_void, mem::MaybeUninit, ptr};
 
 use minibwa_sys as sys;
 
-use super::{Index, ffi, hits::Hits};
-use crate::{Alignments, InsertSize, Query};
+use super::{FmIndex, ffi, hits::Hits};
+use crate::{AltContigs, Hit, InsertSize, Query};
 
 /// Aligns reads on one thread. Where a read goes does not depend on the rest of its batch.
 pub struct Aligner<'a> {
-    index: &'a Index,
+    index: &'a FmIndex,
+    alt: &'a AltContigs,
     options: sys::mb_opt_t,
     buffers: *mut sys::mb_tbuf_t,
 }
 
 impl<'a> Aligner<'a> {
     /// An aligner with minibwa's default settings.
-    pub fn new(index: &'a Index) -> Self {
+    pub fn new(index: &'a FmIndex, alt: &'a AltContigs) -> Self {
         let mut options = MaybeUninit::uninit();
         // SAFETY: `mb_opt_init` sets every field.
         let (mut options, buffers) = unsafe {
@@ -25,11 +26,17 @@ impl<'a> Aligner<'a> {
         };
         // We ask for the pairing ourselves.
         options.flag &= !u64::from(sys::MB_F_PE);
-        Self { index, options, buffers }
+        Self { index, alt, options, buffers }
     }
 
-    /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
-    pub fn align(&mut self, reads: &[Query], pairs: Option<InsertSize>, out: &mut Alignments) {
+    /// Aligns `reads`. With an insert size, they are pairs, mate after mate. Each read that
+    /// has a place is passed to `found`, by its number.
+    pub fn align(
+        &mut self,
+        reads: &[Query],
+        pairs: Option<InsertSize>,
+        mut found: impl FnMut(usize, Hit),
+    ) {
         let mut all = self.map(reads);
         let mates = if pairs.is_some() { 2 } else { 1 };
         for (reads, hits) in reads.chunks(mates).zip(all.chunks_mut(mates)) {
@@ -38,11 +45,10 @@ impl<'a> Aligner<'a> {
                 self.pair([first, second], [its, others], size);
             }
         }
-        out.reset(reads.len());
         let mut cigar = Vec::new();
         for (number, (read, hits)) in reads.iter().zip(&all).enumerate() {
             if let Some(hit) = hits.primary(read.bases.len(), self.index.genome(), &mut cigar) {
-                out.set(number, hit);
+                found(number, hit);
             }
         }
     }
@@ -74,7 +80,7 @@ impl<'a> Aligner<'a> {
 
     /// Drops the ALT hits of one read or pair, unless it has no others.
     fn prefer_primary_assembly(&mut self, reads: &[Query], hits: &mut [Hits]) {
-        let (genome, alt) = (self.index.genome(), self.index.alt());
+        let (genome, alt) = (self.index.genome(), self.alt);
         let is_alt = |hit: &sys::mb_hit_t| alt.contains(genome.contig(hit.tid as usize).span.start);
         let has_alt = |hits: &Hits| hits.as_slice().iter().any(is_alt);
         for (read, hits) in reads.iter().zip(&mut *hits).filter(|(_, hits)| has_alt(hits)) {
@@ -100,7 +106,7 @@ impl<'a> Aligner<'a> {
             let (end, mut seed) = ((start + TILE) as u32, ffi::Interval::default());
             // SAFETY: `codes` reaches `end`.
             unsafe {
-                let bwt = self.index.bwt();
+                let bwt = self.index.raw().bwt;
                 ffi::mb_bwt_smem(bwt, end, codes.as_ptr(), start as i64, TILE as i64, 1, &mut seed)
             };
             seed
@@ -165,7 +171,7 @@ impl<'a> Aligner<'a> {
             ffi::mb_pair(
                 self.pool(),
                 &self.options,
-                self.index.sequence(),
+                self.index.raw().sequence,
                 counts.as_mut_ptr(),
                 arrays.as_mut_ptr(),
                 [other, facing, other, other].as_ptr(),

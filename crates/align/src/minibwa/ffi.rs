@@ -1,30 +1,83 @@
 //! What we use of minibwa's private headers. `minibwa-sys` is pinned to the version they match.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::{
+    ffi::{c_char, c_int, c_void},
+    ptr,
+};
 
 use minibwa_sys::{mb_hit_t, mb_idx_t, mb_opt_t, mb_tbuf_t};
+
+use crate::Genome;
 
 /// `struct mb_idx_s`.
 #[repr(C)]
 pub struct Index {
     pub methylated: i32,
-    pub sequence: *mut c_void,
+    pub sequence: *const Sequence,
     pub bwt: *mut Bwt,
+}
+
+/// `l2b_t`.
+#[repr(C)]
+pub struct Sequence {
+    size: u64,
+    /// Each count is followed by the capacity of its array.
+    contig_count: [u64; 2],
+    contigs: *const Contig,
+    word_count: [u64; 2],
+    unknown_run_count: [u64; 2],
+    masked_run_count: [u64; 2],
+    unknown_runs: *const c_void,
+    masked_runs: *const c_void,
+    words: *const c_void,
+    /// What only its loader and its destructor use.
+    unused: [usize; 4],
+}
+
+/// `l2b_ctg_t`.
+#[repr(C)]
+pub struct Contig {
+    pub name: *const c_char,
+    pub comment: *const c_char,
+    pub length: u64,
+    pub offset: u64,
+}
+
+impl Sequence {
+    /// It points into both arguments.
+    pub fn new(genome: &Genome, contigs: &[Contig]) -> Self {
+        let (runs, words) = (genome.packed_unknown_runs(), genome.packed());
+        Self {
+            size: genome.size(),
+            contig_count: [contigs.len() as u64; 2],
+            contigs: contigs.as_ptr(),
+            word_count: [words.len() as u64 / 8; 2],
+            unknown_run_count: [runs.len() as u64; 2],
+            masked_run_count: [0; 2],
+            unknown_runs: runs.as_ptr().cast(),
+            masked_runs: ptr::null(),
+            words: words.as_ptr().cast(),
+            unused: [0; 4],
+        }
+    }
 }
 
 /// `mb_bwt_t`.
 #[repr(C)]
 pub struct Bwt {
-    pub sizes: [u64; 8],
-    pub data: *const u64,
+    pub primary: u64,
+    pub cumulative: [u64; 5],
+    pub symbols: u64,
+    pub block_words: u64,
+    pub blocks: *const u64,
     pub counts: [u32; 256],
     pub kmer_length: u32,
-    pub kmers: *const c_void,
-    pub sampling: u32,
-    pub samples: u64,
-    pub suffixes: *const u64,
-    pub mapping: *mut c_void,
-    pub mapping_bytes: usize,
+    pub kmers: *const Interval,
+    pub sampling_bits: u32,
+    pub sample_count: u64,
+    pub samples: *const u64,
+    /// What only its loader and its destructor use.
+    unused: [usize; 2],
 }
 
 /// `mb_sai_t`: a seed, as a range of the suffix array.
@@ -56,11 +109,8 @@ pub struct PairStatistics {
 }
 
 unsafe extern "C" {
-    pub fn l2b_load_mmap(path: *const c_char, preload: c_int) -> *mut c_void;
-    pub fn l2b_destroy(sequence: *mut c_void);
-    pub fn mb_bwt_load_mmap(path: *const c_char, preload: c_int) -> *mut Bwt;
+    pub fn mb_bwt_init() -> *mut Bwt;
     pub fn mb_bwt_count_kmer(bwt: *const Bwt, length: i32, table: *mut c_void);
-    pub fn mb_bwt_destroy(bwt: *mut Bwt);
 
     pub fn mb_tbuf_km(buffers: *mut mb_tbuf_t) -> *mut c_void;
     pub fn kmalloc(pool: *mut c_void, bytes: usize) -> *mut c_void;
@@ -108,7 +158,7 @@ unsafe extern "C" {
     pub fn mb_pair(
         pool: *mut c_void,
         options: *const mb_opt_t,
-        sequence: *const c_void,
+        sequence: *const Sequence,
         counts: *mut i32,
         hits: *mut *mut mb_hit_t,
         statistics: *const PairStatistics,

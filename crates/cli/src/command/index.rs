@@ -1,32 +1,69 @@
 //! `logstep index`
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, time::Instant};
 
 use anyhow::Result;
-use logstep_genomics::index;
+use logstep_align::{IndexKind, builder};
+use logstep_genomics::index::{self, Progress};
 
 /// Write the index that `call` needs, beside the reference
 ///
-/// It takes one core, and about 11 bytes of memory for each base (20 beyond 1 Gb). An index that
-/// still fits is kept. Run it again after copying the folder, or each job will read the reference
-/// to make sure that it is the same.
+/// It uses all cores, and says first how much memory it needs: about 11 GB for a human genome. An
+/// index that still fits is kept. Run it again after copying the folder, or each job will read the
+/// reference to make sure that it is the same.
+///
+/// ALT contigs are those listed in REF.fa.alt, as for bwa. Each job reads that file afresh, so it
+/// needs no new index.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep index cohort/ref.fa")]
 pub struct Args {
     /// The reference genome, plain or gzipped
     #[arg(value_name = "REF.fa")]
     reference: PathBuf,
+
+    /// Leave out the seed table, for hosts that are short of memory. The index takes 2.3 bytes a
+    /// base instead of 2.8, jobs are many times slower, and a few calls differ
+    #[arg(long)]
+    no_fast_path: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let manifest = index::build(&self.reference)?;
-        eprintln!(
-            "{} is indexed: {} bases, in an index of {:.1} MB",
-            self.reference.display(),
-            manifest.bases,
-            manifest.file_bytes.iter().sum::<u64>() as f64 / 1e6
-        );
+        let wanted = if self.no_fast_path { IndexKind::Compact } else { IndexKind::Fast };
+        let (reference, started) = (self.reference.display(), Instant::now());
+        let mut last_line = started;
+        let manifest = index::build_with(
+            &self.reference,
+            wanted,
+            &mut |progress| match progress {
+                Progress::Sized { bases, kind } => {
+                    if kind != wanted {
+                        eprintln!(
+                            "logstep: warning: {reference} is too large for the fast path, so jobs will be slower"
+                        );
+                    }
+                    let [memory, index] =
+                        [builder::memory_bytes(bases), builder::index_bytes(bases, kind)].map(size);
+                    eprintln!(
+                        "{reference} has {bases} bases: indexing needs about {memory} of memory, and writes about {index}"
+                    );
+                }
+                Progress::Step(step, done) if done == 1.0 || last_line.elapsed().as_secs() >= 5 => {
+                    last_line = Instant::now();
+                    eprintln!("{:>5} s  {step}: {:.0}%", started.elapsed().as_secs(), 100.0 * done);
+                }
+                Progress::Step(..) => {}
+            },
+        )?;
+        let (bases, index) = (manifest.bases, size(manifest.file_bytes.iter().sum()));
+        eprintln!("{reference} is indexed: {bases} bases, in an index of {index}");
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn size(bytes: u64) -> String {
+    match bytes as f64 {
+        bytes if bytes >= 1e9 => format!("{:.1} GB", bytes / 1e9),
+        bytes => format!("{:.1} MB", bytes / 1e6),
     }
 }

@@ -168,7 +168,7 @@ fn samples_that_lose_most_of_their_reads_are_named_in_warnings() {
 fn storage_moves_little_more_than_the_input_even_at_6x() {
     let (job, data) = campaign("--patients 4 --genome-size 1M --depth 6");
     job.finish([job.start("--nodes 4 --threads 1")]);
-    let files = format!("out/* '{0}'/reads/*/* '{0}'/ref.fa.[klm]*", data.path().display());
+    let files = format!("out/* '{0}'/reads/*/* '{0}'/ref.fa.[cklms]*", data.path().display());
     let needed: f64 = job.sh(&format!("cat {files} | wc -c")).trim().parse().unwrap();
     let moved = job.reported("storage_read_bytes") + job.reported("storage_written_bytes");
     assert!(moved <= 1.25 * needed, "{moved} bytes moved for {needed}");

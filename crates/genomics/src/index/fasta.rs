@@ -1,4 +1,4 @@
-//! Checks a FASTA file before the aligner, which takes anything or aborts, sees it.
+//! Reads a reference, and refuses one that a VCF and its index could not describe.
 
 use std::{
     collections::HashSet,
@@ -9,17 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use flate2::bufread::MultiGzDecoder;
+use logstep_align::builder::GenomeWriter;
 
-/// The outline of one contig.
-pub struct Outline {
-    name: String,
-    pub bases: u64,
-    /// How many letters other than `ACGT` it ends in.
-    pub unknown_tail: u64,
-}
-
-/// Outlines every contig of a plain or gzipped FASTA file.
-pub fn survey(path: &Path) -> Result<Vec<Outline>> {
+/// Packs a plain or gzipped FASTA file.
+pub fn load(path: &Path) -> Result<GenomeWriter> {
     let file = open(path).with_context(|| format!("cannot read {}", path.display()))?;
     read(file).with_context(|| format!("{} is not a usable FASTA file", path.display()))
 }
@@ -35,8 +28,8 @@ pub fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
     })
 }
 
-fn read(mut file: impl BufRead) -> Result<Vec<Outline>> {
-    let (mut contigs, mut names) = (Vec::new(), HashSet::new());
+fn read(mut file: impl BufRead) -> Result<GenomeWriter> {
+    let (mut genome, mut names, mut seen) = (GenomeWriter::default(), Vec::new(), HashSet::new());
     let (mut buffer, mut number) = (Vec::new(), 0u64);
     while file.read_until(b'\n', &mut buffer)? > 0 {
         number += 1;
@@ -46,29 +39,27 @@ fn read(mut file: impl BufRead) -> Result<Vec<Outline>> {
             let name = title.split(u8::is_ascii_whitespace).next().unwrap_or_default();
             let name = String::from_utf8_lossy(name).into_owned();
             ensure!(fits_vcf(&name), "line {number}: a VCF cannot name a contig `{name}`");
-            ensure!(names.insert(name.clone()), "line {number}: a second contig is named {name}");
-            contigs.push(Outline { name, bases: 0, unknown_tail: 0 });
+            ensure!(seen.insert(name.clone()), "line {number}: a second contig is named {name}");
+            genome.start_contig(name.as_bytes());
+            names.push(name);
         } else if !line.is_empty() {
-            let contig = contigs.last_mut().context("it does not start with a `>` line")?;
-            ensure!(line.iter().all(u8::is_ascii_alphabetic), "line {number} is not all letters");
-            let unknown = line.iter().rev().take_while(|base| !b"ACGTacgt".contains(base)).count();
-            if unknown < line.len() {
-                contig.unknown_tail = 0;
-            }
-            contig.unknown_tail += unknown as u64;
-            contig.bases += line.len() as u64;
+            ensure!(!names.is_empty(), "it does not start with a `>` line");
+            // A fold has no early exit, so it compiles to vector code.
+            let letters = line.iter().fold(true, |ok, byte| ok & byte.is_ascii_alphabetic());
+            ensure!(letters, "line {number} is not all letters");
+            genome.extend(line);
         }
         buffer.clear();
     }
-    ensure!(!contigs.is_empty(), "it is empty");
-    for Outline { name, bases, .. } in &contigs {
-        ensure!(*bases > 0, "contig {name} is empty");
+    ensure!(!names.is_empty(), "it is empty");
+    for (name, &bases) in names.iter().zip(genome.lengths()) {
+        ensure!(bases > 0, "contig {name} is empty");
         ensure!(
-            *bases <= LONGEST_CONTIG,
+            bases <= LONGEST_CONTIG,
             "contig {name} has {bases} bases, and a tabix index allows {LONGEST_CONTIG}: split it"
         );
     }
-    Ok(contigs)
+    Ok(genome)
 }
 
 fn fits_vcf(name: &str) -> bool {

@@ -1,0 +1,331 @@
+//! Aligns the sides of a place with gaps, by banded dynamic programming.
+//!
+//! The cells of an antidiagonal do not depend on each other, so each is a lane of a vector. Only
+//! the scores are stored, and the path is worked out from them afterwards.
+
+use std::array;
+
+use super::{
+    penalty::{self, CLIP, GAPS, MATCH, MISMATCH},
+    place::{Place, Side},
+    planes::{Bits, LONGEST_READ, Strand},
+    reference::Reference,
+};
+use crate::Operation::{self, Deletion, Insertion, Match};
+
+/// A band of `n` lanes holds any gap shorter than `n`.
+pub const WIDEST_BAND: usize = 64;
+
+/// Lower than any score, with room to fall.
+const NEVER: i16 = i16::MIN / 2;
+
+/// The room that one thread's extensions need.
+#[derive(Default)]
+pub struct Extender {
+    scores: Vec<i16>,
+    /// The path of each side, from the read's end to the anchor.
+    paths: [Vec<Operation>; 2],
+}
+
+/// One side's bases, from the anchor outwards, and the genome's that it may face.
+struct Sequences {
+    len: usize,
+    /// Backwards, and ending at [`Self::ORIGIN`], so that lanes ascend in both.
+    read: [u8; Self::ROOM],
+    /// From `WIDEST_BAND` on.
+    genome: [u8; Self::ROOM],
+}
+
+impl Extender {
+    /// Replaces each side of `place` that gaps might improve. If they do, its CIGAR is appended to
+    /// `cigars`.
+    #[inline(never)]
+    pub fn extend(
+        &mut self,
+        place: &mut Place,
+        read: &Strand,
+        reference: Reference,
+        cigars: &mut Vec<Operation>,
+    ) {
+        reference.simd.run(
+            #[inline(always)]
+            || self.extend_sides(place, read, reference),
+        );
+        if self.paths.iter().any(|path| path.len() > 1) {
+            self.join(place, read, reference, cigars);
+        }
+    }
+
+    #[inline(always)]
+    fn extend_sides(&mut self, place: &mut Place, read: &Strand, reference: Reference) {
+        let codes = read.codes();
+        for (end, side) in place.sides.iter_mut().enumerate() {
+            let (anchor, path) = (&place.anchor, &mut self.paths[end]);
+            let bases = if end == 0 {
+                &codes[..anchor.start as usize]
+            } else {
+                &codes[anchor.end as usize..read.len]
+            };
+            path.clear();
+            if side.hope == side.penalty {
+                path.push(Match(bases.len() as u32 - side.clipped as u32));
+                continue;
+            }
+            let edge =
+                place.origins[0] + i64::from(if end == 0 { anchor.start } else { anchor.end });
+            let sequences = Sequences::new(bases, edge, end == 0, reference);
+            // A gap that costs more than the side does now need not fit in the band.
+            *side = match side.penalty {
+                now if now <= penalty::gap(16) => sequences.align::<16>(&mut self.scores, path),
+                now if now <= penalty::gap(32) => sequences.align::<32>(&mut self.scores, path),
+                _ => sequences.align::<WIDEST_BAND>(&mut self.scores, path),
+            };
+        }
+    }
+
+    /// Makes one CIGAR of both paths and the anchor, with each gap as far left as it will go.
+    fn join(
+        &self,
+        place: &mut Place,
+        read: &Strand,
+        reference: Reference,
+        cigars: &mut Vec<Operation>,
+    ) {
+        let shift = |operation: &Operation| match *operation {
+            Match(_) => 0,
+            Insertion(length) => -i64::from(length),
+            Deletion(length) => i64::from(length),
+        };
+        let mismatches = |origin| read.mismatches(&reference.table.planes(origin));
+        let [left, right] = &self.paths;
+        let anchor = Match(place.anchor.len() as u32);
+        let mut origin = place.origins[0] - left.iter().map(shift).sum::<i64>();
+        (place.origins[0], place.differences) = (origin, Bits::default());
+
+        let first = cigars.len();
+        let mut run = place.sides[0].clipped as usize..place.sides[0].clipped as usize;
+        for operation in left.iter().chain([&anchor]).chain(right.iter().rev()) {
+            let inserted = match *operation {
+                Match(length) => {
+                    run.end += length as usize;
+                    continue;
+                }
+                Insertion(length) => length as usize,
+                Deletion(_) => 0,
+            };
+            let (before, after) = (mismatches(origin), mismatches(origin + shift(operation)));
+            let next_end = run.end + inserted;
+            while run.len() > 1 && before.get(run.end - 1) == after.get(run.end + inserted - 1) {
+                run.end -= 1;
+            }
+            place.differences = place.differences.zip(before.within(run.clone()), |a, b| a | b);
+            place.differences.set(run.end);
+            cigars.extend((!run.is_empty()).then_some(Match(run.len() as u32)));
+            cigars.push(*operation);
+            (origin, run) = (origin + shift(operation), run.end + inserted..next_end);
+        }
+        place.differences =
+            place.differences.zip(mismatches(origin).within(run.clone()), |a, b| a | b);
+        cigars.push(Match(run.len() as u32));
+        (place.origins[1], place.cigar) = (origin, first..cigars.len());
+    }
+}
+
+impl Sequences {
+    const ORIGIN: usize = LONGEST_READ + 2 * WIDEST_BAND;
+    const ROOM: usize = 2 * LONGEST_READ + WIDEST_BAND;
+
+    /// `bases` lie left or right of the anchor's `edge` in the genome.
+    #[inline(always)]
+    fn new(bases: &[u8], edge: i64, leftwards: bool, reference: Reference) -> Self {
+        let mut this =
+            Self { len: bases.len(), read: [u8::MAX; Self::ROOM], genome: [0; Self::ROOM] };
+        let read = &mut this.read[Self::ORIGIN - bases.len()..Self::ORIGIN];
+        read.copy_from_slice(bases);
+        if !leftwards {
+            read.reverse();
+        }
+        let blocks = this.genome[WIDEST_BAND..].as_chunks_mut::<LONGEST_READ>().0;
+        for (number, block) in
+            (0..).zip(&mut blocks[..(bases.len() + WIDEST_BAND).div_ceil(LONGEST_READ)])
+        {
+            let distance = if leftwards { -number - 1 } else { number } * LONGEST_READ as i64;
+            *block = reference.table.planes(edge + distance).codes();
+            if leftwards {
+                block.reverse();
+            }
+        }
+        this
+    }
+
+    /// Finds the best extension, and puts its steps in `path`, last first.
+    #[inline(always)]
+    fn align<const LANES: usize>(&self, scores: &mut Vec<i16>, path: &mut Vec<Operation>) -> Side {
+        let steps = (2 * self.len + LANES).next_multiple_of(2);
+        if scores.len() < steps * LANES {
+            scores.resize(steps * LANES, 0);
+        }
+        let mut matrix = Matrix::<LANES>(&mut scores.as_chunks_mut().0[..steps]);
+        let best_of_lane = matrix.fill(self);
+
+        let reaching_end =
+            (self.len.saturating_sub(LANES)..self.len + LANES).map(|faced| (self.len, faced));
+        // Of equals, take the shortest gap.
+        let whole = reaching_end
+            .max_by_key(|&(bases, faced)| (matrix.get(bases, faced), !bases.abs_diff(faced)));
+        let (whole, local) = (whole.unwrap_or_default(), matrix.find_best(best_of_lane));
+        let is_whole = matrix.get(whole.0, whole.1) + CLIP > matrix.get(local.0, local.1);
+        let (bases, faced) = if is_whole { whole } else { local };
+        matrix.trace(self, bases, faced, path);
+
+        let clipped = (self.len - bases) as i32;
+        let penalty = MATCH * bases as i32 - matrix.get(bases, faced) + penalty::clip(clipped);
+        Side { clipped, penalty, hope: penalty }
+    }
+
+    /// What the last of so many bases scores against the last of so many of the genome's.
+    #[inline(always)]
+    fn score(&self, bases: usize, faced: usize) -> i32 {
+        let alike = self.read[Self::ORIGIN - bases] == self.genome[WIDEST_BAND + faced - 1];
+        if alike { MATCH } else { MATCH - MISMATCH }
+    }
+}
+
+/// The best score of `bases` of the read against `faced` of the genome is at step `bases + faced`.
+/// The middle lane is that of no gap, and each lane to its right has two more bases deleted.
+struct Matrix<'a, const LANES: usize>(&'a mut [[i16; LANES]]);
+
+/// The best scores that the next step can have by way of a gap, at each of the two prices. They
+/// start at index 1, so that they can be read one lane to either side.
+type Gaps = [[i16; WIDEST_BAND + 2]; 2];
+
+impl<const LANES: usize> Matrix<'_, LANES> {
+    /// Returns the best score in each lane.
+    #[inline(always)]
+    fn fill(&mut self, sequences: &Sequences) -> [i16; LANES] {
+        let (mut deletions, mut insertions) =
+            ([[NEVER; WIDEST_BAND + 2]; 2], [[NEVER; WIDEST_BAND + 2]; 2]);
+        let (mut even, mut odd, mut best) = ([NEVER; LANES], [NEVER; LANES], [NEVER; LANES]);
+        // Step 0 charges the start for a mismatch with the padding.
+        even[LANES / 2] = (MISMATCH - MATCH) as i16;
+        for (half, [first, second]) in self.0.as_chunks_mut().0.iter_mut().enumerate() {
+            let read = lanes(&sequences.read, Sequences::ORIGIN - half - LANES / 2);
+            let genome = WIDEST_BAND + half - LANES / 2 - 1;
+            even = Self::step(
+                even,
+                read,
+                lanes(&sequences.genome, genome),
+                (&mut deletions, 0),
+                (&mut insertions, 1),
+            );
+            odd = Self::step(
+                odd,
+                read,
+                lanes(&sequences.genome, genome + 1),
+                (&mut deletions, 1),
+                (&mut insertions, 2),
+            );
+            (*first, *second) = (even, odd);
+            for lane in 0..LANES {
+                best[lane] = best[lane].max(even[lane]).max(odd[lane]);
+            }
+        }
+        best
+    }
+
+    /// One antidiagonal from the one before last. Each kind of gap comes with where to read it from.
+    #[inline(always)]
+    fn step(
+        mut scores: [i16; LANES],
+        read: [u8; LANES],
+        genome: [u8; LANES],
+        (deletions, deletions_at): (&mut Gaps, usize),
+        (insertions, insertions_at): (&mut Gaps, usize),
+    ) -> [i16; LANES] {
+        let mut gaps: [[i16; LANES]; 4] = [
+            lanes(&deletions[0], deletions_at),
+            lanes(&deletions[1], deletions_at),
+            lanes(&insertions[0], insertions_at),
+            lanes(&insertions[1], insertions_at),
+        ];
+        for lane in 0..LANES {
+            let gain = if read[lane] == genome[lane] { MATCH } else { MATCH - MISMATCH };
+            let gapped = gaps[0][lane].max(gaps[1][lane]).max(gaps[2][lane].max(gaps[3][lane]));
+            scores[lane] = scores[lane].wrapping_add(gain as i16).max(gapped);
+            for (kind, gap) in gaps.iter_mut().enumerate() {
+                let (open, extend) = GAPS[kind % 2];
+                gap[lane] = gap[lane]
+                    .max(scores[lane].wrapping_sub(open as i16))
+                    .wrapping_sub(extend as i16);
+            }
+        }
+        for price in 0..2 {
+            deletions[price][1..=LANES].copy_from_slice(&gaps[price]);
+            insertions[price][1..=LANES].copy_from_slice(&gaps[2 + price]);
+        }
+        scores
+    }
+
+    #[inline(always)]
+    fn get(&self, bases: usize, faced: usize) -> i32 {
+        let lane = (LANES + faced).wrapping_sub(bases) / 2;
+        self.0
+            .get(bases + faced)
+            .and_then(|step| step.get(lane))
+            .map_or(NEVER, |&score| score)
+            .into()
+    }
+
+    /// The first cell with the best score, in the lane nearest to the middle that has it.
+    #[inline(always)]
+    fn find_best(&self, best_of_lane: [i16; LANES]) -> (usize, usize) {
+        let lane = (0..LANES)
+            .max_by_key(|&lane| (best_of_lane[lane], !lane.abs_diff(LANES / 2)))
+            .unwrap_or(0);
+        let step = self.0.iter().position(|step| step[lane] == best_of_lane[lane]).unwrap_or(0);
+        let bases = step / 2 + LANES / 2 - lane;
+        (bases, step - bases)
+    }
+
+    /// Walks back from a cell to the start. The path begins and ends with a match, which may be empty.
+    #[inline(always)]
+    fn trace(
+        &self,
+        sequences: &Sequences,
+        mut bases: usize,
+        mut faced: usize,
+        path: &mut Vec<Operation>,
+    ) {
+        let mut matched = 0;
+        while bases + faced > 0 {
+            let score = self.get(bases, faced);
+            if bases.min(faced) > 0
+                && score == self.get(bases - 1, faced - 1) + sequences.score(bases, faced)
+            {
+                (bases, faced, matched) = (bases - 1, faced - 1, matched + 1);
+                continue;
+            }
+            let mut gaps = (1..2 * LANES).flat_map(|length| [(0, length), (length, 0)]);
+            let gap = gaps.find(|&(inserted, deleted)| {
+                let before = score + penalty::gap((inserted + deleted) as i32);
+                inserted <= bases
+                    && deleted <= faced
+                    && self.get(bases - inserted, faced - deleted) == before
+            });
+            let Some((inserted, deleted)) = gap else {
+                unreachable!("a score comes from a match or a gap")
+            };
+            let gap =
+                if inserted > 0 { Insertion(inserted as u32) } else { Deletion(deleted as u32) };
+            path.extend([Match(matched), gap]);
+            (bases, faced, matched) = (bases - inserted, faced - deleted, 0);
+        }
+        path.push(Match(matched));
+    }
+}
+
+#[inline(always)]
+fn lanes<T: Copy, const LANES: usize>(items: &[T], first: usize) -> [T; LANES] {
+    let items = &items[first..first + LANES];
+    array::from_fn(|lane| items[lane])
+}

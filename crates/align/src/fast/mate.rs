@@ -1,0 +1,165 @@
+//! The places found so far for one read, and how good one that has not been found could be.
+
+use super::{
+    extension::Extender,
+    minimizer::K,
+    penalty::{DECISIVE, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
+    place::{Diagonal, Place},
+    planes::Bits,
+    reference::Reference,
+    seeds::Seeds,
+};
+use crate::Operation;
+
+/// With this many places that are about as good, more would tell nothing.
+const MOST_PLACES: usize = 48;
+
+/// How many places may be aligned with gaps at one time.
+const MOST_EXTENSIONS: usize = 3;
+
+/// What is known of one read.
+#[derive(Default)]
+pub struct Mate {
+    pub places: Vec<Place>,
+    /// The CIGARs of those that have gaps.
+    pub cigars: Vec<Operation>,
+    /// The least penalty among `places`.
+    pub least: i32,
+    /// The least penalty that a place not in `places` could have.
+    pub unseen: i32,
+    /// The least penalty among the good places that there was no room for.
+    crowded_out: i32,
+}
+
+impl Mate {
+    #[inline(always)]
+    pub fn reset(&mut self) {
+        self.places.clear();
+        self.cigars.clear();
+        (self.least, self.unseen, self.crowded_out) = (INFINITE, 0, INFINITE);
+    }
+
+    /// Compares the read with the genome on `diagonal`, and keeps the place if it could matter.
+    /// One that was `rescued` lies beside the mate, so it matters even if it is a good deal worse.
+    #[inline(always)]
+    pub fn consider(
+        &mut self,
+        diagonal: Diagonal,
+        rescued: bool,
+        read: &Seeds,
+        reference: Reference,
+    ) {
+        let (len, limit) = (read.len(), self.limit(rescued));
+        let mismatches = read.strands[usize::from(diagonal.reverse)]
+            .mismatches(&reference.table.planes(diagonal.origin));
+        // Even with a gap, a good place has one end that is good on this diagonal.
+        let better_end = mismatches
+            .within(0..len / 3)
+            .count()
+            .min(mismatches.within(len - len / 3..len).count());
+        if 2 * MISMATCH * better_end > limit
+            || self.places.iter().any(|place| place.lies_on(diagonal))
+        {
+            return;
+        }
+        let place = Place { rescued, ..Place::ungapped(diagonal, mismatches, len as i32) };
+        if place.hope() > limit || 2 * place.score() < LEAST_SCORE {
+            return;
+        }
+        if self.places.len() == MOST_PLACES {
+            let worst =
+                (0..MOST_PLACES).max_by_key(|&index| self.places[index].penalty()).unwrap_or(0);
+            let evicted = self.places[worst].penalty();
+            if !rescued && evicted <= place.penalty() {
+                self.crowded_out = self.crowded_out.min(place.penalty());
+                return;
+            }
+            self.crowded_out = self.crowded_out.min(evicted);
+            self.places.swap_remove(worst);
+        }
+        self.least = self.least.min(place.penalty());
+        self.places.push(place);
+    }
+
+    /// Aligns with gaps those places that gaps could make the best or its rival, and works out
+    /// [`unseen`](Self::unseen).
+    #[inline(always)]
+    pub fn settle(&mut self, read: &Seeds, extender: &mut Extender, reference: Reference) {
+        for _ in 0..MOST_EXTENSIONS {
+            let Some(index) = self.most_hopeful() else { break };
+            let place = &mut self.places[index];
+            extender.extend(
+                place,
+                &read.strands[usize::from(place.reverse)],
+                reference,
+                &mut self.cigars,
+            );
+            self.least = self.least.min(place.penalty());
+            if !place.cigar.is_empty() {
+                // Its other diagonals would only lead to the same alignment.
+                let gapped = self.places.swap_remove(index);
+                let is_part = |other: &Place| {
+                    gapped.lies_on(Diagonal { origin: other.origins[0], reverse: other.reverse })
+                };
+                self.places.retain(|other| other.penalty() < gapped.penalty() || !is_part(other));
+                self.places.push(gapped);
+            }
+        }
+        let unseen = match self.places.iter().find(|place| place.penalty() == self.least) {
+            Some(best) if read.is_dense => estimate_unseen(best, read),
+            // It must differ in each window whose places have all been checked.
+            _ if !read.is_dense => {
+                MISMATCH * read.seeds.iter().filter(|seed| seed.checked).count() as i32
+            }
+            _ => 0,
+        };
+        self.unseen = unseen.min(self.crowded_out);
+    }
+
+    #[inline(always)]
+    fn most_hopeful(&self) -> Option<usize> {
+        let is_hopeful =
+            |place: &Place| place.hope() < place.penalty().min(self.limit(place.rescued));
+        let hopeful = self.places.iter().enumerate().filter(|(_, place)| is_hopeful(place));
+        let best = hopeful.min_by_key(|(_, place)| place.hope() + place.penalty());
+        best.map(|(index, _)| index)
+    }
+
+    /// A place with a greater penalty changes neither the choice nor its mapping quality.
+    #[inline(always)]
+    fn limit(&self, rescued: bool) -> i32 {
+        self.least + DECISIVE + if rescued { UNPAIRED } else { 0 }
+    }
+}
+
+/// The penalty of the best place that no checked seed leads to, judged from the `best` that one did.
+///
+/// That place lacks each checked seed that `best` has. It may do better where `best` differs from
+/// the read, but only if the read's version is in the genome at all: that is, if the seeds there are
+/// common ones, which have not been checked. Otherwise the difference is a variant or an error,
+/// and costs every place alike.
+#[inline(always)]
+fn estimate_unseen(best: &Place, read: &Seeds) -> i32 {
+    let (mut shared, mut checked, mut unchecked) =
+        (Bits::default(), Bits::default(), Bits::default());
+    let aligned = best.aligned().start as usize..best.aligned().end as usize;
+    for seed in &read.seeds {
+        let start = seed.offset_on(best.reverse, read.len());
+        let cover = if seed.checked { &mut checked } else { &mut unchecked };
+        *cover = cover.zip(Bits::span(start..start + K), |a, b| a | b);
+        let is_aligned = aligned.start <= start && start + K <= aligned.end;
+        if seed.checked && is_aligned && best.differences.within(start..start + K).is_empty() {
+            shared.set(start);
+        }
+    }
+    let (mut disjoint, mut free_from) = (0, 0);
+    shared.for_each(|start| {
+        if start >= free_from {
+            (disjoint, free_from) = (disjoint + 1, start + K);
+        }
+    });
+    // A clip counts as one difference.
+    let mut differences = best.differences.within(aligned.start.saturating_sub(1)..aligned.end + 1);
+    differences = differences.zip(unchecked, |a, b| a & b).zip(checked, |a, b| a & !b);
+    best.penalty() + MISMATCH * (disjoint - differences.count())
+}

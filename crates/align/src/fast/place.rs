@@ -1,0 +1,164 @@
+//! How well a read fits one place, without gaps.
+
+use std::ops::Range;
+
+use super::{
+    penalty::{self, MATCH, MISMATCH, SHORTEST_GAP},
+    planes::{Bits, LONGEST_READ},
+};
+
+/// A gap shifts all that follows it, so that three bases in four mismatch. Mismatches that are
+/// further apart than this are no sign of one.
+const CLUSTER: i32 = 6;
+
+/// Where a read's first base would be, as the genome runs, and which strand matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Diagonal {
+    pub origin: i64,
+    pub reverse: bool,
+}
+
+/// An alignment of a read. Offsets in the read count as the genome runs.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// Of its first and its last aligned base. They differ if it has gaps.
+    pub origins: [i64; 2],
+    pub reverse: bool,
+    pub len: i32,
+    /// Its longest run of matches, from which the two sides extend.
+    pub anchor: Range<i32>,
+    pub sides: [Side; 2],
+    /// Its mismatches, and a base at each gap.
+    pub differences: Bits,
+    /// Its CIGAR in the mate's list of operations, or empty if it has no gaps.
+    pub cigar: Range<usize>,
+    /// Whether the mate has been sought beside it.
+    pub searched: bool,
+    /// Whether it was found by seeking it beside its mate.
+    pub rescued: bool,
+}
+
+/// What lies between the anchor and one end of the read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Side {
+    pub clipped: i32,
+    pub penalty: i32,
+    /// What gaps might bring the penalty down to.
+    pub hope: i32,
+}
+
+impl Place {
+    /// The best alignment of `len` bases that stays on `diagonal`.
+    #[inline(always)]
+    pub fn ungapped(diagonal: Diagonal, mismatches: Bits, len: i32) -> Self {
+        let mut place = Self {
+            origins: [diagonal.origin; 2],
+            reverse: diagonal.reverse,
+            len,
+            anchor: 0..len,
+            sides: [Side::default(); 2],
+            differences: mismatches,
+            cigar: 0..0,
+            searched: false,
+            rescued: false,
+        };
+        if mismatches.is_empty() {
+            return place;
+        }
+        let (mut offsets, mut count) = ([0u8; LONGEST_READ], 0);
+        let (mut start, mut longest, mut before) = (0, 0..0, 0);
+        let mut end_run = |end: i32, count: usize| {
+            if end - start > longest.end - longest.start {
+                (longest, before) = (start..end, count);
+            }
+            start = end + 1;
+        };
+        mismatches.for_each(|at| {
+            end_run(at as i32, count);
+            offsets[count % LONGEST_READ] = at as u8;
+            count += 1;
+        });
+        end_run(len, count);
+        let (left, right) = offsets[..count].split_at(before);
+        place.sides = [
+            Side::ungapped(left.iter().rev().map(|&at| i32::from(at) + 1)),
+            Side::ungapped(right.iter().map(|&at| len - i32::from(at))),
+        ];
+        place.anchor = longest;
+        place
+    }
+
+    #[inline(always)]
+    pub fn penalty(&self) -> i32 {
+        self.sides[0].penalty + self.sides[1].penalty
+    }
+
+    #[inline(always)]
+    pub fn hope(&self) -> i32 {
+        self.sides[0].hope + self.sides[1].hope
+    }
+
+    /// What its aligned part scores.
+    #[inline(always)]
+    pub fn score(&self) -> i32 {
+        let [left, right] = self
+            .sides
+            .map(|side| side.penalty - penalty::clip(side.clipped) + MATCH * side.clipped);
+        MATCH * self.len - left - right
+    }
+
+    /// The bases of the read that are not clipped.
+    #[inline(always)]
+    pub fn aligned(&self) -> Range<i32> {
+        self.sides[0].clipped..self.len - self.sides[1].clipped
+    }
+
+    /// Its positions in the genome.
+    #[inline(always)]
+    pub fn span(&self) -> Range<i64> {
+        self.origins[0] + i64::from(self.aligned().start)
+            ..self.origins[1] + i64::from(self.aligned().end)
+    }
+
+    #[inline(always)]
+    pub fn lies_on(&self, diagonal: Diagonal) -> bool {
+        self.reverse == diagonal.reverse
+            && (self.origins[0] == diagonal.origin || self.origins[1] == diagonal.origin)
+    }
+
+    /// Whether the two put the same bases of the read in different places. They do not if they
+    /// share a diagonal, or if they are the two parts of a chimeric read.
+    #[inline(always)]
+    pub fn rivals(&self, other: &Self) -> bool {
+        let shares = |origin| other.lies_on(Diagonal { origin, reverse: self.reverse });
+        let (ours, mut theirs) = (self.aligned(), other.aligned());
+        if self.reverse != other.reverse {
+            theirs = self.len - theirs.end..self.len - theirs.start;
+        }
+        let overlap = ours.end.min(theirs.end) - ours.start.max(theirs.start);
+        let shorter = (ours.end - ours.start).min(theirs.end - theirs.start);
+        !shares(self.origins[0]) && !shares(self.origins[1]) && 2 * overlap > shorter
+    }
+}
+
+impl Side {
+    /// Each mismatch, from the anchor outwards, is given as the bases that a clip there would lose.
+    #[inline(always)]
+    fn ungapped(mismatches: impl Iterator<Item = i32>) -> Self {
+        let mut best = Self { clipped: 0, penalty: penalty::INFINITE, hope: penalty::INFINITE };
+        let (mut paid, mut previous) = (0, penalty::INFINITE);
+        for lost in mismatches {
+            if paid + penalty::clip(lost) < best.penalty {
+                (best.clipped, best.penalty) = (lost, paid + penalty::clip(lost));
+            }
+            if previous - lost <= CLUSTER {
+                best.hope = best.hope.min(paid - MISMATCH + SHORTEST_GAP);
+            }
+            (paid, previous) = (paid + MISMATCH, lost);
+        }
+        if paid < best.penalty {
+            (best.clipped, best.penalty) = (0, paid);
+        }
+        Self { hope: best.hope.min(best.penalty), ..best }
+    }
+}

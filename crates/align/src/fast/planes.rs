@@ -1,0 +1,214 @@
+//! Sequences as bit planes: one bit string has the low bit of each base, and another the high bit.
+//! With A, C, G and T as 0 to 3, two XORs and an OR compare 64 bases.
+
+use std::{array, ops::Range};
+
+use crate::Simd;
+
+/// The longest read that the fast path takes.
+pub const LONGEST_READ: usize = 64 * WORDS;
+const WORDS: usize = 4;
+
+/// The code of a base that matches nothing.
+pub const UNKNOWN: u8 = 4;
+
+/// A bit for each base of a read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bits(pub [u64; WORDS]);
+
+/// The low and the high plane of as many bases as a read can have.
+#[derive(Clone, Copy, Default)]
+pub struct Planes(pub [Bits; 2]);
+
+/// A read, or its reverse complement.
+#[derive(Clone, Copy, Default)]
+pub struct Strand {
+    planes: Planes,
+    unknown: Bits,
+    /// Set for each of its bases.
+    extent: Bits,
+    pub len: usize,
+}
+
+impl Bits {
+    #[inline(always)]
+    pub fn span(span: Range<usize>) -> Self {
+        let (above, below) =
+            (&PREFIXES[span.end.min(LONGEST_READ)], &PREFIXES[span.start.min(LONGEST_READ)]);
+        above.zip(*below, |above, below| above & !below)
+    }
+
+    #[inline(always)]
+    pub fn zip(mut self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        for word in 0..WORDS {
+            self.0[word] = combine(self.0[word], other.0[word]);
+        }
+        self
+    }
+
+    #[inline(always)]
+    pub fn within(self, span: Range<usize>) -> Self {
+        self.zip(Self::span(span), |bits, span| bits & span)
+    }
+
+    #[inline(always)]
+    pub fn count(self) -> i32 {
+        let [a, b, c, d] = self.0;
+        (a.count_ones() + b.count_ones() + c.count_ones() + d.count_ones()) as i32
+    }
+
+    #[inline(always)]
+    pub fn is_empty(self) -> bool {
+        let [a, b, c, d] = self.0;
+        a | b | c | d == 0
+    }
+
+    #[inline(always)]
+    pub fn get(&self, at: usize) -> bool {
+        self.0[at / 64 % WORDS] >> (at % 64) & 1 == 1
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, at: usize) {
+        self.0[at / 64 % WORDS] |= 1 << (at % 64);
+    }
+
+    /// Calls `visit` with the position of each set bit, ascending.
+    #[inline(always)]
+    pub fn for_each(self, mut visit: impl FnMut(usize)) {
+        for (index, mut word) in self.0.into_iter().enumerate() {
+            while word != 0 {
+                visit(64 * index + word.trailing_zeros() as usize);
+                word &= word - 1;
+            }
+        }
+    }
+
+    /// The 32 bits from `at` on, which must all lie within.
+    #[inline(always)]
+    fn window(&self, at: usize) -> u32 {
+        funnel(self.0[at / 64 % WORDS], self.0[(at / 64 + 1) % WORDS], at) as u32
+    }
+
+    /// The first `len` bits, backwards.
+    #[inline(always)]
+    fn reversed(self, len: usize) -> Self {
+        let mut words = [0; 2 * WORDS + 1];
+        for (word, old) in words.iter_mut().zip(self.0.iter().rev()) {
+            *word = old.reverse_bits();
+        }
+        let shift = LONGEST_READ - len.min(LONGEST_READ);
+        Self(array::from_fn(|word| {
+            funnel(words[word + shift / 64], words[word + shift / 64 + 1], shift)
+        }))
+    }
+}
+
+impl Planes {
+    /// A byte for each base.
+    #[inline(always)]
+    pub fn codes(&self) -> [u8; LONGEST_READ] {
+        let [low, high] = self.0.map(unpack);
+        array::from_fn(|at| low[at] | high[at] << 1)
+    }
+}
+
+impl Strand {
+    /// A read and its reverse complement. It must have at most [`LONGEST_READ`] letters.
+    #[inline(always)]
+    pub fn both(letters: &[u8], simd: Simd) -> [Self; 2] {
+        let (len, extent) = (letters.len(), Bits::span(0..letters.len()));
+        let [mut low, mut high, mut unknown] = [Bits::default(); 3];
+        let mut add = |word: usize, text: &[u8; 64], skipped: usize| {
+            let [a, c, g, t] = simd.find(text, *b"ACGT");
+            low.0[word] = (c | t) >> skipped;
+            high.0[word] = (g | t) >> skipped;
+            unknown.0[word] = !(a | c | g | t) >> skipped & extent.0[word];
+        };
+        let (whole, rest) = letters.as_chunks();
+        for (word, text) in whole.iter().enumerate() {
+            add(word, text, 0);
+        }
+        match letters.last_chunk() {
+            _ if rest.is_empty() => {}
+            Some(text) => add(whole.len(), text, 64 - rest.len()),
+            None => add(0, &array::from_fn(|at| *rest.get(at).unwrap_or(&0)), 0),
+        }
+
+        let complement =
+            |plane: Bits| plane.zip(extent, |plane, extent| plane ^ extent).reversed(len);
+        let reverse = Self {
+            planes: Planes([complement(low), complement(high)]),
+            unknown: if unknown.is_empty() { unknown } else { unknown.reversed(len) },
+            extent,
+            len,
+        };
+        [Self { planes: Planes([low, high]), unknown, extent, len }, reverse]
+    }
+
+    /// Where it differs from `other`.
+    #[inline(always)]
+    pub fn mismatches(&self, other: &Planes) -> Bits {
+        let ([low, high], [other_low, other_high]) = (&self.planes.0, &other.0);
+        Bits(array::from_fn(|word| {
+            let differs = (low.0[word] ^ other_low.0[word]) | (high.0[word] ^ other_high.0[word]);
+            (differs | self.unknown.0[word]) & self.extent.0[word]
+        }))
+    }
+
+    /// Both planes of the 32 bases from `at` on.
+    #[inline(always)]
+    pub fn window(&self, at: usize) -> [u32; 2] {
+        [self.planes.0[0].window(at), self.planes.0[1].window(at)]
+    }
+
+    /// Which of the 32 bases from `at` on are unknown.
+    #[inline(always)]
+    pub fn unknown_in_window(&self, at: usize) -> u32 {
+        self.unknown.window(at)
+    }
+
+    /// A byte for each base.
+    #[inline(always)]
+    pub fn codes(&self) -> [u8; LONGEST_READ] {
+        let mut codes = self.planes.codes();
+        self.unknown.for_each(|at| codes[at] = UNKNOWN);
+        codes
+    }
+}
+
+/// The 64 bits that start `shift % 64` bits into `low`, and go on into `high`.
+#[inline(always)]
+pub fn funnel(low: u64, high: u64, shift: usize) -> u64 {
+    low >> (shift % 64) | high << 1 << (63 - shift % 64)
+}
+
+/// A byte for each bit.
+#[inline(always)]
+fn unpack(bits: Bits) -> [u8; LONGEST_READ] {
+    let mut bytes = [0; LONGEST_READ];
+    for (index, eight) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+        *eight = UNPACKED[usize::from((bits.0[index / 8] >> (index % 8 * 8)) as u8)];
+    }
+    bytes
+}
+
+static UNPACKED: [[u8; 8]; 256] = {
+    let (mut table, mut i) = ([[0; 8]; 256], 0);
+    while i < 256 * 8 {
+        table[i / 8][i % 8] = ((i / 8) >> (i % 8) & 1) as u8;
+        i += 1;
+    }
+    table
+};
+
+/// Entry `n` has its first `n` bits set.
+static PREFIXES: [Bits; LONGEST_READ + 1] = {
+    let (mut table, mut n) = ([Bits([0; WORDS]); LONGEST_READ + 1], 0);
+    while n < LONGEST_READ {
+        table[n + 1] = table[n];
+        table[n + 1].0[n / 64] |= 1 << (n % 64);
+        n += 1;
+    }
+    table
+};

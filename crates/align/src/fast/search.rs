@@ -1,0 +1,332 @@
+//! Looks for one pair's place with more and more effort, until more could change nothing.
+
+use std::{ffi::CStr, ops::Range};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    extension::{Extender, WIDEST_BAND},
+    mate::Mate,
+    pairing::{Pair, Verdict, list_pairs},
+    penalty::{DECISIVE, INFINITE, UNPAIRED},
+    place::{Diagonal, Place},
+    reference::Reference,
+    rescue,
+    seeds::Seeds,
+};
+use crate::{Hit, InsertSize, Method, Operation};
+
+/// What one round of a search may do.
+#[derive(Clone, Copy)]
+struct Effort {
+    /// Whether it takes all minimizers, and not just those of disjoint windows.
+    dense: bool,
+    /// It checks the seeds that have at most this many places...
+    longest_list: usize,
+    /// ...rarest first, until it has had this many.
+    places: usize,
+    /// Beside how many places it may seek the mate.
+    rescues: u32,
+    /// How many places it tries of each read's rarest unchecked seed.
+    sample: usize,
+}
+
+const ROUNDS: [Effort; 5] = [
+    Effort { dense: false, longest_list: 2, places: 32, rescues: 1, sample: 0 },
+    Effort { dense: false, longest_list: 8, places: 32, rescues: 1, sample: 0 },
+    Effort { dense: true, longest_list: 8, places: 128, rescues: 2, sample: 0 },
+    Effort { dense: true, longest_list: 40, places: 80, rescues: 3, sample: 4 },
+    Effort { dense: true, longest_list: COMMON, places: 1000, rescues: 8, sample: 64 },
+];
+
+/// A seed with more places than this is never checked in full.
+const COMMON: usize = 500;
+
+/// One thread's search, which is used for pair after pair.
+pub struct Search<'a> {
+    reference: Reference<'a>,
+    mates: [Mate; 2],
+    pairs: Vec<Pair>,
+    verdict: Verdict,
+    /// About how many unseen places resemble the chosen one, if there is a sign that any do.
+    copies: Option<usize>,
+    extender: Extender,
+    /// The places to check next, each with its mate's number.
+    queue: Vec<(usize, Diagonal)>,
+    origins: Vec<i64>,
+    ungapped: [Operation; 1],
+}
+
+impl<'a> Search<'a> {
+    pub fn new(reference: Reference<'a>) -> Self {
+        let (mates, pairs, verdict, copies, extender, queue, origins) = Default::default();
+        Self {
+            reference,
+            mates,
+            pairs,
+            verdict,
+            copies,
+            extender,
+            queue,
+            origins,
+            ungapped: [Operation::Match(0)],
+        }
+    }
+
+    /// Places one read or pair and says how, unless it is better left to minibwa.
+    #[inline(always)]
+    pub fn run(
+        &mut self,
+        reads: &mut [Seeds<'a>],
+        name: &CStr,
+        insert: Option<InsertSize>,
+    ) -> Option<Method> {
+        if reads.iter().any(|read| read.len() == 0) {
+            return None;
+        }
+        self.mates[0].reset();
+        self.mates[1].reset();
+        self.pairs.clear();
+        for (round, effort) in ROUNDS.iter().enumerate() {
+            let is_first_dense = effort.dense && !reads[0].is_dense;
+            if is_first_dense {
+                self.densify(reads);
+            }
+            let has_news =
+                self.queue_rarest(reads, effort) | self.queue_sample(reads, effort.sample, name);
+            if round > 0 && !has_news && !is_first_dense {
+                continue;
+            }
+            self.check_queue(reads);
+            self.settle(reads, insert, effort.rescues);
+            self.verdict = Verdict::new(&self.mates, &self.pairs, name);
+            if self.is_final(reads.len()) || effort.sample > 0 && self.is_in_satellite(reads) {
+                break;
+            }
+        }
+        self.copies =
+            if self.pairs.len() > 1 || !self.verdict.proper { copies(reads) } else { None };
+        self.is_sound().then_some(if reads[0].is_dense { Method::Search } else { Method::Proof })
+    }
+
+    /// Where [`run`](Self::run) put mate number `mate`.
+    #[inline(always)]
+    pub fn hit(&mut self, mate: usize) -> Option<Hit<'_>> {
+        let (choice, mate) = (self.verdict.choices[mate]?, &self.mates[mate]);
+        let place = &mate.places[choice.place];
+        self.ungapped = [Operation::Match(place.aligned().len() as u32)];
+        // Whoever asked will compare the read with the genome.
+        self.reference.genome.prefetch(place.span().start as u64);
+        Some(Hit {
+            start: place.span().start as u64,
+            end: place.span().end as u64,
+            clipped: [place.sides[0].clipped as u32, place.sides[1].clipped as u32],
+            reverse: place.reverse,
+            proper: self.verdict.proper,
+            quality: choice.quality(self.verdict.proper, self.copies),
+            cigar: if place.cigar.is_empty() {
+                &self.ungapped
+            } else {
+                &mate.cigars[place.cigar.clone()]
+            },
+        })
+    }
+
+    /// Each step is taken for both mates before the next, so that their cache misses overlap.
+    #[inline(always)]
+    fn densify(&self, reads: &mut [Seeds<'a>]) {
+        let table = self.reference.table;
+        for read in &mut *reads {
+            read.densify(table);
+        }
+        for read in &mut *reads {
+            read.find_buckets(table);
+        }
+        for read in reads {
+            read.find_lists(table);
+        }
+    }
+
+    /// Queues the places of as many unchecked seeds as `effort` allows, and says if there were any.
+    #[inline(always)]
+    fn queue_rarest(&mut self, reads: &mut [Seeds], effort: &Effort) -> bool {
+        self.queue.clear();
+        let (mut allowance, mut longest, mut any) =
+            (effort.places, effort.longest_list.div_ceil(8).max(2), false);
+        loop {
+            for (mate, read) in reads.iter_mut().enumerate() {
+                let len = read.len();
+                for seed in &mut read.seeds {
+                    if !seed.checked && seed.list.len() <= longest.min(allowance) {
+                        (seed.checked, any) = (true, true);
+                        allowance -= seed.list.len();
+                        for entry in seed.list {
+                            self.enqueue(mate, seed.diagonal(entry, len));
+                        }
+                    }
+                }
+            }
+            if longest >= effort.longest_list {
+                return any;
+            }
+            longest = effort.longest_list.min(2 * longest);
+        }
+    }
+
+    /// Queues `size` places of each read's rarest unchecked seed, and says if there was one.
+    #[inline(always)]
+    fn queue_sample(&mut self, reads: &[Seeds], size: usize, name: &CStr) -> bool {
+        let queued = self.queue.len();
+        for (mate, read) in reads.iter().enumerate().filter(|_| size > 0) {
+            let rarest =
+                read.seeds.iter().filter(|seed| !seed.checked).min_by_key(|seed| seed.list.len());
+            let Some(seed) = rarest else { continue };
+            let first =
+                xxh3_64(name.to_bytes()) as usize % (seed.list.len().saturating_sub(size) + 1);
+            for entry in seed.list[first..].iter().take(size) {
+                self.enqueue(mate, seed.diagonal(entry, read.len()));
+            }
+        }
+        self.queue.len() > queued
+    }
+
+    #[inline(always)]
+    fn enqueue(&mut self, mate: usize, diagonal: Diagonal) {
+        if self.queue.last() != Some(&(mate, diagonal)) {
+            self.reference.table.prefetch_planes(diagonal.origin);
+            self.queue.push((mate, diagonal));
+        }
+    }
+
+    #[inline(always)]
+    fn check_queue(&mut self, reads: &[Seeds]) {
+        for &(mate, diagonal) in &self.queue {
+            if !self.reference.alt.contains((diagonal.origin + reads[mate].len() as i64 / 2) as u64)
+            {
+                self.mates[mate].consider(diagonal, false, &reads[mate], self.reference);
+            }
+        }
+    }
+
+    /// Tries gaps, pairs the places, and seeks each mate beside up to `rescues` of the other's.
+    #[inline(always)]
+    fn settle(&mut self, reads: &[Seeds], insert: Option<InsertSize>, rescues: u32) {
+        for rescues_left in (0..=rescues).rev() {
+            for (mate, read) in self.mates.iter_mut().zip(reads) {
+                mate.settle(read, &mut self.extender, self.reference);
+            }
+            let Some(insert) = insert else { return };
+            list_pairs(&self.mates, insert, &mut self.pairs);
+            let Some((mate, index)) = self.most_promising().filter(|_| rescues_left > 0) else {
+                return;
+            };
+            let anchor = &mut self.mates[mate].places[index];
+            anchor.searched = true;
+            let (read, reverse) = (&reads[1 - mate], !anchor.reverse);
+            self.origins.clear();
+            let window = mate_origins(anchor, read.len() as i64, insert);
+            rescue::scan(
+                &read.strands[usize::from(reverse)],
+                window,
+                self.reference,
+                &mut self.origins,
+            );
+            for &origin in &self.origins {
+                self.mates[1 - mate].consider(
+                    Diagonal { origin, reverse },
+                    true,
+                    read,
+                    self.reference,
+                );
+            }
+        }
+    }
+
+    /// The place beside which a mate that has not been found yet would make the best pair, if that
+    /// could rival the best there is. Without a proper pair, any good place is worth a look.
+    #[inline(always)]
+    fn most_promising(&self) -> Option<(usize, usize)> {
+        let paired = self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE);
+        let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
+        let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
+        for (number, mate) in self.mates.iter().enumerate() {
+            let other = &self.mates[1 - number];
+            let hope = if paired <= apart { other.unseen } else { other.unseen.min(other.least) };
+            for (index, place) in mate.places.iter().enumerate() {
+                if !place.searched && place.penalty() + hope < least {
+                    (best, least) = (Some((number, index)), place.penalty() + hope);
+                }
+            }
+        }
+        best
+    }
+
+    #[inline(always)]
+    fn is_final(&self, mates: usize) -> bool {
+        let Verdict { choices, proper, .. } = self.verdict;
+        let is_perfect = self.mates[..mates].iter().all(|mate| mate.least == 0);
+        let is_final = choices[..mates]
+            .iter()
+            .all(|choice| choice.is_some_and(|it| it.is_final() || is_perfect && it.is_tie()));
+        is_final && (proper || mates == 1)
+    }
+
+    /// Whether the reads lie in a long array of one repeat: most of their seeds are common, and they
+    /// make a pair at one copy after another. Their place can seldom be told, at any price.
+    #[inline(always)]
+    fn is_in_satellite(&self, reads: &[Seeds]) -> bool {
+        let is_common = |read: &Seeds| {
+            2 * read.seeds.iter().filter(|seed| seed.list.len() > COMMON).count() > read.seeds.len()
+        };
+        self.pairs.len() >= 3 && reads.iter().all(is_common)
+    }
+
+    /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off
+    /// its contig, or if one may have a gap that is wider than the band.
+    #[inline(always)]
+    fn is_sound(&self) -> bool {
+        let mut contig = None;
+        for (mate, choice) in self.mates.iter().zip(self.verdict.choices) {
+            let Some(choice) = choice else { continue };
+            let (place, genome) = (&mate.places[choice.place], self.reference.genome);
+            let Range { start, end } = place.span();
+            if start < 0 || end as u64 > genome.size() {
+                return false;
+            }
+            if contig.is_none() || !self.verdict.proper {
+                contig = Some(genome.contig_at(start as u64).span);
+            }
+            let is_inside =
+                |contig: &Range<u64>| contig.start <= start as u64 && end as u64 <= contig.end;
+            let continues = |other: &Place| {
+                let distance = other.origins[0].abs_diff(place.origins[0]) as usize;
+                (WIDEST_BAND..2 * WIDEST_BAND).contains(&distance)
+                    && other.reverse == place.reverse
+                    && !other.rivals(place)
+            };
+            if !contig.as_ref().is_some_and(is_inside) || mate.places.iter().any(continues) {
+                return false;
+            }
+        }
+        contig.is_some_and(|contig| !self.reference.alt.contains(contig.start))
+    }
+}
+
+/// The number of places of the rarest seed that has not been checked.
+#[inline(always)]
+fn copies(reads: &[Seeds]) -> Option<usize> {
+    let unchecked = reads.iter().flat_map(|read| &read.seeds).filter(|seed| !seed.checked);
+    unchecked.map(|seed| seed.list.len()).min()
+}
+
+/// Where the mate of `anchor` may start, if it has `len` bases and they are a proper pair.
+#[inline(always)]
+fn mate_origins(anchor: &Place, len: i64, insert: InsertSize) -> Range<i64> {
+    // Room for gaps, and for clips at the fragment's ends.
+    const SLACK: i64 = 24;
+    let (least, most) = (i64::from(insert.least) - SLACK, i64::from(insert.most) + SLACK);
+    match anchor.span() {
+        Range { end, .. } if anchor.reverse => end - most..end - least,
+        Range { start, .. } => start + least - len..start + most - len,
+    }
+}

@@ -1,0 +1,130 @@
+//! A read's seeds, and their way through the table.
+
+use super::{
+    minimizer::{K, WINDOW, Window},
+    place::Diagonal,
+    planes::{LONGEST_READ, Strand},
+    reference::Reference,
+    table::{Entries, Entry, Key, SeedTable},
+};
+
+/// A shorter read has too few seeds to be sure of.
+const SHORTEST_READ: usize = 2 * WINDOW;
+
+/// Windows this far apart have nearly all the minimizers that every window would.
+const DENSE_STEP: usize = 4;
+
+/// A read and its seeds.
+#[derive(Default)]
+pub struct Seeds<'a> {
+    /// Forward and reverse. They are empty if the read is not for the fast path.
+    pub strands: [Strand; 2],
+    /// At first, one for each of some disjoint windows.
+    pub seeds: Vec<Seed<'a>>,
+    /// Whether the seeds are all its minimizers.
+    pub is_dense: bool,
+}
+
+/// A minimizer of the read.
+#[derive(Clone, Copy)]
+pub struct Seed<'a> {
+    /// Its places in the genome. Until [`Seeds::find_lists`], its whole bucket.
+    pub list: Entries<'a>,
+    key: Key,
+    /// Where it starts in the read as it was sequenced.
+    pub offset: usize,
+    /// Whether all its places have been compared with the read.
+    pub checked: bool,
+}
+
+impl<'a> Seeds<'a> {
+    /// Takes a new read, and the minimizers of as many disjoint windows as it has room for.
+    #[inline(always)]
+    pub fn start(&mut self, letters: &[u8], reference: Reference) {
+        self.seeds.clear();
+        self.is_dense = false;
+        if !(SHORTEST_READ..=LONGEST_READ).contains(&letters.len()) {
+            self.strands = Default::default();
+            return;
+        }
+        self.strands = Strand::both(letters, reference.simd);
+        // What is left over is at the end, where most errors are.
+        for window in 0..letters.len() / WINDOW {
+            if let Some((offset, key)) = self.minimizer(window * WINDOW, reference.table) {
+                self.seeds.push(Seed { list: &[], key, offset, checked: false });
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_buckets(&mut self, table: &'a SeedTable) {
+        for seed in &mut self.seeds {
+            seed.list = table.bucket(seed.key);
+        }
+    }
+
+    /// Finds each seed's places, and prefetches the genome at the first.
+    #[inline(always)]
+    pub fn find_lists(&mut self, table: &SeedTable) {
+        let len = self.len();
+        for seed in &mut self.seeds {
+            seed.list = seed.key.list(seed.list);
+            if let [entry] | [entry, _] = seed.list {
+                table.prefetch_planes(seed.diagonal(entry, len).origin);
+            }
+        }
+    }
+
+    /// Adds the rest of the read's minimizers. Their buckets and lists must then be found.
+    #[inline(always)]
+    pub fn densify(&mut self, table: &SeedTable) {
+        let (sparse, last) = (self.seeds.len(), self.len() - WINDOW);
+        let mut previous = usize::MAX;
+        for step in 0..=last.div_ceil(DENSE_STEP) {
+            let Some((offset, key)) = self.minimizer(last.min(step * DENSE_STEP), table) else {
+                continue;
+            };
+            if offset != previous && self.seeds[..sparse].iter().all(|seed| seed.offset != offset) {
+                self.seeds.push(Seed { list: &[], key, offset, checked: false });
+            }
+            previous = offset;
+        }
+        self.is_dense = true;
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.strands[0].len
+    }
+
+    #[inline(always)]
+    fn minimizer(&self, start: usize, table: &SeedTable) -> Option<(usize, Key)> {
+        let [forward, reverse] = &self.strands;
+        let window = Window::with_reverse(
+            forward.window(start),
+            reverse.window(self.len() - WINDOW - start),
+        );
+        let offset = window.first_minimizer();
+        let is_known = forward.unknown_in_window(start) >> offset << (WINDOW - K) == 0;
+        if is_known { Some((start + offset, table.key(window.kmer(offset)))) } else { None }
+    }
+}
+
+impl Seed<'_> {
+    /// Where a read of `len` bases lies, if this seed of it is at `entry`.
+    #[inline(always)]
+    pub fn diagonal(&self, entry: &[u8; 6], len: usize) -> Diagonal {
+        let entry = Entry::decode(entry);
+        let reverse = entry.flipped() != self.key.flipped;
+        Diagonal {
+            origin: i64::from(entry.position()) - self.offset_on(reverse, len) as i64,
+            reverse,
+        }
+    }
+
+    /// Where it starts in one strand of a read of `len` bases.
+    #[inline(always)]
+    pub fn offset_on(&self, reverse: bool, len: usize) -> usize {
+        if reverse { len - K - self.offset } else { self.offset }
+    }
+}

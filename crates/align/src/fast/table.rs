@@ -1,0 +1,226 @@
+//! The seed table's file: every place of every minimizer, and the genome as bit planes.
+//!
+//! After a header come the planes, low and high for each 64 bases, so that a read's stretch is in
+//! two cache lines. Then a directory says where each bucket starts among the entries. A bucket has
+//! six entries on average, in the order of their tags, and those of one tag in order of position.
+
+use std::{ops::Range, path::Path};
+
+use anyhow::{Context, Result};
+
+use super::{
+    minimizer::Kmer,
+    planes::{Bits, Planes, funnel},
+};
+use crate::{mapping::Mapping, simd::prefetch};
+
+/// The planes have this many bases before the genome and after it, for reads that hang over.
+pub const PADDING: usize = 1024;
+
+/// A mapped seed table.
+pub struct SeedTable {
+    file: Mapping,
+    buckets: u64,
+    planes: Range<usize>,
+    directory: Range<usize>,
+    entries: Range<usize>,
+}
+
+/// The sizes in the file's header.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub bases: u64,
+    pub buckets: u64,
+    pub entries: u64,
+}
+
+/// Where a k-mer is in the table. Two k-mers may share a key, which only adds places to check.
+#[derive(Clone, Copy, Default)]
+pub struct Key {
+    pub bucket: u32,
+    tag: u16,
+    pub flipped: bool,
+}
+
+/// One place of a k-mer: 15 bits of tag, 32 of position, and whether it is flipped there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry(u64);
+
+/// Some consecutive entries.
+pub type Entries<'a> = &'a [[u8; 6]];
+
+impl SeedTable {
+    /// Maps the table of a genome with this many bases.
+    pub fn open(path: &Path, bases: u64) -> Result<Self> {
+        let file = Mapping::open(path)?;
+        let layout =
+            Layout::parse(&file).filter(|it| it.bases == bases && it.entries().end == file.len());
+        let layout = layout.with_context(|| format!("{} is damaged", path.display()))?;
+        let (planes, directory, entries) = (layout.planes(), layout.directory(), layout.entries());
+        Ok(Self { file, buckets: layout.buckets, planes, directory, entries })
+    }
+
+    /// The key of `kmer`. It prefetches what [`bucket`](Self::bucket) reads.
+    #[inline(always)]
+    pub fn key(&self, kmer: Kmer) -> Key {
+        let key = Key::new(kmer, self.buckets);
+        prefetch(&self.file, self.directory.start + 4 * key.bucket as usize);
+        key
+    }
+
+    /// The bucket that `key` is in. It prefetches what [`Key::list`] reads.
+    #[inline(always)]
+    pub fn bucket(&self, key: Key) -> Entries<'_> {
+        let at = self.directory.start + 4 * key.bucket as usize;
+        let bounds = self
+            .file
+            .get(at..)
+            .and_then(<[u8]>::first_chunk)
+            .map_or(0, |&both| u64::from_le_bytes(both));
+        let [start, end] = [bounds as u32, (bounds >> 32) as u32]
+            .map(|entry| self.entries.start + 6 * entry as usize);
+        prefetch(&self.file, start);
+        prefetch(&self.file, end - 1);
+        self.file.get(start..end).unwrap_or_default().as_chunks().0
+    }
+
+    /// The genome from `position` on.
+    #[inline(always)]
+    pub fn planes(&self, position: i64) -> Planes {
+        let [low, high] = self.words(position);
+        Planes([Bits(low), Bits(high)])
+    }
+
+    /// Each plane of `64 * N` bases from `position` on. Far outside the genome they are all A.
+    #[inline(always)]
+    pub fn words<const N: usize>(&self, position: i64) -> [[u64; N]; 2] {
+        let at = (position + PADDING as i64) as usize;
+        let all = self
+            .file
+            .get(self.planes.clone())
+            .unwrap_or_default()
+            .as_chunks::<8>()
+            .0
+            .as_chunks::<2>()
+            .0;
+        let mut planes = [[0; N]; 2];
+        if let Some(pairs) = all.get(at / 64..at / 64 + N + 1) {
+            for (plane, words) in planes.iter_mut().enumerate() {
+                for (index, word) in words.iter_mut().enumerate() {
+                    let (low, high) = (pairs[index][plane], pairs[index + 1][plane]);
+                    *word = funnel(u64::from_le_bytes(low), u64::from_le_bytes(high), at);
+                }
+            }
+        }
+        planes
+    }
+
+    /// Prefetches what [`planes`](Self::planes) reads.
+    #[inline(always)]
+    pub fn prefetch_planes(&self, position: i64) {
+        let at = self.planes.start + (position + PADDING as i64) as usize / 64 * 16;
+        prefetch(&self.file, at);
+        prefetch(&self.file, at + 64);
+    }
+}
+
+impl Layout {
+    const MAGIC: u64 = u64::from_le_bytes(*b"LOGSEED1");
+
+    pub fn encode(self) -> Vec<u8> {
+        [Self::MAGIC, self.bases, self.buckets, self.entries].map(u64::to_le_bytes).concat()
+    }
+
+    pub fn planes(self) -> Range<usize> {
+        64..64 + (self.bases as usize + 2 * PADDING).div_ceil(256) * 64
+    }
+
+    pub fn directory(self) -> Range<usize> {
+        self.planes().end..self.planes().end + 4 * (self.buckets as usize + 1)
+    }
+
+    pub fn entries(self) -> Range<usize> {
+        self.directory().end..self.directory().end + 6 * self.entries as usize
+    }
+
+    fn parse(file: &[u8]) -> Option<Self> {
+        let words: &[_; 4] = file.as_chunks().0.first_chunk()?;
+        let [magic, bases, buckets, entries] = words.map(u64::from_le_bytes);
+        (magic == Self::MAGIC && (bases | buckets | entries) >> 32 == 0).then_some(Self {
+            bases,
+            buckets,
+            entries,
+        })
+    }
+}
+
+impl Key {
+    #[inline(always)]
+    pub fn new(kmer: Kmer, buckets: u64) -> Self {
+        let product = u128::from(kmer.canonical ^ 0x5851_f42d_4c95_7f2d) * 0x9e37_79b9_7f4a_7c15;
+        let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let (bucket, tag) = (((hash >> 32) * buckets) >> 32, hash as u32 >> 17);
+        Self { bucket: bucket as u32, tag: tag as u16, flipped: kmer.flipped }
+    }
+
+    /// Its entries in `bucket`.
+    #[inline(always)]
+    pub fn list(self, bucket: Entries) -> Entries {
+        const FEW: usize = 16;
+        let tag = |entry: &[u8; 6]| u16::from_le_bytes([entry[4], entry[5]]) >> 1;
+        let count = |entries: Entries| {
+            entries.iter().fold((0, 0), |(less, more), entry| {
+                (
+                    less + usize::from(tag(entry) < self.tag),
+                    more + usize::from(tag(entry) > self.tag),
+                )
+            })
+        };
+        let (less, more) = if bucket.len() <= FEW {
+            count(bucket)
+        } else {
+            // A long bucket is mostly one repeat's list, with the others at its ends. Bisecting
+            // it would miss the cache at every step.
+            let near = FEW / 2;
+            let (front, back) = (count(&bucket[..near]), count(&bucket[bucket.len() - near..]));
+            let less = match (front.0, back.0) {
+                (less, _) if less < near => less,
+                (_, less) if less > 0 => bucket.len() - near + less,
+                _ => bucket.partition_point(|entry| tag(entry) < self.tag),
+            };
+            let more = match (back.1, front.1) {
+                (more, _) if more < near => more,
+                (_, more) if more > 0 => bucket.len() - near + more,
+                _ => bucket.len() - bucket.partition_point(|entry| tag(entry) <= self.tag),
+            };
+            (less, more)
+        };
+        bucket.get(less..bucket.len() - more).unwrap_or_default()
+    }
+}
+
+impl Entry {
+    pub fn new(key: Key, position: u32) -> Self {
+        Self(u64::from(key.tag) << 33 | u64::from(position) << 1 | u64::from(key.flipped))
+    }
+
+    pub fn encode(self) -> [u8; 6] {
+        let [bytes @ .., _, _] = self.0.to_le_bytes();
+        bytes
+    }
+
+    #[inline(always)]
+    pub fn decode(&[a, b, c, d, e, f]: &[u8; 6]) -> Self {
+        Self(u64::from_le_bytes([a, b, c, d, e, f, 0, 0]))
+    }
+
+    #[inline(always)]
+    pub fn position(self) -> u32 {
+        (self.0 >> 1) as u32
+    }
+
+    #[inline(always)]
+    pub fn flipped(self) -> bool {
+        self.0 & 1 == 1
+    }
+}

@@ -1,0 +1,37 @@
+//! The files of an index. Their names are the reference's, with a suffix.
+
+use std::path::{Path, PathBuf};
+
+/// The contigs, at two bits a base.
+pub const SEQUENCE: &str = ".l2b";
+/// minibwa's FM-index.
+pub const FM_INDEX: &str = ".mbw";
+/// Where the FM-index has each short k-mer, which saves the first steps of a search.
+pub const KMERS: &str = ".kmers";
+/// The fast path's seed table.
+pub const SEEDS: &str = ".seeds";
+
+/// Which aligners an index serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexKind {
+    /// The fast path, and minibwa for what it leaves.
+    Fast,
+    /// minibwa alone: smaller, and several times slower.
+    Compact,
+}
+
+impl IndexKind {
+    /// The files of such an index.
+    pub fn files(self, prefix: &Path) -> Vec<PathBuf> {
+        let seeds = (self == Self::Fast).then_some(SEEDS);
+        let suffixes = [SEQUENCE, FM_INDEX, KMERS].into_iter().chain(seeds);
+        suffixes.map(|suffix| with_suffix(prefix, suffix)).collect()
+    }
+}
+
+/// The path `prefix` with `suffix` appended.
+pub fn with_suffix(prefix: &Path, suffix: &str) -> PathBuf {
+    let mut path = prefix.as_os_str().to_owned();
+    path.push(suffix);
+    path.into()
+}

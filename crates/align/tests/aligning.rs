@@ -1,0 +1,256 @@
+//! Reads whose origin is known, against a small genome with each kind of repeat.
+
+// A test's helpers are part of the test.
+#![allow(clippy::unwrap_used)]
+
+use std::{ffi::CString, fs, sync::LazyLock};
+
+use fastrand::Rng;
+use logstep_align::{
+    Aligner, Alignments, Hit, Index, IndexKind, InsertSize, Method,
+    Operation::{self, Deletion, Insertion, Match},
+    Query, Simd, builder, with_suffix,
+};
+use tempfile::TempDir;
+
+const INSERT: InsertSize = InsertSize { mean: 400, deviation: 60, least: 50, most: 700 };
+
+/// Where the first contig's unique sequence ends, and its repeats begin.
+const UNIQUE: usize = 100_000;
+
+struct World {
+    letters: Vec<u8>,
+    index: Index,
+}
+
+static WORLD: LazyLock<World> = LazyLock::new(|| {
+    let rng = &mut Rng::with_seed(1);
+    let mut letters = random(rng, UNIQUE);
+    let (duplicated, alu, monomer) = (random(rng, 5000), random(rng, 300), random(rng, 171));
+    for divergence in [0.0, 0.0, 0.005, 0.02] {
+        letters.extend(mutate(rng, &duplicated, divergence));
+    }
+    for _ in 0..700 {
+        letters.extend([mutate(rng, &alu, 0.03), random(rng, 150)].concat());
+    }
+    for _ in 0..700 {
+        letters.extend(mutate(rng, &monomer, 0.005));
+    }
+    for unit in 1..7 {
+        letters.extend([random(rng, unit).repeat(40), random(rng, 300), vec![b'N'; unit]].concat());
+    }
+    letters.extend(random(rng, 3000));
+    let (first, second) = letters.split_at(letters.len() - 1000);
+    let folder = build(&[first, second]);
+    World { index: Index::open(&folder.path().join("ref")).unwrap(), letters }
+});
+
+fn build(contigs: &[&[u8]]) -> TempDir {
+    let (folder, mut genome) = (TempDir::new().unwrap(), builder::GenomeWriter::default());
+    for (number, letters) in contigs.iter().enumerate() {
+        genome.start_contig(format!("c{number}").as_bytes());
+        genome.extend(letters);
+    }
+    builder::build(genome, &folder.path().join("ref"), IndexKind::Fast, &mut |_, _| ()).unwrap();
+    folder
+}
+
+fn random(rng: &mut Rng, length: usize) -> Vec<u8> {
+    (0..length).map(|_| b"ACGT"[rng.usize(..4)]).collect()
+}
+
+/// One change in ten is an indel, and one in twenty an `N`.
+fn mutate(rng: &mut Rng, bases: &[u8], rate: f64) -> Vec<u8> {
+    let (mut mutant, mut at) = (Vec::new(), 0);
+    while let Some(&base) = bases.get(at) {
+        let length = 1 << rng.usize(..4);
+        match if rng.f64() < rate { rng.u8(..20) } else { 20 } {
+            0 => at += length - 1,
+            1 => mutant.extend([random(rng, length), vec![base]].concat()),
+            2 if rate > 0.03 => mutant.push(b'N'),
+            2..20 => mutant.extend(random(rng, 1)),
+            _ => mutant.push(base),
+        }
+        at += 1;
+    }
+    mutant
+}
+
+fn reverse_complement(bases: &[u8]) -> Vec<u8> {
+    let complement = |base| b"TGCAN"[b"ACGT".iter().position(|letter| letter == base).unwrap_or(4)];
+    bases.iter().rev().map(complement).collect()
+}
+
+/// Pairs from all over `span`, of any length, mate after mate. Each comes with its leftmost position.
+fn sequence(seed: u64, pairs: usize, span: usize, error_rate: f64) -> Vec<(Vec<u8>, usize)> {
+    let rng = &mut Rng::with_seed(seed);
+    let mut reads = Vec::new();
+    for _ in 0..pairs {
+        let (size, length) = (rng.usize(300..500), rng.usize(70..=260));
+        let start = rng.usize(..=span - size);
+        let mut pair = [start, start + size - length]
+            .map(|at| (mutate(rng, &WORLD.letters[at..at + length], error_rate), at));
+        pair[1].0 = reverse_complement(&pair[1].0);
+        rng.shuffle(&mut pair);
+        reads.extend(pair);
+    }
+    reads
+}
+
+fn align<'a>(
+    mut aligner: Aligner,
+    reads: impl Iterator<Item = &'a Vec<u8>>,
+    insert: Option<InsertSize>,
+) -> Alignments {
+    let name = |bases: &[u8]| CString::new(&bases[..bases.len().min(20)]).unwrap();
+    let named: Vec<_> = reads.map(|bases| (name(bases), bases)).collect();
+    let queries: Vec<_> = named.iter().map(|(name, bases)| Query { name, bases }).collect();
+    let mut out = Alignments::default();
+    aligner.align(&queries, insert, &mut out);
+    out
+}
+
+fn fast() -> Aligner<'static> {
+    Aligner::new(&WORLD.index, Simd::detect())
+}
+
+/// How far `hit` is from perfect, worked out afresh from its CIGAR, which must cover the read.
+fn penalty(hit: Hit, read: &[u8]) -> u32 {
+    let read = if hit.reverse { reverse_complement(read) } else { read.to_vec() };
+    let (mut at, mut position) = (hit.clipped[0] as usize, hit.start as usize);
+    let gap = |length: u32| (12 + 2 * length).min(23 + length);
+    let mut penalty = hit.clipped.iter().filter(|&&clip| clip > 0).map(|clip| 10 + 2 * clip).sum();
+    for &operation in hit.cigar {
+        let (bases, faced, cost) = match operation {
+            Match(n) => {
+                let differing =
+                    (0..n as usize).filter(|i| read[at + i] != WORLD.letters[position + i]);
+                (n, n, 10 * differing.count() as u32)
+            }
+            Insertion(n) => (n, 0, gap(n) + 2 * n),
+            Deletion(n) => (0, n, gap(n)),
+        };
+        (at, position, penalty) = (at + bases as usize, position + faced as usize, penalty + cost);
+    }
+    assert_eq!((at + hit.clipped[1] as usize, position as u64), (read.len(), hit.end));
+    penalty
+}
+
+#[test]
+fn every_processor_and_every_batch_gives_the_same_alignments() {
+    let reads = sequence(1, 3000, WORLD.letters.len(), 0.035);
+    for insert in [Some(INSERT), None] {
+        let expected = align(fast(), reads.iter().map(|read| &read.0), insert);
+        for (number, simd) in Simd::available().into_iter().enumerate() {
+            let skipped = 14 * number;
+            let found = align(
+                Aligner::new(&WORLD.index, simd),
+                reads[skipped..].iter().map(|read| &read.0),
+                insert,
+            );
+            for read in skipped..reads.len() {
+                assert_eq!(found.get(read - skipped), expected.get(read), "{}", simd.name());
+            }
+        }
+    }
+}
+
+#[test]
+fn in_unique_sequence_nearly_every_pair_is_proven_and_aligned_as_well_as_by_minibwa() {
+    let reads = sequence(2, 4000, UNIQUE, 0.005);
+    let both = [fast(), Aligner::without_fast_path(&WORLD.index)];
+    let [ours, theirs] =
+        both.map(|aligner| align(aligner, reads.iter().map(|read| &read.0), Some(INSERT)));
+    let mut worse = 0;
+    for (number, (read, origin)) in reads.iter().enumerate() {
+        let [ours, theirs] = [&ours, &theirs].map(|hits| hits.get(number).unwrap());
+        assert!(
+            ours.start.abs_diff(*origin as u64) < 60 && ours.proper && ours.quality >= 30,
+            "{ours:?}"
+        );
+        worse += usize::from(penalty(ours, read) > penalty(theirs, read));
+    }
+    let proven = (0..reads.len()).filter(|&read| ours.method(read) == Method::Proof).count();
+    assert!(worse <= 4 && proven > reads.len() * 85 / 100, "{worse} worse, {proven} proven");
+}
+
+#[test]
+fn among_repeats_a_sure_read_is_seldom_wrong_and_as_many_are_sure_as_with_minibwa() {
+    let reads = sequence(3, 4000, WORLD.letters.len(), 0.005);
+    for insert in [Some(INSERT), None] {
+        let [ours, theirs] = [fast(), Aligner::without_fast_path(&WORLD.index)].map(|aligner| {
+            let hits = align(aligner, reads.iter().map(|read| &read.0), insert);
+            let mut right_and_wrong = [0, 0];
+            for (number, (read, origin)) in reads.iter().enumerate() {
+                if let Some(hit) = hits.get(number).filter(|hit| hit.quality >= 10) {
+                    penalty(hit, read);
+                    right_and_wrong[usize::from(hit.start.abs_diff(*origin as u64) > 150)] += 1;
+                }
+            }
+            right_and_wrong
+        });
+        assert!(
+            ours[0] >= theirs[0] * 97 / 100 && ours[1] <= theirs[1] + 8,
+            "{ours:?}, {theirs:?}"
+        );
+    }
+}
+
+#[test]
+fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
+    let letters = &WORLD.letters[5000..];
+    let check = |read: Vec<u8>, expected: &dyn Fn(&[Operation], [u32; 2]) -> bool| {
+        for read in [reverse_complement(&read), read] {
+            let hits = align(fast(), [&read].into_iter(), None);
+            let hit = hits.get(0).unwrap();
+            assert!(hit.start == 5000 && expected(hit.cigar, hit.clipped), "{hit:?}");
+        }
+    };
+    for length in [1, 2, 15, 16, 31, 32, 50, 63, 64, 90] {
+        let read = [&letters[..100], &letters[100 + length..200 + length]].concat();
+        check(read, &|cigar, _| cigar.len() == 3 && cigar[1] == Deletion(length as u32));
+    }
+    for length in [1, 2, 15, 16, 31, 32, 50] {
+        let read = [&letters[..100], &WORLD.letters[..length], &letters[100..200]].concat();
+        check(read, &|cigar, _| cigar.len() == 3 && cigar[1] == Insertion(length as u32));
+    }
+    let adapter = [&b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCAC"[..], &[b'G'; 30]].concat();
+    check([&letters[..86], &adapter].concat(), &|cigar, clipped| {
+        cigar.len() == 1 && clipped[1] > 58
+    });
+}
+
+#[test]
+fn no_alignment_leaves_its_contig() {
+    let (letters, border) = (&WORLD.letters, WORLD.letters.len() - 1000);
+    let overhanging =
+        [[&[b'A'; 40], &letters[..110]].concat(), [&letters[border + 890..], &[b'A'; 40]].concat()];
+    let reads: Vec<_> = (10..140)
+        .map(|before| letters[border - before..][..150].to_vec())
+        .chain(overhanging)
+        .collect();
+    let hits = align(fast(), reads.iter(), None);
+    for hit in (0..reads.len()).filter_map(|read| hits.get(read)) {
+        assert!(hit.end <= WORLD.index.genome().contig_at(hit.start).span.end, "{hit:?}");
+    }
+}
+
+#[test]
+fn a_damaged_seed_table_causes_no_panic() {
+    let folder = build(&[&WORLD.letters[UNIQUE - 20_000..UNIQUE + 20_000]]);
+    let (prefix, rng) = (folder.path().join("ref"), &mut Rng::with_seed(4));
+    let mut table = fs::read(with_suffix(&prefix, ".seeds")).unwrap();
+    for _ in 0..5000 {
+        let at = rng.usize(32..table.len());
+        table[at] = rng.u8(..);
+    }
+    fs::write(with_suffix(&prefix, ".seeds"), &table).unwrap();
+    let reads = sequence(5, 3000, UNIQUE + 20_000, 0.01);
+    let index = Index::open(&prefix).unwrap();
+    align(Aligner::new(&index, Simd::detect()), reads.iter().map(|read| &read.0), Some(INSERT));
+    drop(index);
+    fs::write(with_suffix(&prefix, ".seeds"), &table[1..]).unwrap();
+    assert!(
+        Index::open(&prefix).is_err_and(|error| error.to_string().contains("ref.seeds is damaged"))
+    );
+}

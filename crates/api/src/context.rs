@@ -11,6 +11,7 @@ use std::{
 
 use logstep_io::sync::{Condvar, Mutex};
 
+use crate::handover::{Handover, Handovers, LocalHandovers, SequenceId};
 use crate::{NamedOutputs, OutputFile};
 
 /// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
@@ -30,9 +31,11 @@ pub type Counters = BTreeMap<String, u64>;
 pub struct NodeContext {
     plan_data: Box<dyn AsRef<[u8]> + Send + Sync>,
     shared_dir: PathBuf,
+    scratch_dir: PathBuf,
     threads: usize,
     memory_bytes: u64,
     read_bytes: AtomicU64,
+    handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
 }
@@ -88,6 +91,13 @@ impl Context {
         &self.node.shared_dir
     }
 
+    /// A folder on shared storage for what does not fit in memory, or is of use to other tasks. Create
+    /// it before use. It outlives a launch, and goes when the job is complete. The engine does not
+    /// protect it, so a job must be able to make anything in it again.
+    pub fn scratch_dir(&self) -> &Path {
+        &self.node.scratch_dir
+    }
+
     /// The node's worker threads. Each makes one call at a time.
     pub fn threads(&self) -> usize {
         self.node.threads
@@ -107,6 +117,11 @@ impl Context {
     /// Waits until no other map call on this node is building a pair larger than its scratch space.
     pub fn hold_large_pair(&self) -> LargePair {
         self.node.building.enter()
+    }
+
+    /// Joins a sequence, as its task number `position`.
+    pub fn handover(&self, sequence: SequenceId, position: u64) -> Box<dyn Handover> {
+        self.node.handovers.join(sequence, position)
     }
 
     /// Adds to a sum that the report shows under `counters`. Only attempts that count are added.
@@ -169,12 +184,29 @@ impl NodeContext {
         threads: usize,
         memory_bytes: u64,
     ) -> Arc<Self> {
+        let (scratch_dir, handovers) =
+            (shared_dir.join(".scratch"), Box::<LocalHandovers>::default());
+        Self::in_cluster(plan_data, shared_dir, threads, memory_bytes, scratch_dir, handovers)
+    }
+
+    /// The same for a node that shares its scratch folder and its sequences with others.
+    #[doc(hidden)]
+    pub fn in_cluster(
+        plan_data: impl AsRef<[u8]> + Send + Sync + 'static,
+        shared_dir: PathBuf,
+        threads: usize,
+        memory_bytes: u64,
+        scratch_dir: PathBuf,
+        handovers: Box<dyn Handovers>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             plan_data: Box::new(plan_data),
             shared_dir,
+            scratch_dir,
             threads: threads.max(1),
             memory_bytes,
             read_bytes: AtomicU64::new(0),
+            handovers,
             building: Arc::default(),
             loading: Arc::default(),
         })

@@ -14,6 +14,7 @@
 )]
 
 mod context;
+mod handover;
 mod named_output;
 mod output;
 mod pairs;
@@ -23,6 +24,9 @@ use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
 pub use context::{Context, Counters, LargePair, NodeContext};
+#[doc(hidden)]
+pub use handover::Handovers;
+pub use handover::{Cursor, Handover, SequenceId};
 pub use named_output::{FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]

@@ -27,6 +27,9 @@ pub struct Plan {
     /// Groups share no keys in the first stage. In a job of several stages, a group is reduced as
     /// soon as its tasks are done, and its pairs need never be saved.
     pub groups: Vec<u64>,
+    /// Runs of tasks, ascending, in which each starts where the one before ends. See
+    /// [`Handover`](super::Handover). They are scheduled so that they seldom wait for each other.
+    pub sequences: Vec<Range<u64>>,
     /// The number of shuffles.
     pub stages: u8,
     /// Whether each task's pairs pass through [`Job::combine`](super::Job::combine).
@@ -89,6 +92,7 @@ impl Plan {
         Self {
             tasks,
             groups: Vec::new(),
+            sequences: Vec::new(),
             stages: 1,
             combine: false,
             inputs: Vec::new(),

@@ -8,7 +8,6 @@ mod command {
     pub mod index;
     pub mod score;
     pub mod simulate;
-    pub mod split;
     pub mod status;
     pub mod stream;
 }
@@ -35,7 +34,6 @@ enum Command {
     Status(command::status::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
-    Split(command::split::Args),
     Score(command::score::Args),
     Bench(command::bench::Args),
     Completions(command::completions::Args),
@@ -55,7 +53,6 @@ fn main() -> ExitCode {
         Command::Status(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
-        Command::Split(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Bench(args) => args.run(),
         Command::Completions(args) => args.run(),

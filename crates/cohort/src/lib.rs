@@ -3,7 +3,6 @@
 pub mod demo;
 pub mod score;
 pub mod simulate;
-pub mod split;
 
 mod allele;
 mod chunks;

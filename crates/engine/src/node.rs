@@ -7,6 +7,7 @@
 //! not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
 mod collector;
+mod handover;
 mod inbox;
 mod leader;
 mod local_runs;
@@ -40,7 +41,7 @@ use crate::{JobSpec, host::Bootstrap};
 /// Works for its host until the host falls silent.
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
-    let node_state = Arc::new(NodeState::new(spec, &node_config, to_host));
+    let node_state = Arc::new(NodeState::new(spec, &node_config, &endpoint, to_host));
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     let mut silence = pin!(node_state.mapper.watch_for_silence());
     let monitor = node_state.monitor.clone();
@@ -55,6 +56,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
         match message {
             Some(ToNode::Epoch { opening, position }) => {
                 endpoint.retire_before(opening.view.epoch);
+                node_state.handovers.enter(opening.clone());
                 epoch = Box::pin(member::take_part(
                     node_state.clone(),
                     endpoint.clone(),

@@ -29,6 +29,7 @@ use crate::{
     pileup::{self, Pileup},
     sheet,
     sieve::Sieve,
+    slice::Slice,
     study::Study,
     summary::Tally,
 };
@@ -118,7 +119,8 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let lane = Tasks(cx.plan_data()).lane(task)?;
-        let reader = Reader::open(&sheet::folder_of(&self.sheet), &lane.files, cx)?;
+        let reader =
+            Reader::open_slice(&sheet::folder_of(&self.sheet), &lane.files, lane.slice, cx)?;
         let (index, paired) = (self.index(cx)?, lane.files.len() == 2);
         let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
         let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
@@ -182,7 +184,13 @@ impl Job for Campaign {
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
         let lane = Tasks(cx.plan_data()).lane(task).ok()?;
-        Some(format!("a lane of {}", self.study(cx).ok()?.samples.get(lane.sample as usize)?.name))
+        let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
+        Some(match lane.slice {
+            Slice { count: 1, .. } => format!("a lane of {sample}"),
+            Slice { index, count, .. } => {
+                format!("slice {} of {count} in a lane of {sample}", index + 1)
+            }
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod dialect;
+mod slices;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, FileStamp};
 
 use self::{buffer::Buffer, source::Source};
+use crate::slice::Slice;
 
 /// The longest read that the callers take.
 pub const LONGEST_READ: usize = 30_000;
@@ -47,12 +49,28 @@ pub struct Read<'a> {
 impl<'a> Reader<'a> {
     /// Opens the files, which must still be as they were stamped.
     pub fn open(folder: &Path, files: &[(PathBuf, FileStamp)], cx: &'a Context) -> Result<Self> {
-        let files = files.iter().map(|(path, stamp)| {
-            let path = folder.join(path);
-            let source = Source::open(&path, *stamp, cx)?;
-            Ok(File { path, source, text: Buffer::new(TEXT_BYTES), records: 0 })
-        });
-        Ok(Self { files: files.collect::<Result<_>>()? })
+        Self::open_slice(folder, files, Slice::WHOLE, cx)
+    }
+
+    /// The same for one slice of them.
+    pub fn open_slice(
+        folder: &Path,
+        files: &[(PathBuf, FileStamp)],
+        slice: Slice,
+        cx: &'a Context,
+    ) -> Result<Self> {
+        let whole = |(path, stamp): &(PathBuf, _)| Source::whole(folder.join(path), *stamp, cx);
+        let sources = match slice.count {
+            1 => files.iter().map(whole).collect::<Result<_>>()?,
+            _ => slices::open(folder, files, slice, cx)?,
+        };
+        let file = |source: Source<'a>| File {
+            path: source.path.clone(),
+            records: source.records_before,
+            source,
+            text: Buffer::new(TEXT_BYTES),
+        };
+        Ok(Self { files: sources.into_iter().map(file).collect() })
     }
 
     /// Replaces `batch` with the next reads. It is left empty at the end.
@@ -182,8 +200,7 @@ impl File<'_> {
             if self.text.unread().len() > TEXT_BYTES - source::LEAST_ROOM {
                 bail!("{}: it is longer than a read of {LONGEST_READ} bases", self.malformed());
             }
-            let added = self.text.refill(|room| self.source.read(room));
-            if added.with_context(|| format!("cannot read {}", self.path.display()))? > 0 {
+            if self.text.refill(|room| self.source.read(room))? > 0 {
                 continue;
             }
             match self.text.unread() {

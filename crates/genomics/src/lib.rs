@@ -4,7 +4,7 @@
 //!
 //! | Step | Takes | Gives | Modules |
 //! | --- | --- | --- | --- |
-//! | map | a lane | reads, by sample and region | `fastq`, `align`, `read` |
+//! | map | a lane, or a slice of one | reads, by sample and region | `fastq`, `align`, `read` |
 //! | chain | a sample's region | evidence, by window | `sieve`, `pileup` or `bcftools`, `evidence` |
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `vcf` |
 //!
@@ -32,6 +32,7 @@ mod read;
 mod repeat;
 pub mod sheet;
 mod sieve;
+pub mod slice;
 mod study;
 mod summary;
 mod vcf;

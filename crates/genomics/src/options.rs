@@ -1,8 +1,9 @@
 //! What the user decides about a campaign, apart from its files.
 
-use std::path::PathBuf;
+use std::{num::NonZeroU64, path::PathBuf};
 
 use logstep_api::Setting;
+use logstep_engine::options::parse_task_size;
 
 use crate::Caller;
 
@@ -29,6 +30,10 @@ pub struct Options {
     /// Also keep every read, sorted and indexed, in samples/NAME.cram
     #[arg(long)]
     pub cram: bool,
+
+    /// How much of a lane's first file each task takes [default: 4MiB to 64MiB, by the file's size]
+    #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
+    pub task_size: Option<NonZeroU64>,
 }
 
 impl Options {
@@ -38,6 +43,10 @@ impl Options {
             Setting::new("--caller", self.caller),
             Setting::new("--keep-duplicates", self.keep_duplicates),
             Setting::new("--cram", self.cram),
+            Setting::new(
+                "--task-size",
+                self.task_size.map_or("(none)".into(), |size| size.to_string()),
+            ),
         ]
     }
 }

@@ -9,6 +9,7 @@ mod tests;
 use std::{
     collections::{HashMap, HashSet},
     fmt, fs, iter,
+    num::NonZeroU64,
     path::{Path, PathBuf},
 };
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::phenotype::Sex;
 use self::{pattern::Folders, phenotype::Phenotypes};
+use crate::slice::Slice;
 
 /// A sheet whose files have all been found.
 #[derive(Debug)]
@@ -34,7 +36,7 @@ pub struct Sheet {
 }
 
 /// One file of single reads, or two of mates.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lane {
     /// Its place in [`Sheet::samples`].
     pub sample: u32,
@@ -42,6 +44,8 @@ pub struct Lane {
     pub name: String,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
+    /// How much of them is meant.
+    pub slice: Slice,
 }
 
 impl Sheet {
@@ -62,6 +66,7 @@ impl Sheet {
             sample: row.sample,
             name: row.lane.clone(),
             files: paths.into_iter().zip(&mut stamps).collect(),
+            slice: Slice::WHOLE,
         };
         let lanes = found.into_iter().map(lane).collect();
         Ok(Self { samples, patients, sexes, lanes })
@@ -69,9 +74,10 @@ impl Sheet {
 }
 
 impl Lane {
-    /// The size of its files.
-    pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|(_, stamp)| stamp.bytes).sum()
+    /// Cuts it into tasks, of `size` if that is given.
+    pub fn slices(self, size: Option<NonZeroU64>) -> impl Iterator<Item = Self> {
+        let bytes = self.files.first().map_or(0, |(_, stamp)| stamp.bytes);
+        Slice::all(bytes, size).map(move |slice| Self { slice, ..self.clone() })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The options that say where and how a job runs. None of them changes its answer.
 
-use std::{path::PathBuf, time::Duration};
+use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use clap::{Args, Command, FromArgMatches, value_parser};
 use logstep_collective::topology::Radix;
@@ -120,6 +120,11 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
         return Err(format!("`{text}` is too large"));
     }
     Ok(bytes.round() as u64)
+}
+
+/// Reads a size that is not 0.
+pub fn parse_task_size(text: &str) -> Result<NonZeroU64, String> {
+    NonZeroU64::new(parse_size(text)?).ok_or("a task needs some input".to_owned())
 }
 
 /// Writes a size for people, in a form that [`parse_size`] reads.

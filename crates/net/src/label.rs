@@ -26,6 +26,8 @@ pub enum Channel {
     Tree,
     /// Blocks and credits, between nodes.
     Shuffle,
+    /// Cursors, between the tasks of a sequence and their broker.
+    Handover,
 }
 
 /// The name by which a node's endpoint answers, so that whichever process takes over its port

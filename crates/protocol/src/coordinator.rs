@@ -17,6 +17,7 @@ mod health;
 mod members;
 mod save;
 mod scheduler;
+mod sequences;
 mod splitters;
 pub mod task_queue;
 #[cfg(test)]

@@ -11,6 +11,7 @@
 
 pub mod aggregator;
 pub mod attempt_history;
+pub mod broker;
 pub mod budget;
 pub mod coordinator;
 pub mod file_names;

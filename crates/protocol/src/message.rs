@@ -1,6 +1,7 @@
 //! What the engine's processes tell each other and write down.
 
 pub mod entry;
+pub mod handover;
 pub mod health;
 pub mod heartbeat;
 pub mod local;

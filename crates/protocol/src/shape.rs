@@ -17,6 +17,7 @@ pub struct Shape {
     tasks: u64,
     /// The first task of each group of the first stage.
     group_starts: Vec<u64>,
+    sequences: Vec<Range<u64>>,
     stages: u8,
 }
 
@@ -36,8 +37,13 @@ impl Shape {
                 && groups.len() < u32::MAX as usize,
             "the groups of the job's plan do not ascend from task 0 to at most {tasks}"
         );
+        let sequences = plan.sequences.clone();
+        ensure!(
+            sequences.iter().flat_map(|run| [run.start, run.end]).chain([tasks]).is_sorted(),
+            "the sequences of the job's plan overlap, or do not ascend to at most task {tasks}"
+        );
         let group_starts = if stages == 1 || groups.is_empty() { vec![0] } else { groups.clone() };
-        Ok(Self { tasks, group_starts, stages })
+        Ok(Self { tasks, group_starts, sequences, stages })
     }
 
     /// Whether a shape that was read from storage is one that a plan could have.
@@ -59,6 +65,11 @@ impl Shape {
     /// Every map task.
     pub fn tasks(&self) -> RangeSet {
         (0..self.tasks).into()
+    }
+
+    /// See [`Plan::sequences`].
+    pub fn sequences(&self) -> &[Range<u64>] {
+        &self.sequences
     }
 
     /// Every group of a stage.

@@ -2,8 +2,8 @@
 
 use std::{num::NonZeroU64, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
-use logstep_engine::options::{ClusterOptions, parse_size};
+use anyhow::Result;
+use logstep_engine::options::{ClusterOptions, parse_task_size};
 use logstep_stream::{Options, Stream, TaskSize};
 
 /// Run shell commands as mapper, combiner and reducer
@@ -50,7 +50,7 @@ pub struct Args {
     share: Vec<PathBuf>,
 
     /// Text for each task, cut at line ends [default: 256KiB to 8MiB, by the input's size]
-    #[arg(long, value_name = "SIZE", value_parser = task_bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
     task_size: Option<NonZeroU64>,
 
     /// Lines for each task, counted from the start of each file. Keeps records such as FASTQ's whole
@@ -81,9 +81,4 @@ impl Args {
         });
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
-}
-
-fn task_bytes(text: &str) -> Result<NonZeroU64> {
-    NonZeroU64::new(parse_size(text).map_err(anyhow::Error::msg)?)
-        .context("a task needs some input")
 }

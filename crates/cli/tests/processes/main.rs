@@ -16,6 +16,7 @@ mod crashes;
 mod examples;
 mod faults;
 mod harness;
+mod large_files;
 mod launchers;
 mod loading;
 mod memory;

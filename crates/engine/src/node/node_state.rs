@@ -11,6 +11,7 @@ use logstep_io::{
     sync::{Mutex, MutexGuard},
     task,
 };
+use logstep_net::Endpoint;
 use logstep_protocol::{
     budget::Budget,
     file_names::{Own, own_name},
@@ -23,10 +24,10 @@ use logstep_store::run::Traffic;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    map_output::MapOutputStore, mapper::Mapper, monitor::Monitor, pack::PendingWrites,
-    runtime::JobRuntime, saved_pieces::OwnPieces,
+    handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, monitor::Monitor,
+    pack::PendingWrites, runtime::JobRuntime, saved_pieces::OwnPieces,
 };
-use crate::{JobSpec, host::HostLine};
+use crate::{JobSpec, host::HostLine, state::files::SCRATCH};
 
 /// The parts of a node that outlive epochs, shared by all its threads.
 pub struct NodeState {
@@ -38,6 +39,7 @@ pub struct NodeState {
     pub budget: Budget,
     pub mapper: Mapper,
     pub monitor: Arc<Monitor>,
+    pub handovers: HandoverService,
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
     /// Set once the host has the shared files.
@@ -56,7 +58,12 @@ pub struct NodeState {
 }
 
 impl NodeState {
-    pub fn new(spec: JobSpec, node_config: &NodeConfig, to_host: HostLine) -> Self {
+    pub fn new(
+        spec: JobSpec,
+        node_config: &NodeConfig,
+        endpoint: &Endpoint,
+        to_host: HostLine,
+    ) -> Self {
         let budget = Budget::new(node_config.memory_bytes, node_config.threads);
         Self {
             id: node_config.id,
@@ -65,6 +72,12 @@ impl NodeState {
             budget,
             mapper: Mapper::new(budget.threads, spec.options.suspect_after),
             monitor: Monitor::new(node_config, to_host.clone(), spec.options.task_timeout),
+            handovers: HandoverService::start(
+                endpoint.clone(),
+                &spec.state.join(SCRATCH),
+                budget.plans / 2,
+                spec.options.suspect_after,
+            ),
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             runtime: SetOnce::new(),

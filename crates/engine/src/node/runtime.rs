@@ -116,11 +116,13 @@ impl JobRuntime {
         let (plan, data) = plans::open_node_plan(&dir)?;
         let runtime = Arc::new(Self {
             node_state: node_state.clone(),
-            node_context: logstep_api::NodeContext::new(
+            node_context: logstep_api::NodeContext::in_cluster(
                 data,
                 dir,
                 node_state.budget.threads,
                 node_state.memory_bytes,
+                node_state.spec.state.join(files::SCRATCH),
+                Box::new(node_state.handovers.clone()),
             ),
             folders: Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone()),
             plan,

@@ -69,6 +69,7 @@ pub fn publish(
     }
     sync_dir(parent(output))
         .with_context(|| format!("cannot sync {}", parent(output).display()))?;
+    cleanup::remove_scratch(state);
     cleanup::remove_all(&folders);
     Ok(Fate::Published)
 }

@@ -10,7 +10,7 @@ use logstep_io::fs;
 use logstep_protocol::{file_names::writer_of, ledger::Ledger, manifest::Manifest};
 
 use super::{
-    files::{Folders, WITHDRAWN, delete_all, epoch_of, is_host, list},
+    files::{Folders, SCRATCH, WITHDRAWN, delete_all, epoch_of, is_host, list},
     manifests::loose_files,
 };
 use crate::parallel;
@@ -80,6 +80,13 @@ pub fn remove_all(folders: &Folders) {
         delete_all(&entries);
         let _ = fs::remove_dir(root);
     }
+}
+
+/// Deletes the scratch folder, once the output is in place.
+pub fn remove_scratch(state: &Path) {
+    let scratch = state.join(SCRATCH);
+    list(&scratch, |_| true).iter().for_each(|entry| delete_all(&list(entry, |_| true)));
+    let _ = fs::remove_dir_all(scratch);
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.

@@ -37,6 +37,9 @@ use crate::parallel;
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
+/// The folder in the state folder for what only saves time: cursors, and jobs' own files.
+pub(crate) const SCRATCH: &str = "scratch";
+
 /// An epoch with more phases than this gets a further folder for each so many.
 const PHASES_A_FOLDER: u32 = 2048;
 
@@ -131,7 +134,8 @@ pub(crate) fn delete_all(paths: &[PathBuf]) {
 
 /// Refuses to make a state folder of one in which the job would overwrite or delete something.
 pub fn check_state_is_free(state: &Path) -> Result<()> {
-    const OURS: [&str; 12] = [
+    const OURS: [&str; 13] = [
+        SCRATCH,
         "hosts",
         "log",
         "logstep_mqc.json",

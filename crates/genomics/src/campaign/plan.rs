@@ -1,4 +1,4 @@
-//! A task for each lane, a group for each sample, and what each of them depends on.
+//! A task for each slice of a lane, a group for each sample, and what each of them depends on.
 
 use std::path::Path;
 
@@ -12,8 +12,8 @@ use crate::{Options, bcftools, cram, index, sheet::Sheet, study::Study};
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let manifest = index::check(reference)?;
-    let sheet = Sheet::read(sheet)?;
-    hint_at_splitting(&sheet);
+    let mut sheet = Sheet::read(sheet)?;
+    sheet.lanes = sheet.lanes.into_iter().flat_map(|lane| lane.slices(options.task_size)).collect();
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
     warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
 
@@ -31,7 +31,7 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let of_all =
         |name: &str, version| Input { name: name.into(), version, bytes: 0, tasks: 0..tasks };
     let roster = xxh3_64(&postcard::to_stdvec(&(&sheet.samples, &groups))?);
-    let roster = format!("{} samples in {tasks} lanes ({roster:016x})", groups.len());
+    let roster = format!("{} samples in {tasks} tasks ({roster:016x})", groups.len());
     let genome = format!("{} bases ({})", manifest.bases, manifest.digest);
     let mut inputs =
         vec![of_all("the reference", genome), of_all("the sheet's list of samples", roster)];
@@ -40,14 +40,18 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         inputs.push(of_all("bcftools", bcftools::version()?));
     }
     // One for each file, even of a pattern, so that mending a file undoes no other's work.
-    for (task, lane) in lanes() {
+    let mut sequences = Vec::new();
+    for (task, lane) in lanes().filter(|(_, lane)| lane.slice.index == 0) {
+        let tasks = task..task + lane.slice.count;
         inputs.extend(
-            lane.files.iter().map(|(path, stamp)| Input::file(path, *stamp, task..task + 1)),
+            lane.files.iter().map(|(path, stamp)| Input::file(path, *stamp, tasks.clone())),
         );
+        sequences.extend((lane.slice.count > 1).then_some(tasks));
     }
 
     Ok(Plan {
         groups,
+        sequences,
         stages: 2,
         inputs,
         shared: index::shared_files(reference),
@@ -56,19 +60,4 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         data: Tasks::encode(&study, &sheet.lanes)?,
         ..Plan::new(tasks)
     })
-}
-
-/// A lane is a poor task if it takes minutes, or is long and a good part of the whole job.
-fn hint_at_splitting(sheet: &Sheet) {
-    let total: u64 = sheet.lanes.iter().map(|lane| lane.bytes()).sum();
-    let limit = (total / 16).clamp(32 << 20, 256 << 20);
-    let largest = sheet.lanes.iter().max_by_key(|lane| lane.bytes());
-    if let Some(lane) = largest.filter(|lane| lane.bytes() > limit) {
-        eprintln!(
-            "logstep: hint: the lane of {} has {} MiB, which one node must align alone and cannot \
-             save half-way. `logstep split` cuts such lanes into tasks.",
-            lane.files[0].0.display(),
-            lane.bytes() >> 20
-        );
-    }
 }

@@ -72,7 +72,12 @@ mod tests {
                 let stamp = FileStamp { bytes: dice.u64(50_000_000..52_000_000), modified_ns };
                 (format!("reads/patient/L0000-{task:06}_R{mate}.fq.gz").into(), stamp)
             };
-            Lane { sample: task as u32 / 400, name: "L1".into(), files: [1, 2].map(file).into() }
+            Lane {
+                sample: task as u32 / 400,
+                name: "L1".into(),
+                files: [1, 2].map(file).into(),
+                slice: crate::slice::Slice::WHOLE,
+            }
         };
         let lanes: Vec<_> = (0..count).map(lane).collect();
         let table = Tasks::encode(&Study::default(), &lanes).unwrap();

@@ -1,4 +1,4 @@
-use std::{fs, io::Write};
+use std::{fs, io::Write, num::NonZeroU64};
 
 use flate2::{Compression, write::GzEncoder};
 use logstep_api::NodeContext;
@@ -7,7 +7,8 @@ use tempfile::TempDir;
 use super::*;
 use crate::vcf::END_OF_FILE;
 
-/// Reads files named `file0` and `file1`, and gives each read as a line.
+/// Reads files named `file0` and `file1`, and gives each read as a line. Reading them in slices
+/// must give the same reads, or fail too.
 fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
     let folder = TempDir::new().unwrap();
     let write = |(number, bytes): (usize, &&[u8])| {
@@ -16,14 +17,35 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
         (name.clone(), FileStamp::of(&folder.path().join(name)).unwrap())
     };
     let files: Vec<_> = contents.iter().enumerate().map(write).collect();
-    let node = NodeContext::new([], PathBuf::new(), 1, 32 << 20);
-    let cx = Context::new(node.clone());
-    let mut reader = Reader::open(folder.path(), &files, &cx)?;
+    let read_all = |slices: &[Slice], memory_bytes| {
+        let node = NodeContext::new([], PathBuf::new(), 1, memory_bytes);
+        let (cx, mut lines) = (Context::new(node.clone()), vec![Vec::new(); slices.len()]);
+        for &slice in slices {
+            let reader = Reader::open_slice(folder.path(), &files, slice, &cx)?;
+            lines[slice.index as usize] = lines_of(reader)?;
+        }
+        anyhow::Ok((lines.concat(), node.take_read_bytes() as usize))
+    };
+    let size = files[0].1.bytes;
+    let slices = |count| Slice::all(size, NonZeroU64::new(size / count + 1)).collect::<Vec<_>>();
+    let (whole, read_bytes) = read_all(&[Slice::WHOLE], 32 << 20).inspect_err(|error| {
+        assert!(read_all(&slices(2), 32 << 20).is_err(), "slices overlook that {error:#}");
+    })?;
+    assert_eq!(read_bytes, contents.concat().len());
+    for (count, memory_bytes) in [(3, 32 << 20), (17, 0)] {
+        let mut slices = slices(count);
+        assert!(read_all(&slices, memory_bytes).unwrap().0 == whole);
+        fastrand::Rng::with_seed(size).shuffle(&mut slices);
+        assert!(read_all(&slices, memory_bytes).unwrap().0 == whole);
+    }
+    Ok(whole)
+}
+
+fn lines_of(mut reader: Reader) -> Result<Vec<String>> {
     let (mut batch, mut lines) = (Batch::default(), Vec::new());
     loop {
         reader.fill(&mut batch)?;
         if batch.is_empty() {
-            assert_eq!(node.take_read_bytes() as usize, contents.concat().len());
             return Ok(lines);
         }
         lines.extend((0..batch.len()).map(|index| batch.get(index)).map(|read| {

@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
-use super::{Members, ages::Ages};
+use super::{Members, ages::Ages, sequences::Sequences};
 use crate::{
     message::{
         orders::{Assignment, Pace, Supply},
@@ -127,11 +127,16 @@ impl Scheduler {
         let demand = if closed { Demand::default() } else { self.demand };
         let begun = shape.groups_fed_by(Stage::FIRST, &self.held.plus(&self.contested));
         let begun = shape.units_of(Stage::FIRST, &begun);
-        let now = self.take(demand.now, &begun);
+        let sequences = Sequences(shape.sequences());
+        let startable = sequences.startable(&self.pending, &self.done(), demand.now);
+        let now = self.take(demand.now, &startable, &begun);
         // The last long tasks go to whichever threads come free first, at the price of a tick.
         let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
-        let ahead = self.take(demand.ahead.min(self.pending.len().saturating_sub(kept)), &begun);
+        let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
+        let ahead = self.take(ahead, &sequences.queueable(&self.pending), &begun);
         let reserve = if closed { RangeSet::default() } else { self.last_pending(self.reserve) };
+        // A node that is out of touch could get no cursor.
+        let reserve = reserve.minus(&sequences.tasks());
 
         let decided = self.contested.within(&self.done());
         self.contested.remove(&decided);
@@ -139,12 +144,13 @@ impl Scheduler {
         Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
     }
 
-    /// Takes the lowest pending tasks, but first those of groups that are `begun`, whose other pairs
+    /// Takes the lowest of some pending tasks, but first those of groups that are `begun`, whose other pairs
     /// fill memory until the group is complete.
-    fn take(&mut self, count: u64, begun: &RangeSet) -> RangeSet {
-        let first = self.pending.within(begun).take(count);
-        self.pending.remove(&first);
-        self.pending.take(count - first.len()).plus(&first)
+    fn take(&mut self, count: u64, among: &RangeSet, begun: &RangeSet) -> RangeSet {
+        let first = among.within(begun).take(count);
+        let taken = among.minus(&first).take(count - first.len()).plus(&first);
+        self.pending.remove(&taken);
+        taken
     }
 
     /// Those that will be dealt last. So a node that is out of touch can run them, and still not

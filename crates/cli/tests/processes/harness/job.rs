@@ -112,6 +112,12 @@ impl Job {
         job.args(["logstep", "call", "--reference", &reference, "--samples", &samples])
     }
 
+    /// Sets the shell command that prints the answer.
+    pub fn answered_by(mut self, answer: &'static str) -> Self {
+        self.answer = answer;
+        self
+    }
+
     /// Adds to the command line.
     pub fn args<'a>(mut self, args: impl IntoIterator<Item = &'a str>) -> Self {
         self.command.extend(args.into_iter().map(str::to_owned));

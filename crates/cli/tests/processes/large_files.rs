@@ -1,0 +1,85 @@
+//! One large pair of FASTQ files, spread over the nodes.
+
+use std::fs;
+
+use crate::harness::{Job, machine};
+
+/// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
+fn campaign(pack: &str) -> Job {
+    let mut job = Job::new().answered_by("cat cohort.vcf.gz");
+    job.sh(&format!(
+        "logstep simulate --output . --patients 1 --genome-size 1M --depth 30 && logstep index ref.fa
+         for mate in R1 R2; do gzip -dc reads/*/*_$mate.fq.gz | {pack} >$mate; done
+         printf 'patient,sample,lane,fastq_1,fastq_2\\np,s,1,R1,R2\\n' >one.csv"
+    ));
+    let task_size = (fs::metadata(job.path("R1")).unwrap().len() / 50).to_string();
+    job = job.args(["logstep", "call", "--reference", "ref.fa", "--samples", "one.csv"]);
+    job = job.args(["--task-size", &task_size]);
+    job.run("--serial").assert_success();
+    job.sh("cp out/cohort.vcf.gz expected");
+    job.reset();
+    job
+}
+
+#[test]
+fn gzip_bgzf_and_plain_files_give_the_serial_vcf_on_any_cluster() {
+    let _turn = machine::take_turn(8);
+    for pack in ["gzip -1", "bgzip", "cat"] {
+        let job = campaign(pack);
+        job.finish(job.start_hosts(&[2, 1, 3], "--threads 1 --memory 32MiB"));
+        assert!(job.reported("total_tasks") >= 50.0);
+        assert!(!job.state().join("scratch").exists());
+        job.reset();
+        job.check("--nodes 2 --threads 3");
+    }
+}
+
+#[test]
+fn a_job_resumes_from_the_middle_of_a_file() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("gzip -1");
+    let host = job.start("--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(10);
+    host.kill();
+    job.sh("test -n \"$(ls out.state/scratch/cursors)\" && cp -a out.state backup");
+    // With the start of each file spoilt, only a job that does not go back there can succeed.
+    job.sh("for f in R1 R2; do cp -p $f $f.whole
+            head -c 5000 /dev/zero | dd of=$f seek=1 conv=notrunc; touch -r $f.whole $f; done");
+    job.finish([job.start("--nodes 3 --threads 1")]);
+
+    // Cursors are only a help.
+    job.reset();
+    job.sh("mv R1.whole R1; mv R2.whole R2; mv backup out.state; rm -r out.state/scratch/cursors");
+    job.finish([job.start("--nodes 3 --threads 1")]);
+}
+
+#[test]
+fn hosts_may_die_while_they_hand_over_cursors() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("gzip -1");
+    let mut hosts = job.start_hosts(&[1; 4], "--threads 1 --save-every 1ms");
+    for saved in [0, 5] {
+        job.await_saved_over(saved);
+        hosts.remove(0).kill();
+    }
+    job.finish(hosts);
+}
+
+#[test]
+fn damage_anywhere_in_a_large_file_gives_an_error_and_no_output() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("gzip -1");
+    job.sh("cp R1 R1.whole; cp R2 R2.whole");
+    for (spoil, file) in [
+        ("head -c -8 R1.whole >R1; printf 1234 >>R1; tail -c 4 R1.whole >>R1", "R1"),
+        ("head -c -8 R2.whole >R2; printf 1234 >>R2; tail -c 4 R2.whole >>R2", "R2"),
+        ("printf x | dd of=R2 bs=1 seek=3000000 conv=notrunc", "R2"),
+        ("head -c 5000000 R1.whole >R1", "R1"),
+        ("gzip -dc R1.whole | head -n -4 | gzip -1 >R1", "R1"),
+    ] {
+        job.sh(&format!("cp R1.whole R1; cp R2.whole R2; {spoil}"));
+        job.run("--nodes 4 --threads 1").assert_refused(&[file]);
+        job.assert_no_output();
+        job.reset();
+    }
+}

@@ -1,0 +1,99 @@
+//! Serves a [`Broker`] over links.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use logstep_api::{Cursor, SequenceId};
+use logstep_io::{sync::Mutex, time::Instant};
+use logstep_net::Link;
+use logstep_protocol::{
+    broker::{Broker, Claim},
+    message::handover::Request,
+};
+use tokio::sync::{Notify, mpsc};
+
+use super::{MAX_FRAME_BYTES, archive::Archive};
+use crate::node::node_state::blocking;
+
+/// While storage is this far behind, further cursors are not archived.
+const UNWRITTEN_CURSORS: usize = 64;
+
+pub struct Server {
+    broker: Mutex<Broker>,
+    published: Notify,
+    unwritten: mpsc::Sender<(SequenceId, Cursor)>,
+    started: Instant,
+}
+
+/// Withdraws a claim when its link ends, however that happens.
+struct Joined<'a>(&'a Server, Claim);
+
+impl Server {
+    /// Also gives the loop that writes its cursors to the archive.
+    pub fn new(
+        archive: Archive,
+        memory_bytes: usize,
+        patience: Duration,
+    ) -> (Arc<Self>, impl Future<Output = ()> + use<>) {
+        let (unwritten, mut queue) = mpsc::channel(UNWRITTEN_CURSORS);
+        let store = async move {
+            let mut batch = Vec::new();
+            while queue.recv_many(&mut batch, UNWRITTEN_CURSORS).await > 0 {
+                let (archive, batch) = (archive.clone(), std::mem::take(&mut batch));
+                blocking(move || archive.write(batch)).await;
+            }
+        };
+        let broker = Mutex::new(Broker::new(memory_bytes, patience));
+        let server = Self { broker, published: Notify::new(), unwritten, started: Instant::now() };
+        (Arc::new(server), store)
+    }
+
+    /// Serves one task until its link ends. Whatever goes wrong is for the task to deal with.
+    pub async fn serve(self: Arc<Self>, link: Link) -> Result<()> {
+        let (mut sender, mut receiver) = link.split(MAX_FRAME_BYTES);
+        let Request::Join { sequence, position } = postcard::from_bytes(&receiver.recv().await?)?
+        else {
+            bail!("a task did not say which it is");
+        };
+        let claim = self.broker.lock().handle_join(sequence, position);
+        let _joined = Joined(&self, claim);
+        loop {
+            let request = tokio::select! {
+                frame = receiver.recv() => postcard::from_bytes(&frame?)?,
+                () = self.until_due(claim) => Request::Ask,
+            };
+            match request {
+                Request::Join { .. } => bail!("a task joined twice"),
+                Request::Publish(cursor) => self.publish(sequence, cursor),
+                Request::Ask => {
+                    let answer = self.broker.lock().handle_ask(claim, self.started.elapsed());
+                    // The task may have left already, and its last cursor is still to be read.
+                    let _ = sender.send(&postcard::to_stdvec(&answer)?).await;
+                }
+            }
+        }
+    }
+
+    fn publish(&self, sequence: SequenceId, cursor: Cursor) {
+        if self.broker.lock().handle_publish(sequence, &cursor) {
+            self.published.notify_waiters();
+            let _ = self.unwritten.try_send((sequence, cursor));
+        }
+    }
+
+    async fn until_due(&self, claim: Claim) {
+        loop {
+            let published = self.published.notified();
+            if self.broker.lock().is_due(claim) {
+                return;
+            }
+            published.await;
+        }
+    }
+}
+
+impl Drop for Joined<'_> {
+    fn drop(&mut self) {
+        self.0.broker.lock().handle_leave(self.1);
+    }
+}

@@ -1,0 +1,163 @@
+//! A task's side of a handover: a [`Client`] on its worker thread, which decides, and a [`Session`]
+//! on the event loop, which keeps it linked to the current broker.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{Context, Cursor, Handover, SequenceId};
+use logstep_io::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+use logstep_net::{Endpoint, identity};
+use logstep_protocol::{
+    broker::broker_of,
+    message::{
+        handover::{Answer, Request},
+        record::EpochRecord,
+    },
+};
+use tokio::sync::{
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    watch,
+};
+
+use super::{MAX_FRAME_BYTES, archive::Archive, label};
+
+/// How often a waiting task asks again, and a broken link is opened again. The broker sends a
+/// cursor as soon as it has it, so this delays only the remedies.
+const RETRY: Duration = Duration::from_millis(100);
+
+pub struct Client {
+    sequence: SequenceId,
+    position: u64,
+    requests: UnboundedSender<Request>,
+    answers: mpsc::Receiver<Answer>,
+    archive: Archive,
+    patience: Duration,
+}
+
+pub struct Session {
+    sequence: SequenceId,
+    position: u64,
+    requests: UnboundedReceiver<Request>,
+    answers: mpsc::Sender<Answer>,
+}
+
+pub fn new(
+    sequence: SequenceId,
+    position: u64,
+    archive: Archive,
+    patience: Duration,
+) -> (Client, Session) {
+    let ((requests, requested), (answered, answers)) = (unbounded_channel(), mpsc::channel());
+    let client = Client { sequence, position, requests, answers, archive, patience };
+    (client, Session { sequence, position, requests: requested, answers: answered })
+}
+
+impl Handover for Client {
+    fn wait(&mut self, cx: &Context) -> Result<Cursor> {
+        let (mut heard, mut searched) = (Instant::now(), false);
+        let known = loop {
+            cx.check_wanted()?;
+            if self.position == 0 || heard.elapsed() > self.patience {
+                break Cursor::default();
+            }
+            let Some(answer) = self.ask() else { continue };
+            heard = Instant::now();
+            match answer {
+                Answer::Start(cursor) if cursor.position <= self.position => break cursor,
+                // The task before may have been saved long ago.
+                Answer::Unknown if !searched => {
+                    searched = true;
+                    if let Some(cursor) = self.search(self.position - 1) {
+                        break cursor;
+                    }
+                }
+                _ => {}
+            }
+        };
+        Ok(self.search(known.position).unwrap_or(known))
+    }
+
+    fn publish(&mut self, cursor: &Cursor) {
+        let _ = self.requests.send(Request::Publish(cursor.clone()));
+    }
+}
+
+impl Client {
+    /// Asks the broker. Gives an answer that calls for action at once, and otherwise the last that
+    /// comes before it is time to ask again.
+    fn ask(&mut self) -> Option<Answer> {
+        let _ = self.requests.send(Request::Ask);
+        let (deadline, mut last) = (Instant::now() + RETRY, None);
+        while let Ok(answer) =
+            self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        {
+            if let Answer::Start(_) = last.insert(answer) {
+                break;
+            }
+        }
+        last
+    }
+
+    /// The latest cursor in the archive that lies after `known` and is of use to this task.
+    fn search(&mut self, known: u64) -> Option<Cursor> {
+        let cursor = self.archive.latest(self.sequence, known + 1..self.position + 1)?;
+        self.publish(&cursor);
+        Some(cursor)
+    }
+}
+
+impl Session {
+    /// Passes messages until the client is dropped.
+    pub async fn run(
+        mut self,
+        endpoint: Endpoint,
+        mut epochs: watch::Receiver<Option<Arc<EpochRecord>>>,
+        patience: Duration,
+    ) {
+        loop {
+            let opening = epochs.borrow_and_update().clone();
+            let talked = tokio::select! {
+                talked = self.talk(&endpoint, opening.as_deref(), patience) => talked,
+                Ok(()) = epochs.changed() => continue,
+            };
+            let Err(error) = talked else { return };
+            tracing::debug!(%error, "a task lost its link to a broker");
+            if self.requests.is_closed() {
+                return;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn talk(
+        &mut self,
+        endpoint: &Endpoint,
+        opening: Option<&EpochRecord>,
+        patience: Duration,
+    ) -> Result<()> {
+        let Self { sequence, position, .. } = *self;
+        let view = &opening.context("there is no epoch yet")?.view;
+        let broker = broker_of(sequence, view).and_then(|rank| view.node_at(rank));
+        let (node, address) = broker.context("the epoch has no members")?;
+        let link =
+            endpoint.dial(address, Some(identity(node)), label(view.epoch), patience).await?;
+        let (mut sender, mut receiver) = link.split(MAX_FRAME_BYTES);
+        sender.send(&postcard::to_stdvec(&Request::Join { sequence, position })?).await?;
+        loop {
+            tokio::select! {
+                request = self.requests.recv() => match request {
+                    Some(request) => sender.send(&postcard::to_stdvec(&request)?).await?,
+                    None => break,
+                },
+                frame = receiver.recv() => drop(self.answers.send(postcard::from_bytes(&frame?)?)),
+            }
+        }
+        // Closing with an answer unread would reset the link, and could lose the last cursor.
+        drop(sender);
+        while receiver.recv().await.is_ok() {}
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+use super::*;
+
+const SEQUENCE: SequenceId = SequenceId(7);
+const PATIENCE: Duration = Duration::from_secs(10);
+const ZERO: Duration = Duration::ZERO;
+
+fn cursor(position: u64) -> Cursor {
+    Cursor { position, state: vec![1; if position == 0 { 0 } else { 1000 }] }
+}
+
+fn joined<const N: usize>(positions: [u64; N]) -> (Broker, [Claim; N]) {
+    let mut broker = Broker::new(4000, PATIENCE);
+    let claims = positions.map(|position| broker.handle_join(SEQUENCE, position));
+    (broker, claims)
+}
+
+#[test]
+fn each_task_starts_when_the_one_before_has_published() {
+    let (mut broker, [first, second, third]) = joined([0, 1, 2]);
+    assert_eq!(broker.handle_ask(first, ZERO), Answer::Start(cursor(0)));
+    assert_eq!(
+        [second, third].map(|task| broker.handle_ask(task, ZERO)),
+        [const { Answer::Expected }; 2]
+    );
+    broker.handle_publish(SequenceId(8), &cursor(2));
+    broker.handle_publish(SEQUENCE, &cursor(1));
+    assert_eq!([first, second, third].map(|task| broker.is_due(task)), [false, true, false]);
+    assert_eq!(broker.handle_ask(second, ZERO), Answer::Start(cursor(1)));
+}
+
+#[test]
+fn when_a_task_is_gone_only_the_next_catches_up() {
+    let (mut broker, [first, second, third]) = joined([4, 5, 6]);
+    broker.handle_publish(SEQUENCE, &cursor(4));
+    broker.handle_leave(first);
+    assert_eq!(broker.handle_ask(second, ZERO), Answer::Unknown);
+    assert_eq!(broker.handle_ask(third, ZERO), Answer::Expected);
+    assert_eq!(broker.handle_ask(second, GRACE), Answer::Start(cursor(4)));
+    assert_eq!(broker.handle_ask(third, GRACE), Answer::Expected);
+}
+
+#[test]
+fn a_task_that_hangs_is_passed_over_but_a_long_line_that_moves_is_not() {
+    let (mut broker, [_hanging, second, third]) = joined([3, 4, 5]);
+    for step in 0..3 {
+        let now = PATIENCE / 2 * step;
+        broker.handle_publish(SEQUENCE, &cursor(u64::from(step) + 1));
+        assert_eq!(broker.handle_ask(second, now), Answer::Expected);
+        assert_eq!(broker.handle_ask(third, now), Answer::Expected);
+    }
+    assert_eq!(broker.handle_ask(second, 2 * PATIENCE), Answer::Start(cursor(3)));
+    assert_eq!(broker.handle_ask(third, 2 * PATIENCE), Answer::Expected);
+}
+
+#[test]
+fn the_oldest_cursors_make_room_for_new_ones() {
+    let (mut broker, [old, new]) = joined([2, 100]);
+    assert!((1..=100).all(|position| broker.handle_publish(SEQUENCE, &cursor(position))));
+    assert!(broker.bytes <= 4000);
+    assert_eq!(broker.handle_ask(old, ZERO), Answer::Unknown);
+    assert_eq!(broker.handle_ask(new, ZERO), Answer::Start(cursor(100)));
+}

@@ -48,8 +48,9 @@ impl Shape {
 
     /// Whether a shape that was read from storage is one that a plan could have.
     pub fn is_well_formed(&self) -> bool {
-        let (groups, stages) = (self.group_starts.clone(), self.stages);
-        Self::of(&Plan { groups, stages, ..Plan::new(self.tasks) }).is_ok_and(|it| it == *self)
+        let Self { tasks, group_starts: groups, sequences, stages } = self.clone();
+        Self::of(&Plan { groups, sequences, stages, ..Plan::new(tasks) })
+            .is_ok_and(|it| it == *self)
     }
 
     /// Every stage, in order.

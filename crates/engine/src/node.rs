@@ -7,6 +7,7 @@
 //! not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
 mod collector;
+mod communicator;
 mod handover;
 mod inbox;
 mod leader;
@@ -21,6 +22,7 @@ mod pack;
 mod pair_reader;
 mod parking;
 mod reducer;
+mod resumable;
 mod runtime;
 mod saved_pieces;
 mod steps;

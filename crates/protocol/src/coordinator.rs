@@ -12,6 +12,7 @@
 //! [`handle_outcome`]: Coordinator::handle_outcome
 
 mod ages;
+mod cell_waves;
 mod damage;
 mod health;
 mod members;
@@ -25,11 +26,17 @@ mod tests;
 mod throttle;
 mod wave;
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
+use cell_waves::CellWaves;
 use health::Health;
 pub use health::Renewal;
 use logstep_api::Stage;
+use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
 use save::{Save, Saved};
@@ -39,12 +46,14 @@ use throttle::Throttle;
 use wave::{Next, Wave};
 
 use crate::{
+    cells::{Cell, Cells},
     ledger::Ledger,
+    manifest::ManifestId,
     message::{
         orders::{AssemblyOp, Command, Orders, Step, WriteId},
         progress::Progress,
         record::Halt,
-        report::{Answer, Damage, Demand, Report},
+        report::{Answer, Damage, Demand, Report, Resumable, add_resumable},
         saved::{Change, Content},
     },
 };
@@ -75,7 +84,13 @@ pub struct Coordinator {
     save: Option<Save>,
     /// When a save last ended without the silent nodes.
     last_partial_save: Option<Duration>,
+    /// What the whole cluster does. Cells start no wave meanwhile.
     work: Activity,
+    cells: CellWaves,
+    /// Whether the cluster's last work may still have a change to be committed.
+    cells_wait: bool,
+    /// Waves of earlier epochs, until all their nodes have been heard from.
+    resumable: BTreeMap<ManifestId, Resumable>,
     changes: VecDeque<Change>,
     effect: Option<Effect>,
     awaiting_outcome: bool,
@@ -168,6 +183,9 @@ impl Coordinator {
             save: None,
             last_partial_save: None,
             work: Activity::Nothing,
+            cells: CellWaves::default(),
+            cells_wait: false,
+            resumable: BTreeMap::new(),
             changes: VecDeque::new(),
             effect: None,
             awaiting_outcome: false,
@@ -186,6 +204,12 @@ impl Coordinator {
         };
         coordinator.settle();
         coordinator
+    }
+
+    /// Has the first stage done in these cells of the view.
+    #[must_use]
+    pub fn with_cells(self, cells: &Cells, view: &View) -> Self {
+        Self { cells: CellWaves::new(cells, view, self.ledger.shape()), ..self }
     }
 
     /// Starts gently, since each task reads about this much from storage.
@@ -235,6 +259,11 @@ impl Coordinator {
         }
         self.handle_save(&mut report, now);
         self.handle_step(report.step, now);
+        self.cells.handle_claims(&report.cells, &report.silent, self.ledger.shape());
+        for (cell, report) in report.cells {
+            self.handle_cell_step(cell, report.step, now);
+        }
+        add_resumable(&mut self.resumable, report.resumable);
         self.drain_until =
             (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
     }
@@ -244,12 +273,17 @@ impl Coordinator {
         self.sequence += 1;
         self.commands.extend(self.health.poll_orders().map(Command::Health));
         let is_worthwhile = self.ending.is_some() || !self.health.is_renewing();
+        self.resume_waves(now);
         if self.is_settled() && self.unseen_forget.is_none() && is_worthwhile {
             self.start_work(now);
             self.start_save(now);
         }
-        let mut assignment =
-            self.scheduler.poll_assignment(self.ledger.shape(), self.ending.is_some());
+        self.start_cell_waves(now);
+        let mut assignment = self.scheduler.poll_assignment(
+            self.ledger.shape(),
+            &mut self.cells,
+            self.ending.is_some(),
+        );
         assignment.pace.relief_due = self.is_relief_due();
         assignment.pace.slow_excused = self.members.has_slow();
         assignment.pace.throttled = self.throttle.is_below(self.members.threads());
@@ -336,6 +370,9 @@ impl Coordinator {
             Activity::Staging(_) | Activity::Assembling(_) | Activity::Over => {
                 "writing the output".to_owned()
             }
+            _ if self.cells.at_work() > 0 => {
+                format!("mapping, and reducing in {} cells", self.cells.at_work())
+            }
             _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
             _ if self.throttle.is_below(self.members.threads()) => {
                 "mapping, as fast as storage reads".to_owned()
@@ -349,7 +386,11 @@ impl Coordinator {
 
     /// Whether a new epoch would throw away more than a save.
     pub fn is_busy(&self) -> bool {
-        !matches!(self.work, Activity::Nothing) || !self.is_settled()
+        match &self.work {
+            Activity::Nothing => !self.is_settled() && self.cells.at_work() == 0,
+            Activity::Wave(wave) => !wave.outlives_epoch(),
+            _ => true,
+        }
     }
 
     /// Whether the ledger is just what is durable.
@@ -366,6 +407,7 @@ impl Coordinator {
     fn settle(&mut self) {
         let saved = self.ledger.saved_tasks();
         self.scheduler.handle_saved(&saved);
+        self.cells.handle_saved(&self.ledger);
         self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {
@@ -435,6 +477,7 @@ impl Coordinator {
                 self.changes.push_back(change);
             }
             Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
+            Activity::Nothing if self.cells.at_work() > 0 => {}
             Activity::Nothing if self.ledger.is_finished() => {
                 let write_id = self.write_id.advance();
                 self.effect = Some(Effect::PrepareOutput { write_id });
@@ -452,7 +495,7 @@ impl Coordinator {
                     );
                     self.commands.push(Command::Step(step));
                     (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
-                } else if self.is_map_over() {
+                } else if self.is_map_over() && self.complete_groups(Stage::FIRST).is_empty() {
                     self.ending = self.health.fatal(&self.members, true).map(Halt::Failed);
                 }
             }
@@ -470,25 +513,80 @@ impl Coordinator {
         self.scheduler.done().plus(self.health.bad_tasks()).covers(&self.ledger.shape().tasks())
     }
 
-    /// The groups to reduce now, if any.
+    /// Takes over the waves of earlier epochs whose nodes are all here, and all still reducing.
+    fn resume_waves(&mut self, now: Duration) {
+        let whole: Vec<_> = self.resumable.extract_if(.., |_, it| it.present == it.nodes).collect();
+        for (id, resumable) in whole {
+            let taken = self.ledger.reduced(Stage::FIRST).plus(&self.cells.groups_at_work());
+            let is_free = match resumable.cell {
+                Some(_) => self.may_cells_start(),
+                None => self.may_cells_start() && self.is_settled() && self.cells.at_work() == 0,
+            };
+            if !is_free || resumable.groups.meets(&taken) {
+                continue;
+            }
+            let (cell, write_id) = (resumable.cell, self.write_id.advance());
+            let tasks = self.ledger.shape().units_of(Stage::FIRST, &resumable.groups);
+            let (wave, step) =
+                Wave::resume((id, resumable), write_id, self.scheduler.held().within(&tasks), now);
+            match cell {
+                Some(cell) => self.commands.extend(self.cells.resume(cell, wave, step)),
+                None => {
+                    self.commands.push(Command::Step(step));
+                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
+                }
+            }
+        }
+    }
+
+    fn start_cell_waves(&mut self, now: Duration) {
+        let is_idle = matches!(self.work, Activity::Nothing) && self.unseen_forget.is_none();
+        self.cells_wait = !is_idle || (self.cells_wait && !self.is_settled());
+        // If the whole cluster has a wave due, the cells finish theirs and wait for it.
+        let is_cluster_due = || self.silent == 0 && self.ripe_groups(now).is_some();
+        let is_held_back = self.health.is_judging(now) || self.must_save_first(now);
+        if self.cells.is_on() && self.may_cells_start() && !is_held_back && !is_cluster_due() {
+            let (is_over, save_every) = (self.is_map_over(), self.save_every);
+            let is_due =
+                |last: Duration, fullest| is_over || is_wave_due(now - last, fullest, save_every);
+            let (complete, held) = (self.complete_groups(Stage::FIRST), self.scheduler.held());
+            let work = (&self.ledger, held, &self.members);
+            self.commands.extend(self.cells.start_waves(&complete, is_due, work, now));
+        }
+    }
+
+    fn may_cells_start(&self) -> bool {
+        matches!(self.work, Activity::Nothing)
+            && !self.cells_wait
+            && self.ending.is_none()
+            && !self.health.is_renewing()
+            && self.ledger.open(Stage::FIRST).is_none()
+    }
+
+    /// The groups for the whole cluster to reduce now, if any.
     fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
-        let (shape, done) = (self.ledger.shape(), self.scheduler.done());
         let since_a_wave = match self.last_wave {
             Some(start) => now - start,
             None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
         };
-        // Waves cost little but their files, and a group reduced in time need never be saved.
-        let time_for_one =
-            self.is_map_over() || self.fullest >= CROWDED || since_a_wave >= self.save_every / 4;
+        let is_due = self.is_map_over() || is_wave_due(since_a_wave, self.fullest, self.save_every);
+        let shape = self.ledger.shape();
         shape.stages().find_map(|stage| {
             if let Some((group, _)) = self.ledger.open(stage) {
                 return Some((stage, group.into()));
             }
-            let ready =
-                if stage == Stage::FIRST { done.clone() } else { self.ledger.covered(stage) };
-            let groups = shape.groups_within(stage, &ready).minus(&self.ledger.reduced(stage));
-            (time_for_one && !groups.is_empty()).then_some((stage, groups))
+            let groups = self.complete_groups(stage);
+            let left_to_cells = stage == Stage::FIRST
+                && self.cells.groups(self.scheduler.held(), shape).covers(&groups);
+            (is_due && !groups.is_empty() && !left_to_cells).then_some((stage, groups))
         })
+    }
+
+    /// The groups of a stage that have all their pairs, and are not reduced.
+    fn complete_groups(&self, stage: Stage) -> RangeSet {
+        let ready =
+            if stage == Stage::FIRST { self.scheduler.done() } else { self.ledger.covered(stage) };
+        self.ledger.shape().groups_within(stage, &ready).minus(&self.ledger.reduced(stage))
     }
 
     fn handle_step(&mut self, answer: Answer, now: Duration) {
@@ -523,6 +621,7 @@ impl Coordinator {
                         }
                     }
                     Next::AuditFailed(what) => self.halt(audit_failed(what)),
+                    Next::Abandon => self.commands.push(Command::Step(Step::Abandon)),
                 }
             }
             _ => {
@@ -530,6 +629,19 @@ impl Coordinator {
                     Some(Effect::Seal { files: answers.assembled, progress: self.progress() });
                 self.work = Activity::Over;
             }
+        }
+    }
+
+    fn handle_cell_step(&mut self, cell: Cell, answer: Answer, now: Duration) {
+        if answer.failure.is_some() {
+            return self.handle_step(answer, now);
+        }
+        match self.cells.handle_step(cell, answer, &self.ledger, &mut self.write_id, now) {
+            Some(Next::Step(step)) => self.commands.push(Command::CellStep(cell, step)),
+            Some(Next::Commit(reduced)) => self.changes.push_back(Change::Reduced(reduced)),
+            Some(Next::AuditFailed(what)) => self.halt(audit_failed(what)),
+            Some(Next::Abandon) => self.commands.push(Command::CellStep(cell, Step::Abandon)),
+            None => {}
         }
     }
 
@@ -577,6 +689,11 @@ impl Coordinator {
             (self.effect, self.work) = (Some(Effect::Halt(halt)), Activity::Over);
         }
     }
+}
+
+/// Waves cost little but their files, and a group that is reduced in time need never be saved.
+fn is_wave_due(since_the_last: Duration, fullest: u8, save_every: Duration) -> bool {
+    fullest >= CROWDED || since_the_last >= save_every / 4
 }
 
 fn audit_failed(what: &str) -> Halt {

@@ -390,6 +390,7 @@ async fn errand(
             epoch_log
                 .open(
                     EpochRecord {
+                        cells: Vec::new(),
                         view,
                         launch,
                         missing: <_>::default(),

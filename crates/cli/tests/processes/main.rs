@@ -11,6 +11,7 @@ mod bad_input;
 mod bad_tasks;
 mod bench;
 mod call;
+mod cells;
 mod cram;
 mod crashes;
 mod examples;

@@ -9,6 +9,7 @@ use logstep_collective::{
 };
 use logstep_io::{sync::mpsc, thread, time::Instant};
 use logstep_launcher::Placement;
+use logstep_protocol::cells::Cell;
 use logstep_protocol::message::{
     heartbeat::Heartbeat,
     local::Ending,
@@ -183,8 +184,14 @@ impl LogClient {
             Some(ExcludedHost { host, reason: exclusion.reason.clone() })
         };
         let excluded = view.excluded.iter().filter_map(named).collect();
+        let cell_size = self.workload.options().cell_size;
+        let cells = self.placement.as_ref().zip(cell_size).map(|(placement, size)| {
+            let cell_of = |index| Cell::of_host(index, placement.roster.len(), size.get());
+            placement.places_of(&view).map(cell_of).collect()
+        });
         match launch.map(|launch| EpochRecord {
             view,
+            cells: cells.unwrap_or_default(),
             launch,
             missing,
             excluded,

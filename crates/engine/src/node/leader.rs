@@ -10,6 +10,7 @@ use latency_probe::LatencyProbe;
 use logstep_collective::view::Epoch;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
+    cells::Cells,
     coordinator::{Coordinator, Effect, Members, Outcome, Renewal},
     message::{
         health::Work,
@@ -65,7 +66,7 @@ impl Leader {
     }
 
     /// Waits for the plan and reads the log, if it has not yet. Should that fail, the launch ends.
-    pub async fn get_ready(&mut self) {
+    pub async fn get_ready(&mut self, cells: &Cells) {
         let Some(mut committer) = self.committer.take_if(|_| self.coordinator.is_none()) else {
             return;
         };
@@ -90,6 +91,7 @@ impl Leader {
         };
         self.coordinator = Some(
             Coordinator::new(members, ledger, node_state.spec.options.save_every)
+                .with_cells(cells, committer.view())
                 .reading(task_bytes)
                 .keeping_going(node_state.spec.options.keep_going),
         );

@@ -8,16 +8,17 @@ use logstep_io::{
     process, task,
     time::{Instant, sleep, sleep_until},
 };
-use logstep_net::{BrokenLink, Endpoint, Mesh, Received, Tree};
+use logstep_net::{Endpoint, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
-    budget::Budget,
+    cells::{Cell, Cells},
+    manifest::ManifestId,
     message::{
         health::{HealthOrders, Work},
         local::ToHost,
         orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
-        report::{Answer, Report},
+        report::{Answer, CellReport, Report, Resumable},
         usage::{Usage, add_counters},
     },
 };
@@ -25,6 +26,7 @@ use logstep_store::ranges::RangeSet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
+    communicator::{Break, Communicator},
     leader::Leader,
     local_runs::{self, LocalRuns},
     node_state::{NodeState, blocking},
@@ -50,15 +52,22 @@ pub async fn take_part(
 ) {
     let view = &opening.view;
     let Some(me) = view.rank_of(node_state.id) else { return pending().await };
-    node_state.enter(view.epoch);
+    let resumable = node_state.resumable.handle_epoch(&opening);
+    node_state.enter(view.epoch, resumable.is_some());
     // A paused peer is for its own host to find, which should be the first to speak.
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     let mut tree = Tree::open(&endpoint, view, me, patience);
-    let mut mesh = open_mesh(&node_state, &endpoint, view, me, patience);
-    let neighbours = mesh.iter().flat_map(|mesh| mesh.topology().neighbours(me));
-    let peers: BTreeSet<Rank> = neighbours.chain(tree.peers()).collect();
+    let cells = Cells::new(view, &opening.cells);
+    let cell = cells.place_of(me).map(|(cell, _)| cell);
+    let open = |view, cell| Communicator::open(&node_state, &endpoint, (view, cell), patience);
+    let cell_view = cell.map(|cell| cells.view_of(cell, view));
+    let (mut in_cluster, mut in_cell) =
+        (open(view, None), cell_view.as_ref().and_then(|view| open(view, cell)));
+    let neighbours = in_cluster.iter().chain(&in_cell).flat_map(Communicator::peers);
+    let peers: BTreeSet<_> =
+        neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
     node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
 
     // A broken link ends the steps, but the map goes on over the rest of the tree. No link is
@@ -66,10 +75,14 @@ pub async fn take_part(
     let (breaks, mut broken) = unbounded_channel();
     let member = Member {
         node_state: &node_state,
-        epoch: view.epoch,
+        view,
         me,
+        cell,
+        resumable,
+        step_in_cell: false,
         started: Instant::now(),
-        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after),
+        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after)
+            .with_cells(&cells),
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), opening.clone(), position)),
         seen: 0,
@@ -81,55 +94,43 @@ pub async fn take_part(
         counters: Counters::new(),
     };
     let stepping = async {
-        let Some(mesh) = &mut mesh else { return Ok(()) };
-        mesh.connect().await?;
-        let runtime = node_state.runtime.wait().await.clone();
-        Steps::new(runtime, opening.clone(), me).serve(mesh, ordered, answers).await
+        let Some(in_cluster) = &mut in_cluster else { return Ok(()) };
+        in_cluster.connect().await?;
+        if let Some(in_cell) = &mut in_cell {
+            in_cell.connect().await?;
+        }
+        let steps = Steps::new(node_state.runtime.wait().await.clone(), opening.clone());
+        steps.serve(in_cluster, in_cell.as_mut(), ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
     let reporting = async {
         // Later breaks are mostly echoes of the first.
         if let Some(first) = broken.recv().await {
-            report_broken_link(&node_state, view, first).await;
+            report_break(&node_state, view.epoch, first).await;
         }
     };
-    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
+    let _ = tokio::join!(member.tick(&mut tree, &cells, &breaks), stepping, reporting);
     pending().await
 }
 
-fn open_mesh(
-    node_state: &NodeState,
-    endpoint: &Endpoint,
-    view: &View,
-    me: Rank,
-    patience: Duration,
-) -> Option<Mesh> {
-    let buffers = view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
-    let radix = node_state.spec.options.radix.clone();
-    Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience)
-        .map_err(|too_small| node_state.fail(&too_small.into()))
-        .ok()
-}
-
-async fn report_broken_link(
-    node_state: &NodeState,
-    view: &View,
-    BrokenLink { peer, error }: BrokenLink,
-) {
-    tracing::debug!(epoch = %view.epoch, %peer, %error, "a link broke");
-    let timed_out = error.timed_out();
+async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }: Break) {
+    tracing::debug!(%epoch, error = %link, "a link broke");
+    let timed_out = link.error.timed_out();
     if !timed_out {
         sleep(GRACE).await;
     }
-    if let Some((peer, _)) = view.node_at(peer) {
-        node_state.tell_host(ToHost::LinkBroken { epoch: view.epoch, peer, timed_out });
+    if let Some(peer) = peer {
+        node_state.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
     }
 }
 
 struct Member<'a> {
     node_state: &'a Arc<NodeState>,
-    epoch: Epoch,
+    view: &'a View,
     me: Rank,
+    cell: Option<Cell>,
+    /// A reduce of an earlier epoch, for the first report.
+    resumable: Option<(ManifestId, Resumable)>,
     started: Instant,
     aggregator: Aggregator,
     leader: Option<Leader>,
@@ -139,6 +140,8 @@ struct Member<'a> {
     not_before: Duration,
     orders: UnboundedSender<Order>,
     steps: Awaited,
+    /// Whether the last step was its cell's alone.
+    step_in_cell: bool,
     /// The latest. The leader has given up on any before it.
     save: (WriteId, Awaited),
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
@@ -156,9 +159,9 @@ struct Awaited {
 
 impl Member<'_> {
     /// Ends only if the host has died.
-    async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<BrokenLink>) {
+    async fn tick(mut self, tree: &mut Tree, cells: &Cells, breaks: &UnboundedSender<Break>) {
         if let Some(leader) = &mut self.leader {
-            leader.get_ready().await;
+            leader.get_ready(cells).await;
         }
         loop {
             let is_ready = self.has_nothing_to_wait_for();
@@ -169,7 +172,10 @@ impl Member<'_> {
                 received = tree.receive() => match received {
                     Ok(Received::FromChild(child, report)) => self.aggregator.handle_report(child, report),
                     Ok(Received::FromParent(message)) => self.pass_down(message, tree),
-                    Err(link) => drop(breaks.send(link)),
+                    Err(link) => {
+                        let peer = self.view.node_at(link.peer).map(|(id, _)| id);
+                        let _ = breaks.send(Break { peer, link });
+                    }
                 },
                 () = wait_until(deadline.map(|at| self.started + at)) => {
                     let own = self.report();
@@ -202,7 +208,8 @@ impl Member<'_> {
             share.inspect(|share| tree.send_down(child, share));
         }
         let (sequence, commands) = match own {
-            Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
+            Some(ToChild::Orders(Orders { sequence, mut assignment, commands })) => {
+                assignment.pace.relief_due |= assignment.cells.values().any(|cell| cell.relief_due);
                 let NodeState { mapper, map_output, .. } = &**self.node_state;
                 mapper.with_task_queue(|task_queue, now| {
                     map_output.release(&task_queue.handle_assignment(&assignment, now));
@@ -246,6 +253,12 @@ impl Member<'_> {
         let mut usage = node_state.take_usage();
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
         let save = self.save.1.take();
+        let mut step = self.steps.take();
+        let of_cell = self.cell.map(|cell| {
+            let step = if self.step_in_cell { mem::take(&mut step) } else { Answer::default() };
+            let claimed = claims.finished.plus(&claims.inherited);
+            (cell, CellReport { claimed, demand: claims.demand, fullest, step })
+        });
         Report {
             claims,
             seen: self.seen,
@@ -253,7 +266,9 @@ impl Member<'_> {
             save,
             save_id: self.save.0,
             saving: self.save.1.under_way.into(),
-            step: self.steps.take(),
+            step,
+            cells: of_cell.into_iter().collect(),
+            resumable: self.resumable.take().into_iter().collect(),
             fullest,
             loading: u32::from(!loaded),
             stop: node_state.is_stopping(),
@@ -275,6 +290,11 @@ impl Member<'_> {
                         map_output.release(&task_queue.handle_saved(&saved))
                     });
                     map_output.release_copies(&consumed);
+                    if let Some(runtime) = self.node_state.runtime.get() {
+                        let tasks_of =
+                            |groups: &_| runtime.plan.shape.units_of(Stage::FIRST, groups);
+                        self.node_state.resumable.handle_consumed(&consumed, tasks_of);
+                    }
                 }
                 Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
@@ -290,20 +310,23 @@ impl Member<'_> {
                         map_output.counted_in(&mapper.held().within(&tasks)),
                     );
                 }
-                Command::Step(step) => {
-                    let tasks = match &step {
-                        Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
-                        _ => RangeSet::default(),
-                    };
-                    let pairs = if tasks.is_empty() {
-                        LocalRuns::default()
-                    } else {
-                        map_output.select(&tasks)
-                    };
-                    self.steps.under_way = self.orders.send((step, tasks, pairs)).is_ok();
-                }
+                Command::Step(step) => self.start_step(step, false),
+                Command::CellStep(_, step) => self.start_step(step, true),
             }
         }
+    }
+
+    fn start_step(&mut self, step: Step, in_cell: bool) {
+        let NodeState { mapper, map_output, .. } = &**self.node_state;
+        let tasks = match &step {
+            Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
+            _ => RangeSet::default(),
+        };
+        let unsaved =
+            if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
+        let is_answered = !matches!(step, Step::Abandon);
+        let is_sent = self.orders.send(Order { step, in_cell, tasks, unsaved }).is_ok();
+        (self.steps.under_way, self.step_in_cell) = (is_sent && is_answered, in_cell);
     }
 
     fn obey_health(&mut self, HealthOrders { retries, standing, .. }: HealthOrders) {
@@ -319,7 +342,7 @@ impl Member<'_> {
 
     fn save(&mut self, write_id: WriteId) {
         let (node_state, epoch, (answers, awaited)) =
-            (self.node_state.clone(), self.epoch, Awaited::new());
+            (self.node_state.clone(), self.view.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
         let local_runs = node_state.map_output.select(&tasks);
         self.save = (write_id, Awaited { under_way: true, ..awaited });

@@ -115,11 +115,13 @@ impl Monitor {
         }
     }
 
-    /// Only map tasks outlive an epoch. Whatever else is stuck is no longer waited for.
-    pub fn handle_epoch(&self, epoch: Epoch) {
+    /// Only map tasks outlive an epoch, and reducers if they `go_on`. Whatever else is stuck is no
+    /// longer waited for.
+    pub fn handle_epoch(&self, epoch: Epoch, go_on: bool) {
         let mut state = self.state.lock();
         state.epoch = epoch;
-        state.running.retain(|_, entry| entry.attempt.work.is_map());
+        let stays = |work: &Work| work.is_map() || (go_on && matches!(work, Work::Reduce(_)));
+        state.running.retain(|_, entry| stays(&entry.attempt.work));
     }
 
     pub fn handle_milestone(&self, milestone: Milestone) {

@@ -25,7 +25,7 @@ use tokio::sync::{Notify, SetOnce};
 
 use super::{
     handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, monitor::Monitor,
-    pack::PendingWrites, runtime::JobRuntime, saved_pieces::OwnPieces,
+    pack::PendingWrites, resumable::ResumableSlot, runtime::JobRuntime, saved_pieces::OwnPieces,
 };
 use crate::{JobSpec, host::HostLine, state::files::SCRATCH};
 
@@ -42,6 +42,7 @@ pub struct NodeState {
     pub handovers: HandoverService,
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
+    pub resumable: ResumableSlot,
     /// Set once the host has the shared files.
     pub runtime: SetOnce<Arc<JobRuntime>>,
     /// Tells the event loop that it may have something to report.
@@ -80,6 +81,7 @@ impl NodeState {
             ),
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
+            resumable: ResumableSlot::default(),
             runtime: SetOnce::new(),
             news: Notify::new(),
             traffic: Arc::default(),
@@ -99,10 +101,10 @@ impl NodeState {
         self.to_host.tell(message);
     }
 
-    pub fn enter(&self, epoch: Epoch) {
+    pub fn enter(&self, epoch: Epoch, reducers_go_on: bool) {
         self.epoch.store(epoch.0, Relaxed);
         self.mapper.handle_epoch();
-        self.monitor.handle_epoch(epoch);
+        self.monitor.handle_epoch(epoch, reducers_go_on);
     }
 
     /// A name for a new file of this node's own.

@@ -44,6 +44,16 @@ pub struct Reduction<'a> {
 }
 
 impl Delivery {
+    /// The size of its pairs.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.run.bytes()).sum()
+    }
+
+    fn bound_fan_in(&mut self, runtime: &JobRuntime) -> Result<()> {
+        let limits = self.limits(runtime);
+        Ok(runtime.bound_fan_in(&mut self.pieces, &KeyRange::ALL, limits)?)
+    }
+
     /// What the inbox does not hold is free for reading spills, which may save a pass over them.
     fn limits(&self, runtime: &JobRuntime) -> MergeLimits {
         let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
@@ -61,19 +71,14 @@ impl Reduction<'_> {
         if delivery.ranges.is_empty() || delivery.pieces.is_empty() && !self.even_if_empty {
             return Ok(answer);
         }
-        let limits = delivery.limits(runtime);
-        runtime.bound_fan_in(&mut delivery.pieces, &KeyRange::ALL, limits)?;
-
         if !runtime.plan.shape.is_last(delivery.stage) {
-            let mut chained = LocalRuns::default();
-            let run_sets = self.on_each_range(&delivery, |_, pair_reader, cx| {
-                self.chain(delivery.stage, pair_reader, cx)
-            })?;
-            run_sets.into_iter().for_each(|local_runs| chained.append(local_runs));
             let next = delivery.stage.next();
-            drop(delivery);
+            let chained = self.chain_all(delivery)?;
             answer.saved_runs = local_runs::save(chained, next, epoch, write_id, runtime)?;
-        } else if runtime.plan.layout == Layout::Parts {
+            return Ok(answer);
+        }
+        delivery.bound_fan_in(runtime)?;
+        if runtime.plan.layout == Layout::Parts {
             let parts = self.on_each_range(&delivery, |place, pair_reader, cx| {
                 self.write_own_file(place, pair_reader, cx)
             })?;
@@ -91,6 +96,19 @@ impl Reduction<'_> {
         }
         runtime.node_state.measure_memory();
         Ok(answer)
+    }
+
+    /// Reduces a delivery of a stage that is not the last to pairs for the next.
+    pub fn chain_all(&self, mut delivery: Delivery) -> Result<LocalRuns> {
+        let mut chained = LocalRuns::default();
+        if !delivery.pieces.is_empty() {
+            delivery.bound_fan_in(self.runtime)?;
+            let chain =
+                |_, pairs: &mut PairReader, cx: &Context| self.chain(delivery.stage, pairs, cx);
+            self.on_each_range(&delivery, chain)?.into_iter().for_each(|runs| chained.append(runs));
+            self.runtime.node_state.measure_memory();
+        }
+        Ok(chained)
     }
 
     /// The pairs stay in the delivery, so a failed attempt can be made again.

@@ -1,18 +1,18 @@
 //! A node's part in waves and in assembling the output, one step after another.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Stage};
-use logstep_collective::view::Rank;
-use logstep_net::{BrokenLink, Mesh};
+use logstep_collective::view::{NodeId, Rank};
+use logstep_net::BrokenLink;
 use logstep_protocol::{
-    manifest::{Manifest, Scan},
+    manifest::{Manifest, ManifestId, Scan},
     message::{
         health::Work,
         orders::{AssemblyOp, Step, WriteId},
         record::EpochRecord,
-        report::{Answer, Damage},
+        report::{Answer, Damage, Resumable},
         splitters::Splitters,
     },
 };
@@ -20,27 +20,37 @@ use logstep_store::{
     ranges::RangeSet,
     run::{self, KeyRange, Resolution},
 };
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::{
+    SetOnce,
+    mpsc::{self, UnboundedReceiver, UnboundedSender},
+};
 
 use super::{
+    communicator::{Break, Communicator},
     inbox,
-    local_runs::LocalRuns,
+    local_runs::{self, LocalRuns},
     node_state::{NodeState, blocking},
     outbox::Outbox,
     reducer::{Delivery, Reduction},
+    resumable::ResumableReduce,
     runtime::JobRuntime,
     saved_pieces::Share,
 };
 use crate::{output::assembly, parallel, state::files};
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
-pub type Order = (Step, RangeSet, LocalRuns);
+pub struct Order {
+    pub step: Step,
+    /// Whether only the node's cell takes it.
+    pub in_cell: bool,
+    pub tasks: RangeSet,
+    pub unsaved: LocalRuns,
+}
 
 /// Takes the steps of one epoch.
 pub struct Steps {
     runtime: Arc<JobRuntime>,
     opening: Arc<EpochRecord>,
-    me: Rank,
     /// Of all calls into the job. They are cancelled when the epoch ends.
     cx: Context,
     outbox: Option<Outbox>,
@@ -50,12 +60,11 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, opening: Arc<EpochRecord>, me: Rank) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, opening: Arc<EpochRecord>) -> Self {
         Self {
             cx: runtime.context(),
             runtime,
             opening,
-            me,
             outbox: None,
             delivery: None,
             parked: Vec::new(),
@@ -65,21 +74,25 @@ impl Steps {
     /// Answers each order, until a link fails.
     pub async fn serve(
         mut self,
-        mesh: &mut Mesh,
+        cluster: &mut Communicator,
+        mut cell: Option<&mut Communicator>,
         mut orders: UnboundedReceiver<Order>,
         answers: UnboundedSender<Answer>,
-    ) -> Result<(), BrokenLink> {
+    ) -> Result<(), Break> {
         let runtime = self.runtime.clone();
         loop {
             let order = tokio::select! {
                 order = orders.recv() => order,
-                broken = mesh.watch() => return Err(broken),
+                broken = cluster.watch() => return Err(broken),
+                Some(broken) = async { Some(cell.as_mut()?.watch().await) } => return Err(broken),
             };
-            let Some((step, tasks, unsaved)) = order else { return Ok(()) };
+            let Some(Order { step, in_cell, tasks, unsaved }) = order else { return Ok(()) };
+            let peers = cell.as_deref_mut().filter(|_| in_cell).unwrap_or(&mut *cluster);
             let watched = runtime.node_state.monitor.watch(work_of(&step));
             let answer = match step {
                 Step::Survey { stage, keys, manifests, scans, .. } => {
-                    match self.saved_share(manifests, scans).await {
+                    self.abandon();
+                    match self.saved_share(manifests, scans, peers.nodes.clone()).await {
                         Ok(saved) => self.survey(stage, keys, tasks, unsaved, saved).await,
                         Err(errors) => {
                             Ok(failed(&runtime.node_state, errors.into_iter().map(Into::into)))
@@ -93,10 +106,22 @@ impl Steps {
                     self.sketch(tasks, Some(resolution)).await
                 }
                 Step::Shuffle { splitters, bytes_per_pair, giants } => {
-                    self.shuffle(mesh, splitters, giants, bytes_per_pair).await?
+                    let shuffled = self.shuffle(peers, splitters, giants, bytes_per_pair).await;
+                    shuffled.map_err(|link| peers.blame(link))?
                 }
-                Step::Reduce { write_id, even_if_empty } => {
+                Step::Reduce { write_id, even_if_empty, resumable: None } => {
                     self.reduce(write_id, even_if_empty).await
+                }
+                Step::Reduce { write_id, resumable: Some(groups), .. } => {
+                    match self.start_resumable(write_id, groups, peers) {
+                        Ok(wave) => self.finish_resumable(wave, write_id).await,
+                        Err(error) => Err(error),
+                    }
+                }
+                Step::Resume { wave, write_id } => self.finish_resumable(wave, write_id).await,
+                Step::Abandon => {
+                    self.abandon();
+                    continue;
                 }
                 Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
                 Step::Verify(damage) => Ok(self.verify(damage).await),
@@ -116,11 +141,12 @@ impl Steps {
         &mut self,
         manifests: Vec<Manifest>,
         scans: Vec<(Rank, Scan)>,
+        members: Arc<[NodeId]>,
     ) -> Result<Share, Vec<run::Error>> {
-        let (runtime, opening) = (self.runtime.clone(), self.opening.clone());
+        let runtime = self.runtime.clone();
         let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
         blocking(move || {
-            let (own, members) = (&runtime.node_state.own_pieces, opening.view.node_ids());
+            let (own, members) = (&runtime.node_state.own_pieces, members.iter().copied());
             own.share(&manifests, &scans, members, &runtime.folders)
         })
         .await
@@ -134,7 +160,6 @@ impl Steps {
         unsaved: LocalRuns,
         saved: Share,
     ) -> Result<Answer> {
-        self.delivery = None;
         let recall = |piece| self.runtime.node_state.map_output.recall(piece);
         let pieces = saved.pieces.into_iter().flat_map(recall).chain(unsaved.pieces).collect();
         let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &self.runtime));
@@ -165,7 +190,7 @@ impl Steps {
     /// A node whose own end fails still relays for the others, and says so afterwards.
     async fn shuffle(
         &mut self,
-        mesh: &mut Mesh,
+        Communicator { mesh, me, .. }: &mut Communicator,
         splitters: Splitters,
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
@@ -177,7 +202,7 @@ impl Steps {
             return Ok(Err(anyhow::anyhow!(OUT_OF_ORDER)));
         };
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
-        let (me, scope) = (self.me, outbox.scope().clone());
+        let (me, scope) = (*me, outbox.scope().clone());
         let (runtime, ranges) = (self.runtime.clone(), splitters.ranges_of(me, &scope.keys));
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let sent = blocking(move || {
@@ -190,8 +215,8 @@ impl Steps {
 
         let sent = sent.await.map(|parked| self.parked = parked);
         Ok(sent.and(received.await.map_err(Into::into)).map(|pieces| {
-            let loads = vec![pieces.iter().map(|piece| piece.run.bytes()).sum()];
-            self.delivery = Some(Delivery { stage: scope.stage, ranges, pieces });
+            let loads =
+                vec![self.delivery.insert(Delivery { stage: scope.stage, ranges, pieces }).bytes()];
             let (sent, received) = (tally.sent, tally.received);
             Answer { sent, received, loads, ..Answer::using(RangeSet::default()) }
         }))
@@ -204,6 +229,74 @@ impl Steps {
             Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }.run(delivery)
         })
         .await
+    }
+
+    /// Starts a reduce that goes on if the epoch ends.
+    fn start_resumable(
+        &mut self,
+        write_id: WriteId,
+        groups: RangeSet,
+        peers: &Communicator,
+    ) -> Result<ManifestId> {
+        let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
+        let (runtime, epoch) = (self.runtime.clone(), self.opening.view.epoch);
+        let wave = ManifestId { epoch, write_id };
+        let reduce = Arc::new(ResumableReduce {
+            wave,
+            summary: Resumable {
+                groups,
+                cell: peers.cell,
+                nodes: peers.nodes.len() as u32,
+                present: 1,
+            },
+            nodes: peers.nodes.clone(),
+            cx: runtime.context(),
+            load: delivery.bytes(),
+            result: SetOnce::new(),
+            _parked: mem::take(&mut self.parked),
+        });
+        runtime.node_state.resumable.keep(reduce.clone(), self.opening.clone());
+        drop(blocking(move || {
+            let reduction = Reduction {
+                runtime: &runtime,
+                cx: &reduce.cx,
+                epoch,
+                write_id,
+                even_if_empty: false,
+            };
+            let chained = reduction.chain_all(delivery);
+            let _ = reduce
+                .result
+                .set(chained.map_err(|error| failed(&runtime.node_state, [error]).into()));
+        }));
+        Ok(wave)
+    }
+
+    /// Waits for that reduce, and saves its result. A node that had no part in it has none.
+    async fn finish_resumable(&mut self, wave: ManifestId, write_id: WriteId) -> Result<Answer> {
+        let (runtime, epoch) = (self.runtime.clone(), self.opening.view.epoch);
+        let mut answer = Answer::using(RangeSet::default());
+        if let Some(reduce) = runtime.node_state.resumable.get(wave) {
+            let chained = match reduce.result.wait().await {
+                Ok(chained) => chained.clone(),
+                Err(failure) => {
+                    if reduce.cx.is_cancelled() {
+                        self.cx.cancel();
+                    }
+                    return Ok(Answer::clone(failure));
+                }
+            };
+            let save =
+                move || local_runs::save(chained, Stage::FIRST.next(), epoch, write_id, &runtime);
+            (answer.saved_runs, answer.loads) = (blocking(save).await?, vec![reduce.load]);
+        }
+        Ok(answer)
+    }
+
+    /// Lets go of whatever is left of the last wave.
+    fn abandon(&mut self) {
+        (self.outbox, self.delivery) = (None, None);
+        self.runtime.node_state.resumable.cancel();
     }
 
     async fn assemble(
@@ -254,7 +347,7 @@ impl Drop for Steps {
 fn work_of(step: &Step) -> Work {
     match step {
         Step::Shuffle { .. } => Work::Shuffle,
-        Step::Reduce { .. } => Work::Store,
+        Step::Reduce { .. } | Step::Resume { .. } => Work::Store,
         Step::Assemble { .. } => Work::Assemble,
         _ => Work::Plan,
     }

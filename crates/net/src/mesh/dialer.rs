@@ -14,6 +14,7 @@ const CONCURRENT_DIALS: usize = 16;
 pub(super) struct Dialer {
     endpoint: Endpoint,
     epoch: Epoch,
+    pub channel: Channel,
     me: Rank,
     patience: Duration,
     /// The next is last.
@@ -38,7 +39,16 @@ impl Dialer {
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
         let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());
         let to_answer = to_answer.into_iter().map(|peer| peer.0.into()).collect();
-        Self { endpoint, epoch, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
+        Self {
+            endpoint,
+            epoch,
+            channel: Channel::Shuffle,
+            me,
+            patience,
+            to_dial,
+            dialling: JoinSet::new(),
+            to_answer,
+        }
     }
 
     /// The next link to open, until all are. Cancelling loses nothing.
@@ -49,7 +59,7 @@ impl Dialer {
             self.dial(peer, id, address);
         }
         let awaited = |label: &Label| {
-            (label.epoch, label.channel) == (self.epoch, Channel::Shuffle)
+            (label.epoch, label.channel) == (self.epoch, self.channel)
                 && self.to_answer.contains(&label.from)
         };
         tokio::select! {
@@ -64,7 +74,7 @@ impl Dialer {
 
     fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
         let from = self.me.0.into();
-        let label = Label { epoch: self.epoch, channel: Channel::Shuffle, from };
+        let label = Label { epoch: self.epoch, channel: self.channel, from };
         let (endpoint, patience) = (self.endpoint.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = endpoint.dial(address, Some(identity(id)), label, patience).await;

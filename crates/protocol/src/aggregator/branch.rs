@@ -1,10 +1,11 @@
 //! What a node knows of one branch of the tree, from the traffic that passes it.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
+use crate::cells::Cell;
 use crate::message::{
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
@@ -15,14 +16,16 @@ use crate::message::{
 #[derive(Debug)]
 pub struct Branch {
     pub ranks: Range<u32>,
+    /// The cells of its nodes, and their ranks in each.
+    pub cells: BTreeMap<Cell, Range<u32>>,
     pub turn: Turn,
     /// Stands in for its report while that is late.
     levels: Report,
     /// All that it has been dealt or has claimed, and has not heard to be saved. So every task that
     /// it queues, runs or holds is among them.
     tasks: RangeSet,
-    /// The groups of the current wave that it has pairs of.
-    groups: RangeSet,
+    /// The groups that it has pairs of, in the current wave of the cluster and of each cell.
+    groups: BTreeMap<Option<Cell>, RangeSet>,
 }
 
 /// Where a branch is in its round of report and answer.
@@ -39,13 +42,13 @@ pub enum Turn {
     /// Its report will be part of the next sum.
     Reported(Box<Report>),
     /// Its report is part of a sum that has yet to be answered.
-    Summed { finished: RangeSet, demand: Demand },
+    Summed { finished: RangeSet, demand: BTreeMap<Option<Cell>, Demand> },
 }
 
 impl Branch {
     pub fn new(ranks: Range<u32>) -> Self {
-        let (levels, tasks, groups) = Default::default();
-        Self { ranks, turn: Turn::Unheard, levels, tasks, groups }
+        let (cells, levels, tasks, groups) = Default::default();
+        Self { ranks, cells, turn: Turn::Unheard, levels, tasks, groups }
     }
 
     /// Its part of a sum that is made now. It counts as silent once it is `patience` late.
@@ -63,9 +66,10 @@ impl Branch {
         self.levels.clone()
     }
 
-    /// What it asked for in the last sum.
-    pub fn demand(&self) -> Demand {
-        if let Turn::Summed { demand, .. } = self.turn { demand } else { Demand::default() }
+    /// What it asked for in the last sum: in all, or for the nodes of one cell.
+    pub fn demand(&self, cell: Option<Cell>) -> Demand {
+        let Turn::Summed { demand, .. } = &self.turn else { return Demand::default() };
+        demand.get(&cell).copied().unwrap_or_default()
     }
 
     /// The reserve that it last asked for, which it may be using while it is late.
@@ -92,64 +96,74 @@ impl Branch {
     }
 
     fn note(&mut self, report: Report) -> Report {
-        let Report { claims, step, .. } = &report;
-        self.turn = Turn::Summed { finished: claims.finished.clone(), demand: claims.demand };
+        let Report { claims, step, cells, .. } = &report;
+        let by_cell = cells.iter().map(|(&cell, it)| (Some(cell), it.demand, &it.step));
+        let mut demand = BTreeMap::new();
+        for (cell, asked, step) in by_cell.chain([(None, claims.demand, step)]) {
+            demand.insert(cell, asked);
+            self.groups.entry(cell).or_default().add(&step.groups);
+        }
+        self.turn = Turn::Summed { finished: claims.finished.clone(), demand };
         self.levels = report.levels();
         self.tasks.add(&claims.inherited);
-        self.groups.add(&step.groups);
         report
     }
 
-    /// Its part of a command.
-    pub fn pass(&mut self, command: &Command) -> Command {
-        match command {
+    /// Its part of a command, unless that is for a cell in which it has no node.
+    pub fn pass(&mut self, command: &Command) -> Option<Command> {
+        Some(match command {
             Command::Settle { saved, consumed } => {
                 let saved = self.tasks.within(saved);
                 self.tasks.remove(&saved);
                 Command::Settle { saved, consumed: consumed.clone() }
             }
+            Command::Step(step) => Command::Step(self.pass_step(step, None, self.ranks.clone())),
+            Command::CellStep(cell, step) => {
+                let ranks = self.cells.get(cell)?.clone();
+                Command::CellStep(*cell, self.pass_step(step, Some(*cell), ranks))
+            }
             Command::Health(orders) => {
-                let retries = self.addressed(&orders.retries);
+                let retries = addressed(&self.ranks, &orders.retries);
                 retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));
                 Command::Health(HealthOrders { retries, ..orders.clone() })
             }
-            Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
             Command::Release(_) | Command::Forget(_) | Command::Save(_) => command.clone(),
-        }
+        })
     }
 
-    fn pass_step(&mut self, step: &Step) -> Step {
+    fn pass_step(&mut self, step: &Step, cell: Option<Cell>, ranks: Range<u32>) -> Step {
+        let own_groups = self.groups.entry(cell).or_default();
         match step {
             Step::Survey { stage, keys, unsaved, manifests, scans } => {
-                self.groups = RangeSet::default();
+                *own_groups = RangeSet::default();
                 Step::Survey {
                     stage: *stage,
                     keys: keys.clone(),
                     unsaved: self.tasks.within(unsaved),
                     manifests: manifests.clone(),
-                    scans: self.addressed(scans),
+                    scans: addressed(&ranks, scans),
                 }
             }
             Step::Sample(Scope { stage, groups, keys }, resolution) => {
-                self.groups = self.groups.within(groups);
-                let (groups, keys) = (self.groups.clone(), keys.clone());
+                *own_groups = own_groups.within(groups);
+                let (groups, keys) = (own_groups.clone(), keys.clone());
                 Step::Sample(Scope { stage: *stage, groups, keys }, *resolution)
             }
             Step::Shuffle { splitters, bytes_per_pair, giants } => Step::Shuffle {
-                splitters: splitters.needed_by(&self.ranks, &self.groups),
+                splitters: splitters.needed_by(&ranks, own_groups),
                 bytes_per_pair: *bytes_per_pair,
                 giants: giants.clone(),
             },
-            Step::Reduce { .. } => step.clone(),
-            Step::Verify(damage) => Step::Verify(self.addressed(damage)),
+            Step::Reduce { .. } | Step::Resume { .. } | Step::Abandon => step.clone(),
+            Step::Verify(damage) => Step::Verify(addressed(&ranks, damage)),
             Step::Assemble { write_id, assembly } => {
-                Step::Assemble { write_id: *write_id, assembly: self.addressed(assembly) }
+                Step::Assemble { write_id: *write_id, assembly: addressed(&ranks, assembly) }
             }
         }
     }
+}
 
-    fn addressed<T: Clone>(&self, items: &[(Rank, T)]) -> Vec<(Rank, T)> {
-        items.iter().filter(|(rank, _)| self.ranks.contains(&rank.0)).cloned().collect()
-    }
+fn addressed<T: Clone>(ranks: &Range<u32>, items: &[(Rank, T)]) -> Vec<(Rank, T)> {
+    items.iter().filter(|(rank, _)| ranks.contains(&rank.0)).cloned().collect()
 }

@@ -22,6 +22,7 @@ pub struct Members {
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
     slow: BTreeSet<Rank>,
+    is_cell: bool,
     /// Ranks on which work has failed.
     avoided: RangeSet,
     hosts: Vec<MemberHost>,
@@ -55,6 +56,7 @@ impl Members {
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: BTreeSet::new(),
+            is_cell: false,
             avoided: RangeSet::default(),
             may_exclude_slow: view.room_for_slow_exclusions() > 0,
             hosts: view
@@ -126,6 +128,22 @@ impl Members {
 
     pub(super) fn set_avoided(&mut self, ranks: RangeSet) {
         self.avoided = ranks;
+    }
+
+    /// Makes these the members of a cell, which has these `ranks` among the members of the `whole`
+    /// cluster, and takes over what is known of them there.
+    pub(super) fn follow(&mut self, whole: &Self, ranks: &RangeSet) {
+        let places = ranks.iter().map(|rank| Rank(rank as u32)).zip((0..).map(Rank));
+        let able: BTreeSet<_> = whole.able().collect();
+        self.slow = places.filter(|(rank, _)| !able.contains(rank)).map(|(_, own)| own).collect();
+        if self.slow.len() == self.threads.len() {
+            self.slow.clear();
+        }
+        self.is_cell = true;
+    }
+
+    pub(super) fn is_cell(&self) -> bool {
+        self.is_cell
     }
 
     pub(super) fn has_slow(&self) -> bool {

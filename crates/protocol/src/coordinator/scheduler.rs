@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
-use super::{Members, ages::Ages, sequences::Sequences};
+use super::{Members, ages::Ages, cell_waves::CellWaves, sequences::Sequences};
 use crate::{
     message::{
         orders::{Assignment, Pace, Supply},
@@ -115,7 +115,12 @@ impl Scheduler {
         is_withheld
     }
 
-    pub fn poll_assignment(&mut self, shape: &Shape, closed: bool) -> Assignment {
+    pub fn poll_assignment(
+        &mut self,
+        shape: &Shape,
+        cells: &mut CellWaves,
+        closed: bool,
+    ) -> Assignment {
         let task_time = self.task_time();
         let pause = self.pause();
         let supply = match self.pending.len() {
@@ -127,13 +132,19 @@ impl Scheduler {
         let demand = if closed { Demand::default() } else { self.demand };
         let begun = shape.groups_fed_by(Stage::FIRST, &self.held.plus(&self.contested));
         let begun = shape.units_of(Stage::FIRST, &begun);
+        let mut choose = |among: &RangeSet, count, asked: fn(Demand) -> u64| match cells.is_on() {
+            true => cells.deal(among.clone(), count, asked, &begun, shape),
+            false => lowest(among, count, &begun),
+        };
         let sequences = Sequences(shape.sequences());
         let startable = sequences.startable(&self.pending, &self.done(), demand.now);
-        let now = self.take(demand.now, &startable, &begun);
+        let now = choose(&startable, demand.now, |demand| demand.now);
+        self.pending.remove(&now);
         // The last long tasks go to whichever threads come free first, at the price of a tick.
         let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
-        let ahead = self.take(ahead, &sequences.queueable(&self.pending), &begun);
+        let ahead = choose(&sequences.queueable(&self.pending), ahead, |demand| demand.ahead);
+        self.pending.remove(&ahead);
         let reserve = if closed { RangeSet::default() } else { self.last_pending(self.reserve) };
         // A node that is out of touch could get no cursor.
         let reserve = reserve.minus(&sequences.tasks());
@@ -141,16 +152,15 @@ impl Scheduler {
         let decided = self.contested.within(&self.done());
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
-        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
-    }
-
-    /// Takes the lowest of some pending tasks, but first those of groups that are `begun`, whose other pairs
-    /// fill memory until the group is complete.
-    fn take(&mut self, count: u64, among: &RangeSet, begun: &RangeSet) -> RangeSet {
-        let first = among.within(begun).take(count);
-        let taken = among.minus(&first).take(count - first.len()).plus(&first);
-        self.pending.remove(&taken);
-        taken
+        Assignment {
+            accepted: mem::take(&mut self.accepted),
+            now,
+            ahead,
+            reserve,
+            decided,
+            cells: cells.poll_shares(),
+            pace,
+        }
     }
 
     /// Those that will be dealt last. So a node that is out of touch can run them, and still not
@@ -194,4 +204,11 @@ impl Scheduler {
         self.held.remove(tasks);
         self.ages.prune(|tasks| tasks.meets(&self.held));
     }
+}
+
+/// The lowest of some tasks, but first those of groups that are `begun`, whose other pairs fill
+/// memory until the group is complete.
+fn lowest(among: &RangeSet, count: u64, begun: &RangeSet) -> RangeSet {
+    let first = among.within(begun).take(count);
+    among.minus(&first).take(count - first.len()).plus(&first)
 }

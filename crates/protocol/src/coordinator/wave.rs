@@ -3,15 +3,18 @@
 use std::{iter, mem, time::Duration};
 
 use logstep_api::Stage;
-use logstep_store::{ranges::RangeSet, run::Resolution};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{KeyRange, Resolution},
+};
 
 use super::{Members, splitters};
 use crate::{
     ledger::Ledger,
-    manifest::{Manifest, Scan},
+    manifest::{Manifest, ManifestId, Scan},
     message::{
         orders::{Scope, Step, WriteId},
-        report::Answer,
+        report::{Answer, Resumable},
         saved::{Reduced, WaveMeasures},
         splitters::Splitters,
     },
@@ -35,6 +38,8 @@ pub struct Wave {
     scope: Scope,
     /// Whether it covers only part of a group, to its end or not.
     partial: bool,
+    /// Whether it covers whole groups of a first stage that is not the last.
+    resumable: bool,
     /// Where the next wave goes on in that group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
@@ -51,6 +56,8 @@ pub enum Next {
     Step(Step),
     Commit(Box<Reduced>),
     AuditFailed(&'static str),
+    /// Nothing comes of it, and its groups are left to another wave.
+    Abandon,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +66,8 @@ enum Kind {
     Sample,
     Shuffle,
     Reduce,
+    /// The reduce of an earlier epoch, which had so many nodes.
+    Resume(u32),
 }
 
 impl Wave {
@@ -83,8 +92,9 @@ impl Wave {
         let mut manifests: Vec<_> = ledger.manifests(stage).iter().map(narrowed).collect();
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
-        // Whoever has written a piece in this epoch is still here to send it.
-        let earlier = manifests.iter().filter(|manifest| manifest.id.epoch < members.epoch());
+        // Whoever has written a piece in this epoch is still in the cluster to send it.
+        let earlier =
+            manifests.iter().filter(|it| members.is_cell() || it.id.epoch < members.epoch());
         let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
         let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
 
@@ -98,6 +108,9 @@ impl Wave {
                 step: Kind::Survey,
                 scope,
                 partial: false,
+                resumable: stage == Stage::FIRST
+                    && !ledger.shape().is_last(stage)
+                    && ledger.open(stage).is_none(),
                 until: None,
                 unsaved,
                 pieces,
@@ -107,6 +120,38 @@ impl Wave {
             },
             step,
         )
+    }
+
+    /// Takes over a wave whose nodes are all still reducing it.
+    pub fn resume(
+        (wave, Resumable { groups, nodes, .. }): (ManifestId, Resumable),
+        write_id: WriteId,
+        unsaved: RangeSet,
+        now: Duration,
+    ) -> (Self, Step) {
+        let resumed = Self {
+            answers: Answer::default(),
+            step: Kind::Resume(nodes),
+            scope: Scope { stage: Stage::FIRST, groups, keys: KeyRange::ALL },
+            partial: false,
+            resumable: true,
+            until: None,
+            unsaved,
+            pieces: 0,
+            write_id,
+            since: now,
+            measures: WaveMeasures { nodes, ..WaveMeasures::default() },
+        };
+        (resumed, Step::Resume { wave, write_id })
+    }
+
+    pub fn groups(&self) -> &RangeSet {
+        &self.scope.groups
+    }
+
+    /// Whether it would go on in a new epoch that has all its nodes.
+    pub fn outlives_epoch(&self) -> bool {
+        self.resumable && matches!(self.step, Kind::Reduce | Kind::Resume(_))
     }
 
     pub fn is_partial(&self) -> bool {
@@ -126,7 +171,7 @@ impl Wave {
         let doing = match self.step {
             Kind::Survey | Kind::Sample => "planning",
             Kind::Shuffle => "shuffling",
-            Kind::Reduce => "reducing",
+            Kind::Reduce | Kind::Resume(_) => "reducing",
         };
         let (stage, waiting) =
             (self.scope.stage.next().0, nodes.saturating_sub(self.answers.nodes));
@@ -172,10 +217,15 @@ impl Wave {
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
                 self.write_id = write_id.advance();
-                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty })
+                let resumable = self.resumable.then(|| self.scope.groups.clone());
+                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty, resumable })
             }
-            Kind::Reduce => {
-                let Answer { saved_runs, mut parts, .. } = answers;
+            Kind::Resume(nodes) if answers.loads.len() != nodes as usize => Next::Abandon,
+            Kind::Reduce | Kind::Resume(_) => {
+                let Answer { saved_runs, mut parts, loads, .. } = answers;
+                if matches!(self.step, Kind::Resume(_)) {
+                    self.measure(loads);
+                }
                 parts.sort_by_key(|part| part.place);
                 let measures = WaveMeasures { reducing: took, ..mem::take(&mut self.measures) };
                 let (stage, groups, until) =
@@ -203,6 +253,7 @@ impl Wave {
             let whole = self.scope.groups.within(&(0..cut_group).into());
             if whole.is_empty() {
                 (self.scope.groups, self.partial) = (cut_group.into(), true);
+                self.resumable = false;
                 (self.scope.keys.to, self.until) = (Some(end.clone()), Some(end));
             } else {
                 self.scope.keys.to = shape.keys_of(stage, &whole).to;

@@ -3,6 +3,7 @@
 //! Every set and list in them holds only what concerns the nodes that they are for.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     time::{Duration, SystemTime},
 };
@@ -16,6 +17,7 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 use super::{health::HealthOrders, report::Damage, saved::Content, splitters::Splitters};
+use crate::cells::Cell;
 pub use crate::file_names::WriteId;
 use crate::manifest::{Manifest, ManifestId, Scan};
 
@@ -53,8 +55,19 @@ pub struct Assignment {
     pub reserve: RangeSet,
     /// Accepted tasks of which another attempt may be under way.
     pub decided: RangeSet,
+    /// Which of the tasks are for which cell, if there are cells.
+    pub cells: BTreeMap<Cell, CellShare>,
     /// The same for every node.
     pub pace: Pace,
+}
+
+/// The part of an assignment that is about one cell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CellShare {
+    /// The tasks that are dealt to its nodes.
+    pub tasks: RangeSet,
+    /// As [`Pace::relief_due`], by a wave of this cell.
+    pub relief_due: bool,
 }
 
 /// How the map is going over the whole cluster.
@@ -107,6 +120,8 @@ pub enum Command {
     Save(WriteId),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
+    /// The same for the nodes of one cell alone. Its ranks are the cell's own.
+    CellStep(Cell, Step),
     /// Report what the job counted in these tasks, which are about to be saved.
     Count(RangeSet),
     /// Deal with failures and delays.
@@ -146,7 +161,18 @@ pub enum Step {
         write_id: WriteId,
         /// Whether to call the reducer though there are no pairs.
         even_if_empty: bool,
+        /// The wave's groups, if the reduce is to outlive the epoch.
+        resumable: Option<RangeSet>,
     },
+    /// Finish the reduce of a wave of an earlier epoch, and make the result durable.
+    Resume {
+        /// The name that its result was to have.
+        wave: ManifestId,
+        /// Names the files.
+        write_id: WriteId,
+    },
+    /// Let go of a wave that will not be finished. This is not answered.
+    Abandon,
     /// Fill the folder that will become the output.
     Assemble {
         /// Names the folder.

@@ -7,6 +7,7 @@ use logstep_collective::view::View;
 use serde::{Deserialize, Serialize};
 
 use super::{entry::Entry, progress::Progress, saved::Content, usage::Usage};
+use crate::cells::Cell;
 use crate::ledger::Ledger;
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -28,6 +29,8 @@ pub enum Record {
 pub struct EpochRecord {
     /// Its members.
     pub view: View,
+    /// The cell of each host of the view, if there are cells.
+    pub cells: Vec<Cell>,
     /// What they work on. It is carried from epoch to epoch for as long as any host survives.
     pub launch: Launch,
     /// The hosts that were named at the start and are not members, as a Slurm hostlist.

@@ -1,6 +1,6 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::{cmp::Ordering, fmt, path::PathBuf, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use logstep_collective::{
     router::Audit,
@@ -18,6 +18,7 @@ use super::{
     saved::{Content, SavedPart, SavedRuns},
     usage::Usage,
 };
+use crate::{cells::Cell, manifest::ManifestId};
 
 /// What some nodes have to say since their last report.
 ///
@@ -40,6 +41,10 @@ pub struct Report {
     pub saving: u32,
     /// From nodes that have finished the current step of a wave or of the output.
     pub step: Answer,
+    /// What the nodes of each cell have to say, if there are cells.
+    pub cells: BTreeMap<Cell, CellReport>,
+    /// Waves of earlier epochs that they are still reducing. Only an epoch's first report has any.
+    pub resumable: BTreeMap<ManifestId, Resumable>,
     /// How full of unsaved pairs the fullest node is, in percent.
     pub fullest: u8,
     /// Nodes whose host is still loading the shared files.
@@ -52,6 +57,32 @@ pub struct Report {
     pub health: HealthReport,
     /// For the report.
     pub usage: Usage,
+}
+
+/// The part of a report that the leader needs cell by cell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CellReport {
+    /// The tasks that they have finished or inherited.
+    pub claimed: RangeSet,
+    /// The tasks that they ask for.
+    pub demand: Demand,
+    /// How full of unsaved pairs the fullest node is, in percent.
+    pub fullest: u8,
+    /// From nodes that have finished the current step of the cell's wave.
+    pub step: Answer,
+}
+
+/// A wave whose reduce has outlived its epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resumable {
+    /// Its groups, which are of the first stage.
+    pub groups: RangeSet,
+    /// Its cell, unless it was of the whole cluster.
+    pub cell: Option<Cell>,
+    /// How many nodes it had.
+    pub nodes: u32,
+    /// How many of them this speaks for.
+    pub present: u32,
 }
 
 /// What some nodes have done with their map tasks, and what they want.
@@ -112,7 +143,7 @@ pub struct Answer {
     pub sent: Audit,
     /// What they received.
     pub received: Audit,
-    /// The bytes that each received.
+    /// The bytes that each received. In a resumed reduce, those that had no part in it give none.
     pub loads: Vec<u64>,
     /// The pairs that they made durable.
     pub saved_runs: SavedRuns,
@@ -172,12 +203,32 @@ impl Report {
         }
         self.saving = self.saving.saturating_add(other.saving);
         self.step.add(other.step, seed);
+        for (cell, report) in other.cells {
+            self.cells.entry(cell).or_default().add(report, seed);
+        }
+        add_resumable(&mut self.resumable, other.resumable);
         self.fullest = self.fullest.max(other.fullest);
         self.loading = self.loading.saturating_add(other.loading);
         self.stop |= other.stop;
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);
         self.usage.add(other.usage);
+    }
+}
+
+impl CellReport {
+    fn add(&mut self, other: Self, seed: u64) {
+        self.claimed.add(&other.claimed);
+        self.demand.add(other.demand);
+        self.fullest = self.fullest.max(other.fullest);
+        self.step.add(other.step, seed);
+    }
+}
+
+impl Demand {
+    fn add(&mut self, other: Self) {
+        self.now = self.now.saturating_add(other.now);
+        self.ahead = self.ahead.saturating_add(other.ahead);
     }
 }
 
@@ -190,8 +241,7 @@ impl Claims {
         self.lost.add(&other.lost);
         self.overdue.add(&other.overdue);
         self.outstanding = self.outstanding.saturating_add(other.outstanding);
-        self.demand.now = self.demand.now.saturating_add(other.demand.now);
-        self.demand.ahead = self.demand.ahead.saturating_add(other.demand.ahead);
+        self.demand.add(other.demand);
         self.reserve = self.reserve.saturating_add(other.reserve);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);
         self.timed.1 = self.timed.1.saturating_add(other.timed.1);
@@ -231,6 +281,18 @@ impl Answer {
         self.damaged.extend(other.damaged);
         self.sound.extend(other.sound);
         self.failure = self.failure.take().or(other.failure);
+    }
+}
+
+/// Counts the nodes that are present in each wave.
+pub fn add_resumable(
+    sum: &mut BTreeMap<ManifestId, Resumable>,
+    more: BTreeMap<ManifestId, Resumable>,
+) {
+    for (id, wave) in more {
+        let count =
+            |known: &mut Resumable| known.present = known.present.saturating_add(wave.present);
+        sum.entry(id).and_modify(count).or_insert(wave);
     }
 }
 

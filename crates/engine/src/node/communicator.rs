@@ -1,0 +1,63 @@
+//! The nodes that take a wave's steps together, which are the whole cluster or one cell.
+
+use std::{sync::Arc, time::Duration};
+
+use logstep_collective::view::{NodeId, Rank, View};
+use logstep_net::{BrokenLink, Channel, Endpoint, Mesh};
+use logstep_protocol::{budget::Budget, cells::Cell};
+
+use super::node_state::NodeState;
+
+/// One node's place among them, and its links for their shuffles.
+pub struct Communicator {
+    pub cell: Option<Cell>,
+    /// By rank. A cell counts its own ranks from 0.
+    pub nodes: Arc<[NodeId]>,
+    pub me: Rank,
+    pub mesh: Mesh,
+}
+
+/// A link that has failed, and the node at its other end.
+pub struct Break {
+    pub peer: Option<NodeId>,
+    pub link: BrokenLink,
+}
+
+impl Communicator {
+    /// For the nodes of `view`. If this node cannot hold the buffers for that, it fails the job.
+    pub fn open(
+        node_state: &NodeState,
+        endpoint: &Endpoint,
+        (view, cell): (&View, Option<Cell>),
+        patience: Duration,
+    ) -> Option<Self> {
+        let me = view.rank_of(node_state.id)?;
+        let buffers =
+            view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
+        let radix = node_state.spec.options.radix.clone();
+        let mesh =
+            Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience);
+        let mesh = mesh.map_err(|too_small| node_state.fail(&too_small.into())).ok()?;
+        let mesh = if cell.is_some() { mesh.on_channel(Channel::CellShuffle) } else { mesh };
+        Some(Self { cell, nodes: view.node_ids().collect(), me, mesh })
+    }
+
+    /// The nodes that it has links to.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        self.mesh.topology().neighbours(self.me).into_iter().map(|rank| self.nodes[rank.index()])
+    }
+
+    pub async fn connect(&mut self) -> Result<(), Break> {
+        self.mesh.connect().await.map_err(|link| self.blame(link))
+    }
+
+    /// Waits for a link to break between shuffles.
+    pub async fn watch(&mut self) -> Break {
+        let link = self.mesh.watch().await;
+        self.blame(link)
+    }
+
+    pub fn blame(&self, link: BrokenLink) -> Break {
+        Break { peer: self.nodes.get(link.peer.index()).copied(), link }
+    }
+}

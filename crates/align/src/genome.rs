@@ -42,6 +42,12 @@ impl Genome {
         self.contigs.last().map_or(0, |(span, _)| span.end)
     }
 
+    /// The number of bases that are not `N`.
+    pub fn known_bases(&self) -> u64 {
+        let runs = self.file[self.unknown_runs.clone()].as_chunks().0.iter().map(read_run);
+        self.size().saturating_sub(runs.map(|run| run.end.saturating_sub(run.start)).sum())
+    }
+
     /// Every contig, in order.
     pub fn contigs(&self) -> impl ExactSizeIterator<Item = Contig<'_>> {
         (0..self.contigs.len()).map(|number| self.contig(number))

@@ -47,7 +47,7 @@ pub struct Finish {
 }
 
 /// A table of figures for the report.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     /// Its heading.
     pub title: String,
@@ -57,6 +57,10 @@ pub struct Table {
     pub columns: Vec<String>,
     /// Each row's name and figures.
     pub rows: Vec<(String, Vec<f64>)>,
+    /// The row and the column of each figure that is to stand out.
+    pub outliers: Vec<(usize, usize)>,
+    /// Columns of text after the figures: each one's heading, and its cell in each row.
+    pub remarks: Vec<(String, Vec<String>)>,
 }
 
 impl<'a> Part<'a> {

@@ -29,15 +29,14 @@ use crate::{evidence::Findings, grid::Regions, read::plain::Body, sieve::Kept};
 /// reads of an indel whose repeat crosses the border.
 pub const REGIONS: Regions = Regions { size: 1 << 18, padding: 256 };
 
-/// Weighs the region at `origin`, whose reads `sift` hands over. Returns the number of positions
-/// that have reads.
+/// Weighs the region at `origin`, whose reads `sift` hands over.
 pub fn weigh(
     genome: &Genome,
     origin: u64,
     findings: &mut Findings,
     shared_dir: &Path,
     sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
-) -> Result<u64> {
+) -> Result<()> {
     let slice = Slice::around(genome, origin, REGIONS);
     let reference =
         Reference::new(&slice.bases, shared_dir).context("cannot hand bcftools the reference")?;
@@ -65,5 +64,6 @@ pub fn weigh(
     parsed?;
     mpileup.wait()?;
     fed?;
-    Ok(findings.coverage.settle())
+    findings.coverage.settle();
+    Ok(())
 }

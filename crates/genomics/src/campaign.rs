@@ -2,7 +2,9 @@
 
 mod joint;
 mod plan;
+mod relay;
 mod tasks;
+mod weigher;
 
 use std::{
     fmt,
@@ -16,22 +18,18 @@ use logstep_api::{
     WrittenPart,
 };
 
-use self::{joint::Joint, tasks::Tasks};
+use self::{joint::Joint, tasks::Tasks, weigher::Weigher};
 use crate::{
     Options,
     align::{self, Crew, Router},
     bcftools,
     cram::{Bin, Cram},
-    evidence::Findings,
     fastq::Reader,
-    grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, Regions},
+    grid::Regions,
     index::Dictionary,
-    pileup::{self, Pileup},
-    sheet,
-    sieve::Sieve,
+    pileup, sheet,
     slice::Slice,
     study::Study,
-    summary::Tally,
 };
 
 /// Aligns the reads of a sample sheet, and calls their variants into one VCF.
@@ -100,7 +98,7 @@ impl Campaign {
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
-        Ok(Joint { genome, study, caller: self.options.caller })
+        Ok(Joint { genome, study, options: &self.options })
     }
 }
 
@@ -129,49 +127,20 @@ impl Job for Campaign {
     }
 
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (genome, regions) = (self.index(cx)?.genome(), self.options.caller.regions());
-        let mut sieve = Sieve::new(regions, self.options.keep_duplicates);
-        let mut findings = Findings::new(regions.size);
-        let mut pileup = Pileup::new(genome);
-        let blocks = Blocks::new(self.study(cx)?.samples.len());
-        let (mut owner, mut bytes) = (None, Vec::new());
+        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let mut weigher = Weigher::new(genome, study, &self.options, cx.shared_dir());
         while let Some(mut values) = pairs.next_key()? {
-            if let Some(bin) = Bin::decode(values.key()) {
-                self.cram(bin.sample, cx)?.encode(bin, &mut values, out)?;
-                continue;
+            match Bin::decode(values.key()) {
+                Some(bin) => self.cram(bin.sample, cx)?.encode(bin, &mut values, out)?,
+                None => weigher.take(&mut values, out)?,
             }
-            let key = ReadKey::decode(values.key())?;
-            owner = Some(key.sample());
-            let ReadKey::Region { sample, region } = key else {
-                sieve.tally += Tally::sum(&mut values)?;
-                continue;
-            };
-            let origin = regions.span(region).start;
-            sieve.tally.covered += match self.options.caller {
-                Caller::Builtin => pileup
-                    .weigh(origin, &mut findings, |keep| sieve.sift(region, &mut values, keep))?,
-                Caller::Bcftools => {
-                    bcftools::weigh(genome, origin, &mut findings, cx.shared_dir(), |keep| {
-                        sieve.sift(region, &mut values, keep)
-                    })?
-                }
-            };
-            findings.emit(sample, origin, &sieve.arrivals, |window, evidence| {
-                evidence.encode(&mut bytes);
-                out.emit_ordered(&blocks.key(window).encode(), window.into(), &bytes)
-            })?;
         }
-        // A range holds one sample's keys. However ranges are cut, the tallies add up the same.
-        owner.map_or(Ok(()), |sample| {
-            out.emit(&EvidenceKey::Tally { sample }.encode(), &sieve.tally.encode()?)
-        })
+        weigher.finish(out)
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let write_file = |file: FileKey, pieces: &mut Values| match file.kind {
-            FileKind::Cram => self.cram(file.sample, cx)?.join(pieces, cx),
-        };
-        self.joint(cx)?.reduce(pairs, out, write_file, cx)
+        let write_cram = |sample, pieces: &mut Values| self.cram(sample, cx)?.join(pieces, cx);
+        self.joint(cx)?.reduce(pairs, out, write_cram, cx)
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {
@@ -213,4 +182,4 @@ impl fmt::Display for Caller {
 }
 
 /// Raise it with any change to the reads or evidence that are saved, so that old work is refused.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;

@@ -26,16 +26,14 @@ impl Coverage {
         *touched = touched.start.min(start)..touched.end.max(end);
     }
 
-    /// Ends the adding, and returns the number of positions that have any read.
-    pub fn settle(&mut self) -> u64 {
-        let Some(touched) = self.touched.clone() else { return 0 };
-        let (mut depth, mut covered) = ([0; 2], 0);
+    /// Ends the adding.
+    pub fn settle(&mut self) {
+        let Some(touched) = self.touched.clone() else { return };
+        let mut depth = [0; 2];
         for cell in &mut self.cells[touched.start..=touched.end] {
             depth = [depth[0] + cell[0], depth[1] + cell[1]];
-            covered += u64::from(depth != [0; 2]);
             *cell = depth;
         }
-        covered
     }
 
     /// The windows of the region that may have reads.

@@ -10,6 +10,8 @@ mod observation;
 mod site;
 pub mod weight;
 
+use std::ops::Range;
+
 pub use self::{
     findings::Findings,
     observation::{Locus, Observation},
@@ -24,7 +26,6 @@ use crate::{
 /// One sample's evidence for one window. Offsets count from the window's start, and ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Evidence {
-    pub sample: u32,
     /// The reads that start here, with duplicates and before thinning.
     pub arrivals: u32,
     pub sites: Vec<Site>,
@@ -87,6 +88,12 @@ impl Evidence {
         found.ok().map(|index| &self.sites[index])
     }
 
+    /// The sites at `offset`: none, one, or one of each kind.
+    pub fn sites_at(&self, offset: u32) -> &[Site] {
+        let later = &self.sites[self.sites.partition_point(|site| site.offset < offset)..];
+        &later[..later.partition_point(|site| site.offset == offset)]
+    }
+
     /// The mismatches at `offset`, where the reads were not weighed.
     pub fn strays_at(&self, offset: u32) -> impl Iterator<Item = &Stray> {
         let first = self.strays.partition_point(|stray| stray.offset < offset);
@@ -100,6 +107,27 @@ impl Evidence {
             steps[..passed].last().map_or(0, |step| step.depth.into())
         });
         Depth { sure, unsure }
+    }
+
+    /// Cuts `span` into runs of one depth.
+    pub fn depth_runs(&self, span: Range<u32>) -> impl Iterator<Item = (Range<u32>, Depth)> {
+        let passed =
+            |steps: &[Step]| steps.partition_point(|it| u32::from(it.offset) <= span.start);
+        let mut tracks = self.depth.each_ref().map(|steps| &steps[passed(steps)..]);
+        let Depth { sure, unsure } = self.depth_at(span.start);
+        let (mut start, mut depths) = (span.start, [sure, unsure]);
+        std::iter::from_fn(move || {
+            let next =
+                tracks.map(|steps| steps.first().map_or(span.end, |step| step.offset.into()));
+            let end = next[0].min(next[1]).min(span.end).max(start);
+            let run = (start..end, Depth { sure: depths[0], unsure: depths[1] });
+            for track in (0..2).filter(|&track| next[track] <= end) {
+                if let Some(step) = tracks[track].split_off_first() {
+                    depths[track] = step.depth.into();
+                }
+            }
+            (std::mem::replace(&mut start, end) < span.end).then_some(run)
+        })
     }
 
     /// Those of them that also cover the next `reach` positions, as far as the steps can tell.

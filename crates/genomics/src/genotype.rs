@@ -10,7 +10,7 @@ mod variant;
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use logstep_align::Genome;
 use logstep_api::Values;
 
@@ -23,7 +23,7 @@ pub use self::{
 use crate::{
     allele::{Allele, Kind},
     evidence::{Evidence, Locus, Observation},
-    grid,
+    grid::{self, Blocks},
     study::Study,
 };
 
@@ -32,7 +32,8 @@ pub type Model = fn(&[Candidate], &Study) -> Result<Vec<Option<Genotypes>>>;
 
 /// Takes what a [`Genotyper`] reads and finds, in the genome's order.
 pub trait Sink {
-    fn evidence(&mut self, window: u32, evidence: &Evidence);
+    /// Takes the number of one sample's reads that start in `window`.
+    fn arrivals(&mut self, window: u32, reads: u32);
 
     fn variant(&mut self, variant: &Variant) -> Result<()>;
 }
@@ -44,6 +45,8 @@ pub struct Genotyper<'a> {
     model: Model,
     /// The current window's evidence, of every sample that has any.
     spool: Spool<'a>,
+    /// Whose each value of the spool is.
+    spooled: Vec<usize>,
     evidence: Evidence,
     /// By offset, each allele that a sample may carry, and the decibels for it over all samples.
     suggestions: BTreeMap<(u32, Kind), BTreeMap<Allele, u32>>,
@@ -63,34 +66,38 @@ impl<'a> Genotyper<'a> {
     ) -> Self {
         let spool = Spool::new(memory_bytes / 4, spill_dir);
         let batch_size = (memory_bytes / 2 / Candidate::bytes(study.samples.len())).clamp(1, 4096);
-        let (evidence, suggestions, batch) = Default::default();
-        Self { genome, study, model, spool, evidence, suggestions, batch, batch_size }
+        let (spooled, evidence, suggestions, batch) = Default::default();
+        Self { genome, study, model, spool, spooled, evidence, suggestions, batch, batch_size }
     }
 
     /// Genotypes the windows of one block.
-    pub fn genotype(&mut self, values: &mut Values, sink: &mut impl Sink) -> Result<()> {
-        let mut current = None;
+    pub fn genotype(
+        &mut self,
+        block: u32,
+        values: &mut Values,
+        sink: &mut impl Sink,
+    ) -> Result<()> {
+        let (blocks, mut current) = (Blocks::new(self.study.samples.len()), None);
         while let Some(pair) = values.next_pair()? {
-            let window = u32::try_from(pair.order)?;
+            let (window, sample) = blocks.locate(block, pair.order);
             if let Some(last) = current.replace(window).filter(|&last| last != window) {
                 self.finish_window(last, sink)?;
             }
-            self.load(pair.value)?;
-            sink.evidence(window, &self.evidence);
+            self.load(sample, pair.value)?;
+            sink.arrivals(window, self.evidence.arrivals);
         }
         current.map_or(Ok(()), |last| self.finish_window(last, sink))?;
         self.call_batch(sink)
     }
 
-    fn load(&mut self, bytes: &[u8]) -> Result<()> {
-        self.evidence.decode(bytes)?;
-        let known = (self.evidence.sample as usize) < self.study.samples.len();
-        ensure!(known, "evidence of an unknown sample");
+    fn load(&mut self, sample: usize, bytes: &[u8]) -> Result<()> {
+        self.evidence.decode_sites(bytes)?;
         for (site, allele, decibels) in self.evidence.suggestions() {
             let alleles = self.suggestions.entry((site.offset, site.kind)).or_default();
             let sum = alleles.entry(allele.clone()).or_default();
             *sum = sum.saturating_add(decibels);
         }
+        self.spooled.push(sample);
         self.spool.push(bytes)
     }
 
@@ -110,6 +117,7 @@ impl<'a> Genotyper<'a> {
         }
         self.observe(origin, first_new)?;
         self.spool.clear();
+        self.spooled.clear();
         Ok(())
     }
 
@@ -134,11 +142,13 @@ impl<'a> Genotyper<'a> {
         if candidates.is_empty() {
             return Ok(());
         }
+        let mut samples = self.spooled.iter();
         self.spool.for_each(|bytes| {
+            let &sample = samples.next().context("evidence of no sample")?;
             evidence.decode(bytes)?;
             for Candidate { locus, observations } in &mut *candidates {
                 let offset = (locus.position - origin) as u32;
-                observations[evidence.sample as usize] = evidence.observe(offset, locus);
+                observations[sample] = evidence.observe(offset, locus);
             }
             Ok(())
         })

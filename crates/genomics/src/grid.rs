@@ -37,18 +37,16 @@ pub enum ReadKey {
 #[derive(Clone, Copy, Debug)]
 pub struct Blocks {
     windows: u32,
+    samples: u64,
 }
 
 /// A key of the second shuffle. Blocks sort in the genome's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKey {
-    /// Named by its first window. A pair's order is the number of its own window.
+    /// Named by its first window. Its values come by window, and then by sample.
     Block(u32),
     /// The pieces of one sample's file.
     File(FileKey),
-    Tally {
-        sample: u32,
-    },
 }
 
 /// Names a file that the output has for each sample.
@@ -64,6 +62,8 @@ pub struct FileKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
     Cram,
+    /// The gVCF is written from it too.
+    Evidence,
 }
 
 impl FileKey {
@@ -101,12 +101,19 @@ impl Regions {
 
 impl Blocks {
     pub fn new(samples: usize) -> Self {
-        Self { windows: (256 / samples.next_power_of_two()).clamp(1, 64) as u32 }
+        let windows = (256 / samples.next_power_of_two()).clamp(1, 64) as u32;
+        Self { windows, samples: samples as u64 }
     }
 
-    /// The key of the block that holds `window`.
-    pub fn key(self, window: u32) -> EvidenceKey {
-        EvidenceKey::Block(window - window % self.windows)
+    /// The key and the order of one sample's evidence for `window`.
+    pub fn place(self, window: u32, sample: u32) -> (EvidenceKey, u64) {
+        let within = window % self.windows;
+        (EvidenceKey::Block(window - within), u64::from(within) * self.samples + u64::from(sample))
+    }
+
+    /// The window and the sample that have this order in `block`.
+    pub fn locate(self, block: u32, order: u64) -> (u32, usize) {
+        (block.saturating_add((order / self.samples) as u32), (order % self.samples) as usize)
     }
 }
 
@@ -138,21 +145,19 @@ impl EvidenceKey {
             Self::File(FileKey { beside, sample, kind }) => {
                 [&join(beside, sample)[..], &[kind as u8]].concat()
             }
-            Self::Tally { sample } => join(TALLY, sample).to_vec(),
         }
     }
 
     pub fn decode(key: &[u8]) -> Result<Self> {
         if let Some((both, &[kind])) = key.split_first_chunk::<8>() {
             let (beside, sample) = split(both)?;
-            let kind = [FileKind::Cram].into_iter().find(|it| *it as u8 == kind);
+            let kind =
+                [FileKind::Cram, FileKind::Evidence].into_iter().find(|it| *it as u8 == kind);
             let kind = kind.context("a key names no file of this job's")?;
             return Ok(Self::File(FileKey { beside, sample, kind }));
         }
-        Ok(match key.try_into() {
-            Ok(window) => Self::Block(u32::from_be_bytes(window)),
-            Err(_) => Self::Tally { sample: split(key)?.1 },
-        })
+        let block = key.try_into().context("a key is not one of this job's")?;
+        Ok(Self::Block(u32::from_be_bytes(block)))
     }
 }
 

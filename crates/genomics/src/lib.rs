@@ -6,13 +6,15 @@
 //! | --- | --- | --- | --- |
 //! | map | a lane, or a slice of one | reads, by sample and region | `fastq`, `align`, `read` |
 //! | chain | a sample's region | evidence, by window | `sieve`, `pileup` or `bcftools`, `evidence` |
-//! | reduce | a window of all samples | records of the VCF | `genotype`, `vcf` |
+//! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
+//! | | all windows of a sample | its files and its figures | `archive`, `vcf`, `qc` |
 //!
 //! Every step is a function of the input alone, down to the last bit of each number.
 
 mod align;
 mod allele;
 mod annotation;
+mod archive;
 mod bcftools;
 mod campaign;
 mod coverage;
@@ -28,13 +30,13 @@ mod options;
 mod pile;
 mod pileup;
 mod prior;
+mod qc;
 mod read;
 mod repeat;
 pub mod sheet;
 mod sieve;
 pub mod slice;
 mod study;
-mod summary;
 mod vcf;
 
 pub use campaign::{Caller, Campaign};

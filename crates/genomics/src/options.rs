@@ -34,6 +34,10 @@ pub struct Options {
     /// How much of a lane's first file each task takes [default: 4MiB to 64MiB, by the file's size]
     #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
     pub task_size: Option<NonZeroU64>,
+
+    /// Also write each sample's gVCF, in GATK's conventions, to samples/NAME.g.vcf.gz
+    #[arg(long)]
+    pub gvcf: bool,
 }
 
 impl Options {
@@ -47,6 +51,7 @@ impl Options {
                 "--task-size",
                 self.task_size.map_or("(none)".into(), |size| size.to_string()),
             ),
+            Setting::new("--gvcf", self.gvcf).for_last_reduce(),
         ]
     }
 }

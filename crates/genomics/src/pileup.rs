@@ -52,19 +52,19 @@ impl<'a> Pileup<'a> {
         Self { genome, origin, pile, done, training, columns }
     }
 
-    /// Weighs the region at `origin`, whose reads `sift` hands over. Returns the number of positions
-    /// that have reads.
+    /// Weighs the region at `origin`, whose reads `sift` hands over.
     pub fn weigh(
         &mut self,
         origin: u64,
         findings: &mut Findings,
         sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
-    ) -> Result<u64> {
+    ) -> Result<()> {
         (self.origin, self.done, self.training) = (origin, 0, Training::default());
         sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
         self.pile.drop_before(i32::MAX);
-        Ok(findings.coverage.settle())
+        findings.coverage.settle();
+        Ok(())
     }
 
     fn add(&mut self, read: Kept, findings: &mut Findings) -> Result<()> {

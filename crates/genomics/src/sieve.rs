@@ -13,12 +13,14 @@ use logstep_api::Values;
 use self::{downsampler::Downsampler, duplicates::Duplicates};
 use crate::{
     grid::{Regions, WINDOW},
+    qc::Tally,
     read::Envelope,
-    summary::Tally,
+    study::Study,
 };
 
 /// Sifts one region after another.
-pub struct Sieve {
+pub struct Sieve<'a> {
+    study: &'a Study,
     regions: Regions,
     /// Nothing under `--keep-duplicates`.
     duplicates: Option<Duplicates>,
@@ -37,9 +39,10 @@ pub struct Kept<'a> {
     pub body: &'a [u8],
 }
 
-impl Sieve {
-    pub fn new(regions: Regions, keep_duplicates: bool) -> Self {
+impl<'a> Sieve<'a> {
+    pub fn new(study: &'a Study, regions: Regions, keep_duplicates: bool) -> Self {
         Self {
+            study,
             regions,
             duplicates: (!keep_duplicates).then(Duplicates::default),
             downsampler: Downsampler::default(),
@@ -69,7 +72,9 @@ impl Sieve {
                 *arrivals = arrivals.saturating_add(envelope.reads.into());
                 self.tally.sifted += u64::from(envelope.reads);
                 self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads);
-                self.tally.aligned_bases += u64::from(new) * u64::from(envelope.length);
+                let first = origin + start as u64;
+                let targeted = self.study.targeted(first..first + u64::from(envelope.length));
+                self.tally.aligned_bases += u64::from(new) * targeted;
             }
             if new {
                 self.downsampler.add(start, envelope, body, &mut keep)?;

@@ -4,7 +4,7 @@ mod bed;
 mod intervals;
 mod karyotype;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
 use logstep_align::Genome;
@@ -29,7 +29,11 @@ pub struct Study {
     pub karyotype: Karyotype,
     /// Without any, the whole genome is called.
     pub targets: Option<Intervals>,
+    pub provenance: Provenance,
 }
+
+/// Everything but the reads that decides a sample's evidence, by the names that users know.
+pub type Provenance = BTreeMap<String, String>;
 
 /// One column of the VCF.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,19 +63,24 @@ impl Study {
             sex,
             lanes: Vec::new(),
         };
-        Ok((Self { samples: columns.map(sample).collect(), karyotype, targets }, warnings))
+        let samples = columns.map(sample).collect();
+        Ok((Self { samples, karyotype, targets, provenance: Provenance::new() }, warnings))
     }
 
-    /// What must stay the same for saved work to count. Only the last stage asks about ploidy.
+    /// What must stay the same for saved work to count.
     pub fn settings(&self) -> Result<Vec<Setting>> {
         let people: Vec<_> = self.samples.iter().map(|it| (&it.patient, it.sex)).collect();
         let men = people.iter().filter(|(_, sex)| *sex == Sex::Male).count();
         let people = format!("{men} XY ({})", digest(&people)?);
         Ok(vec![
-            Setting::new("--targets", self.targets.as_ref().map_or(Ok("none".into()), describe)?),
-            Setting::new("--par", describe(&self.karyotype.par)?).for_last_reduce(),
+            Setting::new("--targets", self.describe_targets()?),
+            Setting::new("--par", describe(&self.karyotype.par)?),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ])
+    }
+
+    pub fn describe_targets(&self) -> Result<String> {
+        self.targets.as_ref().map_or(Ok("none".into()), describe)
     }
 
     /// Each sample's ploidy at `position`.
@@ -83,6 +92,17 @@ impl Study {
     /// How many positions of `span` are to be called.
     pub fn targeted(&self, span: Range<u64>) -> u64 {
         self.targets.as_ref().map_or(span.end - span.start, |targets| targets.overlap(span))
+    }
+
+    /// The parts of `span` that are to be called.
+    pub fn targets_within(&self, span: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let whole = self.targets.is_none().then(|| span.clone());
+        self.targets.iter().flat_map(move |targets| targets.within(span.clone())).chain(whole)
+    }
+
+    /// The positions that depth and breadth are over: the targets, or else all that are not N.
+    pub fn territory(&self, genome: &Genome) -> u64 {
+        self.targets.as_ref().map_or(genome.known_bases(), |it| it.overlap(0..genome.size()))
     }
 }
 

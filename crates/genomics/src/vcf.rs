@@ -2,6 +2,7 @@
 
 pub mod cohort;
 mod fields;
+mod gvcf;
 mod index;
 
 use std::{
@@ -13,7 +14,7 @@ use anyhow::Result;
 use logstep_align::Genome;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};
 
-pub use self::index::Tiles;
+pub use self::{gvcf::Gvcf, index::Tiles};
 
 /// The empty BGZF block that ends a file.
 pub const END_OF_FILE: [u8; 28] =

@@ -10,10 +10,13 @@ pub const NAME: &str = "logstep_mqc.json";
 pub fn content(report: &JobReport) -> Value {
     let totals = totals(report);
     let table = report.tables.first().unwrap_or(&totals);
-    let row = |(name, values): &(String, Vec<f64>)| {
+    let row = |(row, (name, values)): (usize, &(String, Vec<f64>))| {
         let cells = table.columns.iter().cloned().zip(values.iter().map(|&value| json!(value)));
-        (name.clone(), Value::Object(cells.collect()))
+        let remarks =
+            table.remarks.iter().map(|(heading, all)| (heading.clone(), json!(all.get(row))));
+        (name.clone(), Value::Object(cells.chain(remarks).collect()))
     };
+    let headings = table.columns.iter().chain(table.remarks.iter().map(|(heading, _)| heading));
     // A JSON object has no order, so each column is given its place.
     let header =
         |(place, name): (usize, &String)| (name.clone(), json!({ "placement": place + 1 }));
@@ -23,8 +26,8 @@ pub fn content(report: &JobReport) -> Value {
         "description": table.title,
         "plot_type": "table",
         "pconfig": { "id": "logstep_table", "title": table.title, "col1_header": table.subject },
-        "headers": table.columns.iter().enumerate().map(header).collect::<Map<_, _>>(),
-        "data": table.rows.iter().map(row).collect::<Map<_, _>>(),
+        "headers": headings.enumerate().map(header).collect::<Map<_, _>>(),
+        "data": table.rows.iter().enumerate().map(row).collect::<Map<_, _>>(),
     })
 }
 
@@ -39,5 +42,5 @@ fn totals(report: &JobReport) -> Table {
     ];
     let (columns, values) = figures.into_iter().map(|(name, value)| (name.into(), value)).unzip();
     let rows = vec![("logstep".into(), values)];
-    Table { title: "The job".into(), subject: "Job".into(), columns, rows }
+    Table { title: "The job".into(), subject: "Job".into(), columns, rows, ..Table::default() }
 }

@@ -8,8 +8,8 @@ use crate::{
     Caller, cram,
     fastq::Batch,
     grid::{LONGEST_SPAN, ReadKey, Regions},
+    qc::Tally,
     read::{Aligned, Fragment, Written, packed::Packer, plain},
-    summary::Tally,
 };
 
 /// Emits one lane's reads.

@@ -47,9 +47,6 @@ pub fn parse(vcf: impl Read, slice: &Slice, findings: &mut Findings) -> Result<(
 /// Mismatches that the other reads outweigh by this many decibels are saved without likelihoods.
 const STRAY: i32 = -30;
 
-/// bcftools does not say how good each read was. This is only for the GQ of a `0/0`.
-const STRAY_QUALITY: u8 = 12;
-
 /// mpileup's likelihoods go no higher.
 const WORST_LIKELIHOOD: u16 = 255;
 
@@ -177,11 +174,15 @@ fn strength(site: &Site) -> i32 {
     (1..site.alleles.len()).map(|index| site.evidence_for(index)).max().unwrap_or(0)
 }
 
+/// bcftools does not say how good each read was, but the likelihood of `0/1` gives their mean away:
+/// each read costs it 3 decibels, and each mismatch costs `0/0` its quality.
 fn strays(site: &Site) -> impl Iterator<Item = Stray> {
-    let offset = site.offset;
-    site.alleles.iter().flat_map(move |(allele, support)| {
+    site.alleles.iter().enumerate().flat_map(move |(index, (allele, support))| {
+        let heterozygote = u32::from(site.likelihoods[genotype_index([0, index])]);
+        let costs = (3 * (site.alleles[0].1.reads + support.reads)).saturating_sub(heterozygote);
+        let quality = (costs / support.reads.max(1)).min(40) as u8;
         let base = if let Allele::Base(base) = allele { Some(*base) } else { None };
-        let stray = base.map(|base| Stray { offset, base, quality: STRAY_QUALITY });
+        let stray = base.map(|base| Stray { offset: site.offset, base, quality });
         iter::repeat_n(stray, support.reads as usize).flatten()
     })
 }

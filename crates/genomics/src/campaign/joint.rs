@@ -1,31 +1,42 @@
 //! The last stage: from the evidence of all samples to the cohort's files.
 
-use std::io::Write;
+use std::{collections::BTreeMap, io::Write};
 
+use anyhow::Context as _;
 use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Values, WrittenPart};
+use serde::{Deserialize, Serialize};
 
+use super::relay;
 use crate::{
-    Caller, Campaign,
+    Caller, Campaign, Options,
     annotation::Filter,
+    archive::{Manifest, Receipt},
     bcftools,
-    evidence::Evidence,
     genotype::{self, Genotyper, Model, Sink, Variant},
-    grid::{EvidenceKey, FileKey},
+    grid::{EvidenceKey, FileKey, FileKind},
+    qc::Summary,
     study::Study,
-    summary::{Summary, Tally},
-    vcf::{self, Tiles, cohort::Record},
+    vcf::{self, Gvcf, Tiles, cohort::Record},
 };
 
 pub struct Joint<'a> {
     pub genome: &'a Genome,
     pub study: &'a Study,
-    pub caller: Caller,
+    pub options: &'a Options,
+}
+
+/// What a reducer tells whoever finishes the output.
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    tiles: Tiles,
+    summary: Summary,
+    receipts: BTreeMap<u32, Receipt>,
 }
 
 impl Joint<'_> {
     pub fn header(&self) -> Result<Vec<u8>> {
-        let source = format!("logstep call --caller {}", self.caller);
+        let source = format!("logstep call --caller {}", self.options.caller);
         vcf::cohort::header(self.genome, self.study, &source, self.filters())
     }
 
@@ -33,54 +44,74 @@ impl Joint<'_> {
         &self,
         pairs: &mut Pairs,
         out: &mut Part,
-        write_file: impl Fn(FileKey, &mut Values) -> Result<()>,
+        write_cram: impl Fn(u32, &mut Values) -> Result<()>,
         cx: &Context,
     ) -> Result<()> {
-        let model: Model = match self.caller {
+        let model: Model = match self.options.caller {
             Caller::Builtin => genotype::call_builtin,
             Caller::Bcftools => bcftools::call,
         };
         let mut genotyper =
             Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.shared_dir());
-        let (records, summary) = (vcf::Writer::new(out), Summary::default());
-        let mut output = Output { joint: self, records, summary, window: None };
+        let mut output =
+            Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
-                EvidenceKey::Tally { sample } => {
-                    output.summary.add_tally(sample, Tally::sum(&mut values)?)
-                }
-                EvidenceKey::File(file) => write_file(file, &mut values)?,
-                EvidenceKey::Block(_) => {
-                    genotyper.genotype(&mut values, &mut output)?;
+                EvidenceKey::Block(block) => {
+                    genotyper.genotype(block, &mut values, &mut output)?;
                     output.records.end_block()?;
-                    output.end_window();
+                }
+                EvidenceKey::File(FileKey { kind: FileKind::Cram, sample, .. }) => {
+                    write_cram(sample, &mut values)?;
+                }
+                EvidenceKey::File(FileKey { kind: FileKind::Evidence, sample, .. }) => {
+                    self.write_sample(sample, &mut values, &mut output.note, cx)?;
                 }
             }
         }
-        let Output { records, summary, .. } = output;
-        let (out, tiles) = records.finish()?;
-        out.note = postcard::to_stdvec(&(tiles, summary))?;
+        let (out, tiles) = output.records.finish()?;
+        out.note = postcard::to_stdvec(&Note { tiles, ..output.note })?;
         Ok(())
     }
 
     pub fn finish(&self, parts: &[WrittenPart]) -> Result<Finish> {
-        let (mut tiles, mut summary) = (Tiles::default(), Summary::default());
+        let mut all = Note::default();
         for part in parts {
-            let (its_tiles, its_summary) = postcard::from_bytes(&part.note)?;
-            tiles.append(its_tiles, part.offset);
-            summary.merge(its_summary);
+            let Note { tiles, summary, receipts } = postcard::from_bytes(&part.note)?;
+            all.tiles.append(tiles, part.offset);
+            all.summary.merge(summary);
+            all.receipts.extend(receipts);
         }
-        let samples: Vec<_> = self.study.samples.iter().map(|sample| &*sample.name).collect();
+        let report = all.summary.report(self.study, self.genome);
         Ok(Finish {
             trailer: vcf::END_OF_FILE.to_vec(),
-            files: vec![tiles.index(Campaign::VCF, self.genome)?],
-            tables: summary.tables(&samples, self.genome),
-            warnings: summary.warnings(&samples),
+            files: vec![
+                all.tiles.index(Campaign::VCF, self.genome)?,
+                ("qc.tsv".into(), report.tsv.into_bytes()),
+                Manifest::write(self.study, all.receipts)?,
+            ],
+            tables: report.tables,
+            warnings: report.warnings,
         })
     }
 
+    fn write_sample(
+        &self,
+        sample: u32,
+        values: &mut Values,
+        note: &mut Note,
+        cx: &Context,
+    ) -> Result<()> {
+        let column = self.study.samples.get(sample as usize).context("a key names no sample")?;
+        let gvcf = self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, cx));
+        let (profile, receipt) = relay::receive(&column.name, values, gvcf.transpose()?, cx)?;
+        note.summary.add_profile(sample, profile);
+        note.receipts.insert(sample, receipt);
+        Ok(())
+    }
+
     fn filters(&self) -> &'static [Filter] {
-        match self.caller {
+        match self.options.caller {
             Caller::Builtin => Filter::ALL,
             Caller::Bcftools => Filter::WITHOUT_QD,
         }
@@ -91,30 +122,19 @@ impl Joint<'_> {
 struct Output<'a, W: Write> {
     joint: &'a Joint<'a>,
     records: vcf::Writer<W>,
-    summary: Summary,
-    /// The current window, and the reads that start in it so far.
-    window: Option<(u32, u64)>,
-}
-
-impl<W: Write> Output<'_, W> {
-    fn end_window(&mut self) {
-        if let Some((window, arrivals)) = self.window.take() {
-            self.summary.add_window(window, arrivals);
-        }
-    }
+    note: Note,
 }
 
 impl<W: Write> Sink for Output<'_, W> {
-    fn evidence(&mut self, window: u32, evidence: &Evidence) {
-        if self.window.is_some_and(|(current, _)| current != window) {
-            self.end_window();
-        }
-        self.window.get_or_insert((window, 0)).1 += u64::from(evidence.arrivals);
+    fn arrivals(&mut self, window: u32, reads: u32) {
+        self.note.summary.hot_spots.add(window, reads);
     }
 
     fn variant(&mut self, variant: &Variant) -> Result<()> {
-        self.summary.add_variant(variant);
-        Ok(Record::new(variant, self.joint.filters())
-            .write(self.joint.genome, &mut self.records)?)
+        let record = Record::new(variant, self.joint.filters());
+        if record.passes() {
+            self.note.summary.add_variant(variant, self.joint.study);
+        }
+        Ok(record.write(self.joint.genome, &mut self.records)?)
     }
 }

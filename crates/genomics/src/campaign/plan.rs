@@ -17,6 +17,9 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
     warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
 
+    if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
+        anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
+    }
     let mut settings = study.settings()?;
     if options.cram {
         settings.push(cram::plan(&sheet, &mut study)?);
@@ -33,12 +36,19 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let roster = xxh3_64(&postcard::to_stdvec(&(&sheet.samples, &groups))?);
     let roster = format!("{} samples in {tasks} tasks ({roster:016x})", groups.len());
     let genome = format!("{} bases ({})", manifest.bases, manifest.digest);
-    let mut inputs =
-        vec![of_all("the reference", genome), of_all("the sheet's list of samples", roster)];
+    let mut inputs = vec![of_all("the reference", genome)];
     inputs.push(of_all("the list of ALT contigs", index::check_alt_contigs(reference)?));
     if options.caller == Caller::Bcftools {
         inputs.push(of_all("bcftools", bcftools::version()?));
     }
+    study.provenance = inputs.iter().map(|it| (it.name.clone(), it.version.clone())).collect();
+    study.provenance.extend([
+        ("the evidence's version".into(), super::VERSION.to_string()),
+        ("--caller".into(), options.caller.to_string()),
+        ("--keep-duplicates".into(), options.keep_duplicates.to_string()),
+        ("--targets".into(), study.describe_targets()?),
+    ]);
+    inputs.push(of_all("the sheet's list of samples", roster));
     // One for each file, even of a pattern, so that mending a file undoes no other's work.
     let mut sequences = Vec::new();
     for (task, lane) in lanes().filter(|(_, lane)| lane.slice.index == 0) {

@@ -17,7 +17,6 @@ impl Evidence {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
         bytes.clear();
         let mut out = Writer::new(bytes);
-        out.number(self.sample, 8);
         out.number(self.arrivals, 6);
         write_list(&mut out, &self.sites, |site| site.offset, write_site);
         write_list(
@@ -49,10 +48,7 @@ impl Evidence {
 
     /// Becomes the evidence in `bytes`.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<()> {
-        let mut bits = Reader::new(bytes);
-        self.sample = bits.number(8)?;
-        self.arrivals = bits.number(6)?;
-        read_list(&mut bits, &mut self.sites, read_site)?;
+        let mut bits = self.decode_head(bytes)?;
         read_list(&mut bits, &mut self.strays, |bits, offset| {
             let both = bits.fixed(6)? as u8;
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
@@ -68,6 +64,18 @@ impl Evidence {
                 Ok(Step { offset: offset as u16, depth })
             })
         })
+    }
+
+    /// As [`decode`](Self::decode), but stops after the sites, which are a small part.
+    pub fn decode_sites(&mut self, bytes: &[u8]) -> Result<()> {
+        self.decode_head(bytes).map(drop)
+    }
+
+    fn decode_head<'b>(&mut self, bytes: &'b [u8]) -> Result<Reader<'b>> {
+        let mut bits = Reader::new(bytes);
+        self.arrivals = bits.number(6)?;
+        read_list(&mut bits, &mut self.sites, read_site)?;
+        Ok(bits)
     }
 }
 

@@ -29,7 +29,6 @@ impl Findings {
     /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.
     pub fn emit(
         &mut self,
-        sample: u32,
         origin: u64,
         arrivals: &[u32],
         mut emit: impl FnMut(u32, &Evidence) -> Result<()>,
@@ -41,7 +40,7 @@ impl Findings {
         let mut gaps = self.stray_gaps.drain(..).peekable();
         let evidence = &mut self.evidence;
         for window in self.coverage.windows() {
-            (evidence.sample, evidence.arrivals) = (sample, arrivals[window]);
+            evidence.arrivals = arrivals[window];
             take_window(window, &mut sites, &mut evidence.sites, |site| &mut site.offset);
             take_window(window, &mut strays, &mut evidence.strays, |stray| &mut stray.offset);
             take_window(window, &mut gaps, &mut evidence.stray_gaps, |gap| &mut gap.offset);

@@ -114,6 +114,17 @@ impl Observation {
     }
 }
 
+impl Depth {
+    /// The weight of so many reads that show the reference's base.
+    pub fn weight(self) -> Weight {
+        self.weight_across(0)
+    }
+
+    fn weight_across(self, reach: u32) -> Weight {
+        Weight::of(self.sure, usual_quality(reach)) + Weight::of(self.unsure, UNSURE_QUALITY)
+    }
+}
+
 impl Evidence {
     /// What this sample's reads say about `locus`, which lies at `offset` of this window.
     pub fn observe(&self, offset: u32, locus: &Locus) -> Observation {
@@ -160,8 +171,7 @@ impl Evidence {
         let crossing = self.depth_across(offset, reach);
         let matching = (crossing.sure + crossing.unsure).saturating_sub(strays);
         let doubtful = crossing.unsure.min(matching);
-        weights[0] += Weight::of(matching - doubtful, usual_quality(reach));
-        weights[0] += Weight::of(doubtful, UNSURE_QUALITY);
+        weights[0] += Depth { sure: matching - doubtful, unsure: doubtful }.weight_across(reach);
 
         let likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
         let supports =

@@ -72,6 +72,14 @@ impl Karyotype {
         (Self { x, par, y, mitochondrion }, doubt)
     }
 
+    /// Cuts a span of one contig where its inheritance changes.
+    pub fn split(&self, span: Range<u64>) -> impl Iterator<Item = (Range<u64>, Inheritance)> {
+        let borders = self.par.within(span.clone()).flat_map(|par| [par.start, par.end]);
+        let cut = |start: &mut u64, end| Some(std::mem::replace(start, end)..end);
+        let parts = borders.chain([span.end]).scan(span.start, cut).filter(|part| !part.is_empty());
+        parts.map(|part| (part.clone(), self.at(part.start)))
+    }
+
     pub fn at(&self, position: u64) -> Inheritance {
         if self.x.contains(&position) && !self.par.contains(position) {
             Inheritance::X

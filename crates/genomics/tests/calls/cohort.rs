@@ -122,8 +122,12 @@ impl Cohort {
             options: command.cluster,
         })
         .unwrap();
+        self.records("out/cohort.vcf.gz")
+    }
 
-        let (file, mut text) = (fs::File::open(self.path("out/cohort.vcf.gz")), String::new());
+    /// The fields of each record of a VCF.
+    pub fn records(&self, name: &str) -> Vec<Vec<String>> {
+        let (file, mut text) = (fs::File::open(self.path(name)), String::new());
         flate2::read::MultiGzDecoder::new(file.unwrap()).read_to_string(&mut text).unwrap();
         let records = text.lines().filter(|line| !line.starts_with('#'));
         records.map(|line| line.split('\t').map(str::to_owned).collect()).collect()

@@ -5,7 +5,9 @@
 
 mod alt;
 mod cohort;
+mod gvcf;
 mod joint;
+mod qc;
 
 use std::process::Command;
 

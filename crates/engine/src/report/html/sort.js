@@ -5,7 +5,7 @@ for (const button of document.querySelectorAll(".figures th button")) {
   const text = (row) => row.cells[column]?.textContent ?? "";
   const number = (row) => parseFloat(text(row).replaceAll(",", "")) || 0;
   const byName = (a, b) => text(a).localeCompare(text(b), "en", { numeric: true });
-  const compare = column === 0 ? byName : (a, b) => number(a) - number(b);
+  const compare = column === 0 || body.rows[0]?.cells[column]?.className === "remark" ? byName : (a, b) => number(a) - number(b);
   let direction = -1;
   button.addEventListener("click", () => {
     direction = -direction;

@@ -2,6 +2,8 @@
 
 use logstep_api::Table;
 
+use std::collections::HashSet;
+
 use super::markup::{escape, figure};
 
 /// With more rows than fit on the screen, the least, the median and the most come first.
@@ -10,6 +12,7 @@ const ROWS_AT_A_GLANCE: usize = 12;
 pub fn draw(table: &Table) -> String {
     let columns: Vec<Vec<f64>> = (0..table.columns.len()).map(|n| sorted(table, n)).collect();
     let names = [&table.subject].into_iter().chain(&table.columns);
+    let names = names.chain(table.remarks.iter().map(|(heading, _)| heading));
     let mut head: String =
         names.map(|name| format!("<th><button>{}</button>", escape(name))).collect();
     if table.rows.len() > ROWS_AT_A_GLANCE {
@@ -22,11 +25,16 @@ pub fn draw(table: &Table) -> String {
             }
         }
     }
-    let rows = table.rows.iter().map(|(name, values)| {
-        let cells = values.iter().zip(&columns).map(|(&value, column)| {
+    let outliers: HashSet<_> = table.outliers.iter().collect();
+    let rows = table.rows.iter().enumerate().map(|(row, (name, values))| {
+        let cells = values.iter().zip(&columns).enumerate().map(|(index, (&value, column))| {
+            let mark =
+                if outliers.contains(&(row, index)) { " class=outlier title=Outlier" } else { "" };
             let percent = (100.0 * value / column.last().unwrap_or(&1.0)) as u8;
-            format!("<td style=--bar:{percent}%>{}", figure(value))
+            format!("<td{mark} style=--bar:{percent}%>{}", figure(value))
         });
+        let remarks = table.remarks.iter().filter_map(|(_, cells)| cells.get(row));
+        let cells = cells.chain(remarks.map(|text| format!("<td class=remark>{}", escape(text))));
         format!("<tr><td>{}{}\n", escape(name), cells.collect::<String>())
     });
     let rows: String = rows.collect();

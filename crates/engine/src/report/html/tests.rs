@@ -39,7 +39,13 @@ fn long_campaign() -> JobReport {
     totals.counters.insert("align_cpu_ns".into(), 8000 * MINUTES * 48_000_000_000);
     let patient = |number| (format!("P{number:04}"), vec![rng.f64() * 1e9, 25.0 + rng.f64() * 9.0]);
     let (rows, columns) = ((0..1000).map(patient).collect(), vec!["Reads".into(), "Depth".into()]);
-    report.tables.push(Table { title: "Samples".into(), subject: "Sample".into(), columns, rows });
+    report.tables.push(Table {
+        title: "Samples".into(),
+        subject: "Sample".into(),
+        columns,
+        rows,
+        ..Table::default()
+    });
     report
 }
 
@@ -60,7 +66,13 @@ fn text_from_users_and_jobs_cannot_become_markup() {
     report.settings.push(Setting::new(&attack(), attack()));
     report.all_launches.counters.insert(attack() + "_cpu_ns", 1 << 60);
     let (columns, rows) = (vec![attack()], vec![(attack(), vec![1.0])]);
-    report.tables.push(Table { title: attack(), subject: attack(), columns, rows });
+    report.tables.push(Table {
+        title: attack(),
+        subject: attack(),
+        columns,
+        rows,
+        ..Table::default()
+    });
     let failure = EventKind::Halt { failure: Some(attack()) };
     for kind in [failure, EventKind::Repair { files: vec![attack()] }] {
         report.timeline.push(Event { unix_ms: u64::MAX, saved_tasks: 0, kind });

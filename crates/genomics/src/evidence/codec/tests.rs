@@ -43,7 +43,6 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
     };
     Evidence {
         stray_gaps: offsets(rng).into_iter().map(|offset| gap(offset, rng)).collect(),
-        sample: rng.u32(..1 << 20),
         arrivals: rng.u32(..1 << 31),
         sites: offsets(rng).into_iter().map(|offset| site(offset, rng)).collect(),
         strays: offsets(rng).into_iter().map(|offset| stray(offset, rng)).collect(),

@@ -1,0 +1,42 @@
+//! Some neighbouring windows of one sample's evidence, as one value.
+
+use anyhow::{Context, Result};
+
+/// Each window's number and its encoded evidence, in the genome's order.
+#[derive(Default)]
+pub struct Chunk(Vec<u8>);
+
+impl Chunk {
+    /// A chunk is sent on at this size, which keeps it among the pairs that travel in memory.
+    const FULL: usize = 12 << 10;
+
+    pub fn push(&mut self, window: u32, evidence: &[u8]) -> Result<()> {
+        self.0 = postcard::to_extend(&(window, evidence), std::mem::take(&mut self.0))?;
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= Self::FULL
+    }
+
+    /// Hands `send` its first window and its bytes, unless it is empty, and empties it.
+    pub fn drain(&mut self, send: impl FnOnce(u32, &[u8]) -> Result<()>) -> Result<()> {
+        if let Some(first) = Self::windows(&self.0).next() {
+            send(first?.0, &self.0)?;
+        }
+        self.0.clear();
+        Ok(())
+    }
+
+    /// The windows of the chunk that has these bytes.
+    pub fn windows(mut bytes: &[u8]) -> impl Iterator<Item = Result<(u32, &[u8])>> {
+        std::iter::from_fn(move || {
+            let rest = Some(std::mem::take(&mut bytes)).filter(|rest| !rest.is_empty())?;
+            let parsed = postcard::take_from_bytes(rest).context("a chunk of evidence is damaged");
+            Some(parsed.map(|(window, rest)| {
+                bytes = rest;
+                window
+            }))
+        })
+    }
+}

@@ -1,0 +1,68 @@
+//! Quality control of the samples: `qc.tsv`, the report's tables, and the warnings.
+//!
+//! Everything is gathered as sums of integers, so it comes out the same however the keys are cut.
+//! What one sample's evidence can tell is gathered in the first stage, as a [`Profile`]. What takes
+//! the cohort's genotypes is gathered in the second, as a few numbers for each sample.
+
+mod contamination;
+mod depth;
+mod fingerprint;
+mod genotypes;
+mod hot_spots;
+mod metrics;
+mod outliers;
+mod profile;
+mod report;
+mod tally;
+mod warnings;
+
+use std::collections::BTreeMap;
+
+use logstep_align::Genome;
+use serde::{Deserialize, Serialize};
+
+use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
+pub use self::{profile::Profile, report::Report, tally::Tally};
+use crate::{genotype::Variant, study::Study};
+
+/// What some reducers of the second stage have seen.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    profiles: BTreeMap<u32, Profile>,
+    /// One for each sample, or none before the first variant.
+    genotypes: Vec<GenotypeCounts>,
+    pub hot_spots: HotSpots,
+}
+
+impl Summary {
+    pub fn add_profile(&mut self, sample: u32, profile: Profile) {
+        self.profiles.entry(sample).or_default().merge(profile);
+    }
+
+    /// Takes a variant that has passed the filters.
+    pub fn add_variant(&mut self, variant: &Variant, study: &Study) {
+        self.genotypes.resize_with(variant.calls.len(), GenotypeCounts::default);
+        GenotypeCounts::add_variant(&mut self.genotypes, variant, study);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.profiles.into_iter().for_each(|(sample, profile)| self.add_profile(sample, profile));
+        let samples = self.genotypes.len().max(other.genotypes.len());
+        self.genotypes.resize_with(samples, GenotypeCounts::default);
+        self.genotypes.iter_mut().zip(&other.genotypes).for_each(|(sum, more)| sum.merge(more));
+        self.hot_spots.merge(other.hot_spots);
+    }
+
+    /// Judges the samples, once all reducers' summaries have been merged.
+    pub fn report(mut self, study: &Study, genome: &Genome) -> Report {
+        let territory = study.territory(genome);
+        self.genotypes.resize_with(study.samples.len(), GenotypeCounts::default);
+        let samples = 0..study.samples.len() as u32;
+        let profiles: Vec<_> =
+            samples.map(|n| self.profiles.remove(&n).unwrap_or_default()).collect();
+        let measure = |(profile, genotypes)| Metrics::new(profile, genotypes, territory);
+        let metrics: Vec<_> = profiles.iter().zip(&self.genotypes).map(measure).collect();
+        let warnings = warnings::of_all(&study.samples, &profiles, &metrics);
+        Report::new(&study.samples, &metrics, &warnings, self.hot_spots.table(genome))
+    }
+}

@@ -1,0 +1,41 @@
+//! One sample's row of `qc.tsv`.
+
+use super::{Profile, genotypes::GenotypeCounts};
+use crate::sheet::Sex;
+
+/// Shares are from 0 to 1. A figure that cannot be had is NaN.
+pub struct Metrics {
+    pub reads: u64,
+    pub mapped_fraction: f64,
+    pub duplicate_fraction: f64,
+    pub mean_depth: f64,
+    pub breadth_10x: f64,
+    pub variants: u64,
+    pub ts_tv: f64,
+    pub het_hom: f64,
+    pub inferred_sex: Sex,
+    pub contamination: f64,
+    pub contamination_is_certain: bool,
+}
+
+impl Metrics {
+    /// `territory` is the number of positions that depth and breadth are over.
+    pub fn new(profile: &Profile, counts: &GenotypeCounts, territory: u64) -> Self {
+        let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let ratio = |above, below| if below == 0 { f64::NAN } else { share(above, below) };
+        let Profile { tally, depths, .. } = profile;
+        Self {
+            reads: tally.reads,
+            mapped_fraction: share(tally.mapped, tally.reads),
+            duplicate_fraction: share(tally.duplicates, tally.sifted),
+            mean_depth: share(tally.aligned_bases, territory),
+            breadth_10x: share(depths.deep, territory).min(1.0),
+            variants: counts.variants,
+            ts_tv: ratio(counts.transitions, counts.transversions),
+            het_hom: ratio(counts.heterozygous, counts.homozygous),
+            inferred_sex: depths.sex(),
+            contamination: counts.contamination.estimate().unwrap_or(f64::NAN),
+            contamination_is_certain: counts.contamination.is_certain(),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The samples' figures as people and programs read them.
+
+use logstep_api::Table;
+
+use super::{metrics::Metrics, outliers, warnings::Warning};
+use crate::study::Sample;
+
+/// The outcome of quality control.
+pub struct Report {
+    /// The text of `qc.tsv`.
+    pub tsv: String,
+    pub tables: Vec<Table>,
+    pub warnings: Vec<String>,
+}
+
+/// A figure that each sample has.
+struct Column {
+    /// Its name in `qc.tsv`, and its heading in the report.
+    names: [&'static str; 2],
+    /// The report shows shares in percent.
+    scale: f64,
+    decimals: usize,
+    value: fn(&Metrics) -> f64,
+    /// Given the median, the largest difference that makes no outlier.
+    slight: fn(f64) -> f64,
+}
+
+const COLUMNS: [Column; 9] = {
+    const fn figure(
+        names: [&'static str; 2],
+        decimals: usize,
+        value: fn(&Metrics) -> f64,
+    ) -> Column {
+        Column { names, scale: 1.0, decimals, value, slight: |usual| usual / 3.0 }
+    }
+    const fn share(names: [&'static str; 2], value: fn(&Metrics) -> f64) -> Column {
+        Column { names, scale: 100.0, decimals: 4, value, slight: |_| 0.1 }
+    }
+    [
+        figure(["reads", "Reads"], 0, |it| it.reads as f64),
+        share(["mapped_fraction", "Mapped (%)"], |it| it.mapped_fraction),
+        share(["duplicate_fraction", "Duplicates (%)"], |it| it.duplicate_fraction),
+        figure(["mean_depth", "Depth"], 3, |it| it.mean_depth),
+        share(["breadth_10x", "At 10x (%)"], |it| it.breadth_10x),
+        figure(["ts_tv", "Ts/Tv"], 3, |it| it.ts_tv),
+        figure(["het_hom", "Het/hom"], 3, |it| it.het_hom),
+        Column {
+            slight: |_| 0.02,
+            ..share(["contamination", "Contamination (%)"], |it| it.contamination)
+        },
+        figure(["variants", "Variants"], 0, |it| it.variants as f64),
+    ]
+};
+
+/// In `qc.tsv` the inferred sex comes just before this column, and the warnings just after it.
+const CONTAMINATION: usize = 7;
+
+/// From this column on, the figures come from genotypes.
+const TS_TV: usize = 5;
+
+/// Where the typical sample has fewer variants, ratios of them are too noisy to have outliers.
+const MANY_VARIANTS: u64 = 1000;
+
+impl Report {
+    pub(super) fn new(
+        samples: &[Sample],
+        metrics: &[Metrics],
+        warnings: &[Vec<Warning>],
+        hot_spots: Table,
+    ) -> Self {
+        let outliers = find_outliers(metrics);
+        let mut labels: Vec<Vec<_>> =
+            warnings.iter().map(|all| all.iter().map(|it| it.label.clone()).collect()).collect();
+        for &(row, column) in outliers.iter().filter(|&&(_, column)| column < CONTAMINATION) {
+            labels[row].push(format!("outlier:{}", COLUMNS[column].names[0]));
+        }
+        let labels: Vec<_> = labels.iter().map(|labels| labels.join(";")).collect();
+        let tsv = tsv(samples, metrics, &labels);
+
+        let row = |(sample, metrics): (&Sample, _)| {
+            let figures = COLUMNS.iter().map(|column| column.scale * (column.value)(metrics));
+            (sample.name.clone(), figures.collect())
+        };
+        let sexes = metrics.iter().map(|metrics| metrics.inferred_sex.to_string()).collect();
+        let table = Table {
+            title: "Samples".into(),
+            subject: "Sample".into(),
+            columns: COLUMNS.iter().map(|column| column.names[1].into()).collect(),
+            rows: samples.iter().zip(metrics).map(row).collect(),
+            remarks: vec![("Inferred sex".into(), sexes), ("Warnings".into(), labels)],
+            outliers,
+        };
+        let messages = samples.iter().zip(warnings).flat_map(|(Sample { name, .. }, warnings)| {
+            warnings.iter().map(move |warning| format!("sample {name}: {}", warning.message))
+        });
+        Self { tsv, tables: vec![table, hot_spots], warnings: messages.collect() }
+    }
+}
+
+/// Each one's row and column.
+fn find_outliers(metrics: &[Metrics]) -> Vec<(usize, usize)> {
+    let rich = metrics.iter().filter(|metrics| metrics.variants >= MANY_VARIANTS).count();
+    let judged = |&(index, _): &(usize, _)| {
+        index < TS_TV || index == CONTAMINATION || 2 * rich > metrics.len()
+    };
+    let find = |(index, column): (usize, &Column)| {
+        let values: Vec<_> = metrics.iter().map(column.value).collect();
+        outliers::find(&values, column.slight).into_iter().map(move |row| (row, index))
+    };
+    COLUMNS.iter().enumerate().filter(judged).flat_map(find).collect()
+}
+
+fn tsv(samples: &[Sample], metrics: &[Metrics], warnings: &[String]) -> String {
+    let line = |sample: &str, cell: &dyn Fn(&Column) -> String, sex: &str, warnings: &str| {
+        let cells: Vec<_> = COLUMNS[..CONTAMINATION].iter().map(cell).collect();
+        let (cells, contamination) = (cells.join("\t"), cell(&COLUMNS[CONTAMINATION]));
+        format!("{sample}\t{cells}\t{sex}\t{contamination}\t{warnings}\n")
+    };
+    let mut text = line("sample", &|column| column.names[0].into(), "inferred_sex", "warnings");
+    for ((sample, metrics), warnings) in samples.iter().zip(metrics).zip(warnings) {
+        let cell = |column: &Column| match (column.value)(metrics) {
+            value if value.is_finite() => format!("{value:.0$}", column.decimals),
+            _ => "NA".into(),
+        };
+        text += &line(&sample.name, &cell, &metrics.inferred_sex.to_string(), warnings);
+    }
+    text
+}

@@ -1,0 +1,46 @@
+//! Counts of one sample's reads.
+
+use std::ops::AddAssign;
+
+use anyhow::Result;
+use logstep_api::Values;
+use serde::{Deserialize, Serialize};
+
+/// Counts of some of one sample's reads. They ride through both shuffles, so each read counts once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub reads: u64,
+    pub bases: u64,
+    pub mapped: u64,
+    /// The reads that reached the sieve.
+    pub sifted: u64,
+    pub duplicates: u64,
+    /// Those on the targets, less duplicates, and before thinning.
+    pub aligned_bases: u64,
+}
+
+impl Tally {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(self)?)
+    }
+
+    /// Adds up a key's values.
+    pub fn sum(values: &mut Values) -> Result<Self> {
+        let mut sum = Self::default();
+        while let Some(value) = values.next_value()? {
+            sum += postcard::from_bytes(value)?;
+        }
+        Ok(sum)
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.reads += other.reads;
+        self.bases += other.bases;
+        self.mapped += other.mapped;
+        self.sifted += other.sifted;
+        self.duplicates += other.duplicates;
+        self.aligned_bases += other.aligned_bases;
+    }
+}

@@ -1,0 +1,93 @@
+//! What is doubtful about a sample.
+
+use super::{Profile, fingerprint::Sketch, metrics::Metrics};
+use crate::{sheet::Sex, study::Sample};
+
+pub struct Warning {
+    /// For `qc.tsv`.
+    pub label: String,
+    /// For stderr and the report.
+    pub message: String,
+}
+
+/// From this share up, contamination begins to break genotypes.
+const CONTAMINATED: f64 = 0.02;
+
+/// Halfway between the kinship of one person and that of a parent and child.
+const SAME_PERSON: f64 = 0.375;
+
+/// Below this depth, a sample misses so many of its alleles that it may seem a stranger to itself.
+const RECOGNISABLE_DEPTH: f64 = 15.0;
+
+/// The warnings of each sample.
+pub fn of_all(samples: &[Sample], profiles: &[Profile], metrics: &[Metrics]) -> Vec<Vec<Warning>> {
+    let mut warnings: Vec<_> = samples.iter().zip(metrics).map(of_one).collect();
+    let sketches: Vec<_> = profiles.iter().map(|profile| profile.fingerprint.sketch()).collect();
+    // The more pairs there are, the longer the stretch that two strangers share by chance.
+    let pairs = samples.len() * (samples.len() - 1) / 2;
+    let enough = |sketch: &Sketch| sketch.heterozygous >= 20 + 5 * u64::from(pairs.max(1).ilog2());
+    let comparable: Vec<_> = (0..samples.len()).filter(|&index| enough(&sketches[index])).collect();
+    for (place, &second) in comparable.iter().enumerate() {
+        // Each is compared until its first match, so ten copies of one person give nine pairs.
+        let mismatch = |&first: &usize| {
+            let kinship = sketches[first].kinship(&sketches[second]);
+            let is_deep = [first, second]
+                .iter()
+                .all(|&it| profiles[it].depths.typical() >= RECOGNISABLE_DEPTH);
+            match samples[first].patient == samples[second].patient {
+                true => (is_deep && kinship < SAME_PERSON).then_some((first, kinship)),
+                false => (kinship >= SAME_PERSON).then_some((first, kinship)),
+            }
+        };
+        if let Some((first, kinship)) = comparable[..place].iter().find_map(mismatch) {
+            warnings[first].push(of_identity(&samples[second], kinship));
+            warnings[second].push(of_identity(&samples[first], kinship));
+        }
+    }
+    warnings
+}
+
+fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
+    let &Metrics { reads, inferred_sex, contamination, .. } = metrics;
+    let mut warnings = Vec::new();
+    let mut warn = |label: &str, message| warnings.push(Warning { label: label.into(), message });
+    if reads == 0 {
+        warn("no_reads", "its files hold no reads".to_owned());
+    } else if metrics.mapped_fraction < 0.5 {
+        let mapped = 100.0 * metrics.mapped_fraction;
+        let remedy = "check that the reference is the right one";
+        warn("mostly_unmapped", format!("only {mapped:.1}% of its {reads} reads map: {remedy}"));
+    }
+    if metrics.duplicate_fraction > 0.5 {
+        let dropped = 100.0 * metrics.duplicate_fraction;
+        let remedy = "if they are amplicons, use --keep-duplicates";
+        let message =
+            format!("{dropped:.1}% of its mapped reads were dropped as duplicates: {remedy}");
+        warn("mostly_duplicates", message);
+    }
+    if contamination >= CONTAMINATED && metrics.contamination_is_certain {
+        let share = 100.0 * contamination;
+        warn(
+            "contamination",
+            format!("contamination: about {share:.1}% of its reads are another person's"),
+        );
+    }
+    if ![sample.sex, inferred_sex].contains(&Sex::Unknown) && sample.sex != inferred_sex {
+        let message = format!(
+            "the sheet gives its sex as {}, but the depth of its X is that of {inferred_sex}. Its \
+             ploidy follows the sheet",
+            sample.sex
+        );
+        warn("sex_mismatch", message);
+    }
+    warnings
+}
+
+fn of_identity(Sample { name, patient, .. }: &Sample, kinship: f64) -> Warning {
+    let (label, doubt) = match kinship >= SAME_PERSON {
+        true => ("same_person_as", "seems to be the same person as"),
+        false => ("not_the_person_of", "has the same patient, but not the same genome, as"),
+    };
+    let message = format!("it {doubt} sample {name} of patient {patient} (kinship {kinship:.2})");
+    Warning { label: format!("{label}:{name}"), message }
+}

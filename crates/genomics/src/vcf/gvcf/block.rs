@@ -1,0 +1,130 @@
+//! A gVCF's reference blocks.
+
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
+
+use logstep_align::Genome;
+
+use super::{Writer, fields::Fields};
+use crate::{
+    allele::{Allele, BASES, Kind},
+    evidence::{Depth, Evidence, Locus, Weight, genotypes},
+    genotype::Call,
+    study::Ploidy,
+};
+
+/// How surely a position has only the reference's allele.
+#[derive(Clone, Copy, Default)]
+pub struct Confidence {
+    depth: u32,
+    /// The decibels against the likeliest genotype with one other allele, and with two.
+    against: [u32; 2],
+}
+
+/// Neighbouring positions whose qualities lie in one band.
+pub struct Block {
+    span: Range<u64>,
+    ploidy: Ploidy,
+    /// The least of each figure.
+    least: Confidence,
+    bases: u64,
+}
+
+/// The lowest quality of each band.
+const BANDS: [u32; 8] = [0, 1, 10, 20, 30, 40, 50, 60];
+
+/// The header's lines for the bands, which GATK's tools need to combine files.
+pub fn definitions() -> String {
+    let lines = BANDS.iter().zip(BANDS[1..].iter().chain(&[100])).map(|(low, high)| {
+        format!("##GVCFBlock{low}-{high}=minGQ={low}(inclusive),maxGQ={high}(exclusive)")
+    });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+impl Confidence {
+    /// Where every read shows the reference.
+    pub fn of_matching(depth: Depth) -> Self {
+        let Weight { reads, two_copies, one_copy } = depth.weight();
+        let against = [two_copies - one_copy, two_copies];
+        Self {
+            depth: reads,
+            against: against.map(|units| (units + Weight::DECIBEL / 2) / Weight::DECIBEL),
+        }
+    }
+
+    /// Where some read does not.
+    pub fn at(evidence: &Evidence, offset: u32) -> Self {
+        let alleles = [Allele::Reference].into_iter().chain(BASES.map(Allele::Base)).collect();
+        let any_snp = Locus { position: 0, kind: Kind::Snp, alleles, reference: Vec::new() };
+        let reads = evidence.observe(offset, &any_snp);
+        let mut least = Self::of_table(reads.depth, reads.alleles.len(), &reads.likelihoods);
+        if let Some(site) = evidence.site(offset, Kind::Indel) {
+            least = least.min(Self::of_table(reads.depth, site.alleles.len(), &site.likelihoods));
+        }
+        least
+    }
+
+    fn of_table(depth: u32, alleles: usize, likelihoods: &[u16]) -> Self {
+        let mut against = [u32::MAX; 2];
+        for ([low, _], &likelihood) in genotypes(alleles + 1).zip(likelihoods).skip(1) {
+            let least = &mut against[usize::from(low > 0)];
+            *least = u32::from(likelihood.saturating_sub(likelihoods[0])).min(*least);
+        }
+        Self { depth, against }
+    }
+
+    fn min(self, other: Self) -> Self {
+        let against = [0, 1].map(|index| self.against[index].min(other.against[index]));
+        Self { depth: self.depth.min(other.depth), against }
+    }
+
+    /// PL, after its first number, which is 0.
+    fn likelihoods(&self, ploidy: Ploidy) -> &[u32] {
+        &self.against[usize::from(ploidy == Ploidy::Haploid)..]
+    }
+
+    fn quality(&self, ploidy: Ploidy) -> u32 {
+        self.likelihoods(ploidy).iter().copied().fold(Call::BEST_QUALITY.into(), u32::min)
+    }
+
+    /// Positions without reads have a band of their own, so that they can be told from doubtful ones.
+    fn band(&self, ploidy: Ploidy) -> usize {
+        if self.depth == 0 { 0 } else { BANDS.partition_point(|&low| low <= self.quality(ploidy)) }
+    }
+}
+
+impl Block {
+    pub fn new(span: Range<u64>, ploidy: Ploidy, confidence: Confidence) -> Self {
+        let bases = (span.end - span.start) * u64::from(confidence.depth);
+        Self { span, ploidy, least: confidence, bases }
+    }
+
+    /// Takes in the positions that follow it, if they are of its band.
+    pub fn extend(&mut self, span: &Range<u64>, confidence: Confidence) -> bool {
+        let fits = confidence.band(self.ploidy) == self.least.band(self.ploidy);
+        if fits {
+            self.span.end = span.end;
+            self.least = self.least.min(confidence);
+            self.bases += (span.end - span.start) * u64::from(confidence.depth);
+        }
+        fits
+    }
+
+    pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
+        let Self { span, ploidy, least, bases } = self;
+        let mut fields = Fields::default();
+        genome.fetch(span.start..span.start + 1, &mut fields.0);
+        fields
+            .text("\t<NON_REF>\t.\t.\tEND=")
+            .number(span.end - genome.contig_at(span.start).span.start);
+        fields.text("\tGT:DP:GQ:MIN_DP:PL\t");
+        fields.genotype(&Call { ploidy: *ploidy, alleles: Some([0, 0]), quality: 0 });
+        let length = span.end - span.start;
+        fields.text(":").number((bases + length / 2) / length);
+        fields.text(":").number(least.quality(*ploidy)).text(":").number(least.depth);
+        fields.text(":0,").numbers(least.likelihoods(*ploidy).iter().copied());
+        out.record(genome, span.clone(), |out| out.write_all(&fields.0))
+    }
+}

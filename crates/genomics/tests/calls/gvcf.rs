@@ -1,0 +1,77 @@
+//! `--gvcf`
+
+use std::fs;
+
+use logstep_genomics::Caller::Builtin;
+
+use crate::{callers, cohort::Cohort};
+
+/// Each record as `CHROM POS-END ALT GT`, with `+` if it has reads, and with runs of alike blocks joined.
+fn outline(cohort: &Cohort, sample: &str) -> Vec<String> {
+    let mut spans: Vec<(String, usize, usize, String)> = Vec::new();
+    for record in cohort.records(&format!("out/samples/{sample}.g.vcf.gz")) {
+        let start: usize = record[1].parse().unwrap();
+        let end = record[7]
+            .strip_prefix("END=")
+            .map_or(start + record[3].len() - 1, |end| end.parse().unwrap());
+        let call: Vec<_> = record[9].split(':').collect();
+        let what = format!("{} {}{}", record[4], call[0], if call[1] == "0" { "" } else { "+" });
+        match spans.last_mut() {
+            Some(last) if (&last.0, last.2 + 1, &last.3) == (&record[0], start, &what) => {
+                last.2 = end
+            }
+            _ => spans.push((record[0].clone(), start, end, what)),
+        }
+    }
+    spans
+        .iter()
+        .map(|(contig, start, end, what)| format!("{contig} {start}-{end} {what}"))
+        .collect()
+}
+
+#[test]
+fn every_position_is_in_one_record() {
+    let planted = [(1200, "T"), (1499, "GTCAG"), (3500, "T")];
+    let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[3000, 4000, 4500], &planted);
+    cohort.tile("man", 1000..2003, &[(1200, 1, "G"), (1500, 3, "")]);
+    cohort.tile("man", 1100..1900, &[(1500, 3, "")]);
+    cohort.tile("man", 3100..3900, &[(3500, 1, "G")]);
+    cohort.add_lane("woman", &[Vec::new()]);
+    fs::write(cohort.path("par.bed"), "X\t0\t200\n").unwrap();
+    let expected = [
+        "1 1-1000 <NON_REF> 0/0",
+        "1 1001-1200 <NON_REF> 0/0+",
+        "1 1201-1201 G,<NON_REF> 0/1+",
+        "1 1202-1499 <NON_REF> 0/0+",
+        "1 1500-1503 G,<NON_REF> 1/1+",
+        "1 1504-2003 <NON_REF> 0/0+",
+        "1 2004-3000 <NON_REF> 0/0",
+        "X 1-100 <NON_REF> 0/0",
+        "X 101-200 <NON_REF> 0/0+",
+        "X 201-500 <NON_REF> 0+",
+        "X 501-501 G,<NON_REF> 1+",
+        "X 502-900 <NON_REF> 0+",
+        "X 901-1000 <NON_REF> 0",
+        "Y 1-500 <NON_REF> 0",
+    ];
+    for caller in callers() {
+        cohort.call(caller, &format!("--gvcf --par {}", cohort.path("par.bed").display()));
+        assert_eq!(outline(&cohort, "woman"), ["1 1-3000 <NON_REF> 0/0", "X 1-1000 <NON_REF> 0/0"]);
+        let mut found = outline(&cohort, "man");
+        // mpileup takes the reads that end within the deletion for a SNP.
+        found.retain(|line| caller == Builtin || !line.starts_with("1 1503"));
+        assert_eq!(found, expected, "{caller}");
+    }
+}
+
+#[test]
+fn only_the_targets_are_covered() {
+    let mut cohort = Cohort::new(&[5000], &[(1200, "T")]);
+    cohort.tile("a", 1000..2000, &[(1200, 1, "G")]);
+    fs::write(cohort.path("panel.bed"), "c0\t1100\t1150\nc0\t1300\t1400\nc0\t4000\t4010\n")
+        .unwrap();
+    cohort.call(Builtin, &format!("--gvcf --targets {}", cohort.path("panel.bed").display()));
+    let expected =
+        ["1101-1150 <NON_REF> 0/0+", "1301-1400 <NON_REF> 0/0+", "4001-4010 <NON_REF> 0/0"];
+    assert_eq!(outline(&cohort, "a"), expected.map(|span| format!("c0 {span}")));
+}

@@ -1,0 +1,99 @@
+//! `qc.tsv`
+
+use std::{collections::HashMap, fs, ops::Range};
+
+use fastrand::Rng;
+use logstep_genomics::Caller::Builtin;
+
+use crate::{
+    callers,
+    cohort::{Cohort, READ},
+};
+
+/// Each sample's cells, by their headings.
+fn table(cohort: &Cohort) -> HashMap<String, HashMap<String, String>> {
+    let text = fs::read_to_string(cohort.path("out/qc.tsv")).unwrap();
+    let mut rows = text.lines().map(|line| line.split('\t').map(str::to_owned));
+    let headings = rows.next().unwrap();
+    let rows = rows.map(|cells| headings.clone().zip(cells).collect::<HashMap<_, _>>());
+    rows.map(|row| (row["sample"].clone(), row)).collect()
+}
+
+/// A person's two chromosomes over `span`, from a population with a common SNP every 100 bases.
+fn person(cohort: &Cohort, span: Range<usize>, rng: &mut Rng) -> [String; 2] {
+    [(); 2].map(|()| {
+        let carried =
+            span.clone().skip(50).step_by(100).filter(|at| rng.usize(..10) <= at / 100 % 6);
+        let edits: Vec<_> = carried.map(|at| (at, 1, cohort.other_base(at))).collect();
+        cohort.chromosome(span.clone(), &edits)
+    })
+}
+
+fn sequence(cohort: &mut Cohort, sample: &str, chromosomes: &[String], depth: f64, rng: &mut Rng) {
+    let length = chromosomes[0].len();
+    let fragment = |_| {
+        &chromosomes[rng.usize(..chromosomes.len())][rng.usize(..length - 400)..]
+            [..rng.usize(250..400)]
+    };
+    let pairs = (depth * length as f64) as usize / (2 * READ);
+    cohort.sequence(sample, &(0..pairs).map(fragment).collect::<Vec<_>>());
+}
+
+#[test]
+fn depth_and_breadth_are_over_the_targets_or_the_known_bases() {
+    let mut cohort = Cohort::new(&[5000], &[(3000, &"N".repeat(1000)), (1400, "A"), (1600, "A")]);
+    cohort.tile("a", 1000..2000, &[(1400, 1, "G"), (1600, 1, "C")]);
+    cohort.add_lane("a", &[vec!["N".repeat(READ); 19]]);
+    cohort.add_lane("empty", &[Vec::new()]);
+    cohort.call(Builtin, "");
+    // Of the 18,100 bases that map, the aligner clips a few beside the SNPs.
+    let expected = "sample\treads\tmapped_fraction\tduplicate_fraction\tmean_depth\tbreadth_10x\t\
+                    ts_tv\thet_hom\tinferred_sex\tcontamination\twarnings\n\
+                    a\t200\t0.9050\t0.0000\t4.524\t0.2275\t1.000\t0.000\tNA\tNA\t\n\
+                    empty\t0\t0.0000\t0.0000\t0.000\t0.0000\tNA\tNA\tNA\tNA\tno_reads\n";
+    assert_eq!(fs::read_to_string(cohort.path("out/qc.tsv")).unwrap(), expected);
+
+    fs::write(cohort.path("panel.bed"), "c0\t1200\t1500\nc0\t4500\t4600\n").unwrap();
+    cohort.call(Builtin, &format!("--targets {}", cohort.path("panel.bed").display()));
+    let row = &table(&cohort)["a"];
+    assert_eq!([&row["mean_depth"], &row["breadth_10x"]], ["14.985", "0.7500"]);
+}
+
+#[test]
+fn contamination_a_wrong_sex_and_a_person_sequenced_twice_are_noticed() {
+    let (mut cohort, rng) =
+        (Cohort::with_names(&["1", "X"], &[30_000, 35_000], &[]), &mut Rng::with_seed(3));
+    let people: Vec<_> = (0..6).map(|_| person(&cohort, 0..30_000, rng)).collect();
+    let x = [cohort.chromosome(30_000..35_000, &[])];
+    let samples = [
+        ("man", 0, 1),
+        ("woman", 1, 2),
+        ("woman_not", 2, 1),
+        ("twin", 3, 2),
+        ("twin_too", 3, 2),
+        ("mixed", 4, 2),
+    ];
+    for (sample, person, copies) in samples {
+        sequence(&mut cohort, sample, &people[person], 24.0, rng);
+        sequence(&mut cohort, sample, &x, 12.0 * f64::from(copies), rng);
+    }
+    sequence(&mut cohort, "mixed", &people[5], 24.0 * 5.0 / 95.0, rng);
+    for caller in callers() {
+        cohort.call(caller, "");
+        let table = table(&cohort);
+        let column = |heading: &str| samples.map(|(sample, ..)| table[sample][heading].as_str());
+        let expected = [
+            "",
+            "",
+            "sex_mismatch",
+            "same_person_as:twin_too",
+            "same_person_as:twin",
+            "contamination",
+        ];
+        assert_eq!(column("warnings"), expected, "{caller}");
+        assert_eq!(column("inferred_sex"), ["XY", "XX", "XY", "XX", "XX", "XX"]);
+        let shares = column("contamination").map(|share| share.parse::<f64>().unwrap());
+        assert!(shares[..5].iter().all(|&share| share < 0.01), "{caller}: {shares:?}");
+        assert!((0.03..0.07).contains(&shares[5]), "{caller}: {shares:?}");
+    }
+}

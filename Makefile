@@ -25,7 +25,8 @@ test:
 
 # Far more seeds and fuzz cases than `make test` runs. It takes a few minutes.
 simulate:
-	cargo run --locked -p logstep-sim -- seeds 10000
+	cargo run --locked -p logstep-sim -- seeds 100000
+	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
 
 lint:

@@ -1,164 +1,239 @@
-//! The safety checkers. They hold what processes were told against what storage keeps.
+//! The brief's five promises, held against what can be seen from outside the engine.
+//!
+//! 1. The output equals a single-machine run's: [`Checker::inspect_output`].
+//! 2. It is complete and final, or absent: [`Checker::stored`] and [`Checker::exited`].
+//! 3. A phase counts as saved only once it is durable, and
+//! 4. the job resumes from its last saved phase. Power cuts are aimed at announcements, and
+//!    [`Checker::conclude`] holds every announcement against the attempts that ran and counted.
+//! 5. A full memory ends in a spill or a refusal. Nodes get very little, and the first promise holds.
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, HashMap, HashSet},
-    pin::pin,
-    rc::Rc,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
-use logstep_collective::view::{Epoch, HostId, NodeId};
-use logstep_engine::host::epoch_log::LoggedEpoch;
-use logstep_protocol::message::{
-    local::Ending,
-    record::{EpochRecord, Record},
-};
-use logstep_store::log::Protocol;
+use logstep_io::traits::Exit;
 
 use crate::{
-    Machine, NodeSide, Pid, World,
-    storage::{Mount, Server},
+    cluster::OUTPUT,
+    executor::{self, Pid},
+    fake::{
+        event::{Call, Event},
+        machines, processes,
+        storage::server,
+    },
+    job::{
+        Spec, attempts,
+        reference::{self, Output},
+    },
+    trace,
+    verdict::violation,
 };
 
-/// What the world's processes were told, noted as it happened.
-#[derive(Debug, Default)]
-pub struct Witness {
-    /// Every host that was ever started.
-    pub pids: HashMap<HostId, Pid>,
-    pub(crate) latest_on: HashMap<Machine, Pid>,
-    /// The epochs that hosts have entered, by position.
-    openings: BTreeMap<u64, Arc<EpochRecord>>,
-    /// The records that leaders were told they had committed, and in which epochs.
-    commits: BTreeMap<u64, (Epoch, Record)>,
-    violation: Option<String>,
+/// The exit status of a job that has saved its work and stopped.
+const STOPPED: i32 = 75;
+
+/// What has been seen so far.
+#[derive(Default)]
+pub struct Checker {
+    /// What faults have made allowable.
+    pub excuses: Excuses,
+    /// Whether a command has said that the output is committed.
+    pub has_succeeded: bool,
+    /// What failed commands have said last.
+    pub complaints: Vec<String>,
+    tasks: u64,
+    answer: Output,
+    /// The output's files when it appeared.
+    committed: Option<BTreeMap<PathBuf, Vec<u8>>>,
+    /// The attempt whose pairs are in it, for each task that has any.
+    counted: BTreeMap<u64, usize>,
+    /// When each phase was first announced, and the tasks that were saved with it.
+    phases: BTreeMap<u64, (Duration, u64)>,
+    last_lines: BTreeMap<Pid, String>,
 }
 
-impl Witness {
-    /// Whether a promise is known to be broken already.
-    pub fn saw_violation(&self) -> bool {
-        self.violation.is_some()
-    }
-
-    /// The epochs that hosts have entered, in order.
-    pub fn openings(&self) -> impl DoubleEndedIterator<Item = &EpochRecord> {
-        self.openings.values().map(|opening| &**opening)
-    }
+/// What the engine may do that it otherwise must not.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Excuses {
+    /// A command may fail, with a cause.
+    pub may_fail: bool,
+    /// A command may save and stop.
+    pub may_stop: bool,
+    /// Files have been damaged, so saved work may have to be done again.
+    pub may_lose_saved_work: bool,
+    /// The user has moved the output away.
+    pub output_is_taken: bool,
 }
 
-impl<N: NodeSide> World<N> {
-    /// Notes that the leader of `epoch` was told that it had won a position.
-    pub fn see_committed(&mut self, epoch: Epoch, position: u64, record: &Record) {
-        self.expect_durable(position);
-        if self.witness.commits.insert(position, (epoch, record.clone())).is_some() {
-            self.violate(format!("two leaders won position {position}"));
+thread_local!(static CHECKER: RefCell<Checker> = RefCell::default());
+
+/// Uses the run's checker.
+pub fn checker<T>(use_it: impl FnOnce(&mut Checker) -> T) -> T {
+    CHECKER.with_borrow_mut(use_it)
+}
+
+impl Checker {
+    /// For a job that has not started.
+    pub fn new(job: &Spec) -> Self {
+        Self { tasks: job.tasks, answer: reference::answer(job), ..Self::default() }
+    }
+
+    /// Whether the output has appeared.
+    pub fn is_committed(&self) -> bool {
+        self.committed.is_some()
+    }
+
+    /// Judges an event.
+    pub fn observe(&mut self, event: Event<'_>) {
+        match event {
+            Event::Stored(_, call, path) => self.stored(call, path),
+            Event::Printed(pid, line) => self.printed(pid, line),
+            Event::Exited(pid, Exit::Status(status)) if processes::is_command(pid) => {
+                self.exited(pid, status);
+            }
+            _ => {}
         }
     }
 
-    /// Checks all that must hold at every moment, whatever the faults.
-    pub fn check_safety(&self) -> Result<()> {
-        if let Some(violation) = &self.witness.violation {
-            bail!("{violation}");
+    /// Judges what a power cut has left. It may undo a rename that nobody has been told of.
+    pub fn after_power_cut(&mut self) {
+        let is_there = server(|server| server.exists(OUTPUT.as_ref()));
+        if !is_there && !self.has_succeeded && !self.excuses.output_is_taken {
+            self.committed = None;
         }
-        let log = self.durable_log()?;
-        for (&position, opening) in &self.witness.openings {
-            let kept =
-                matches!(log.get(position as usize), Some(Record::Epoch(o)) if *o == **opening);
-            ensure!(kept, "epoch {} was entered, but is not in the log", opening.view.epoch);
-        }
-        for (&position, (_, record)) in &self.witness.commits {
-            ensure!(log.get(position as usize) == Some(record), "commit {position} was lost");
-        }
-        let is_sealed = matches!(log.last(), Some(Record::Sealed(_)));
-        let completed = self.hosts.iter().any(|host| host.ending() == Some(&Ending::Complete));
-        ensure!(is_sealed || !completed, "a host exited 0, but the output is not sealed");
-        self.check_order(&log)
+        self.check_output_is_unchanged();
     }
 
-    pub(crate) fn see_opened(&mut self, LoggedEpoch { opening, position }: &LoggedEpoch) {
-        self.expect_durable(*position);
-        let first = self.witness.openings.entry(*position).or_insert_with(|| Arc::clone(opening));
-        if !Arc::ptr_eq(first, opening) && first != opening {
-            self.violate(format!("two views were opened at position {position}"));
+    /// Holds each announcement against all that has happened since.
+    pub fn conclude(&self) {
+        self.check_output_is_unchanged();
+        let attempts = attempts::all();
+        trace::count("attempts at tasks", attempts.len() as u64);
+        trace::count("phases announced", self.phases.len() as u64);
+        if self.excuses.may_lose_saved_work {
+            return;
         }
-    }
-
-    fn check_order(&self, log: &[Record]) -> Result<()> {
-        let mut current: Option<&EpochRecord> = None;
-        let mut departed = HashSet::new();
-        for (position, record) in log.iter().enumerate() {
-            let previous = position.checked_sub(1).map(|position| &log[position]);
-            ensure!(!matches!(previous, Some(Record::Sealed(_))), "a record follows the seal");
-            let is_halted = matches!(previous, Some(Record::Halt(_)));
-            if let Record::Epoch(opening) = record {
-                check_succession(current, opening, is_halted, &mut departed)
-                    .with_context(|| format!("epoch {}", opening.view.epoch))?;
-                current = Some(opening);
-            } else if let Some((epoch, _)) = self.witness.commits.get(&(position as u64)) {
-                let leads = current.is_some_and(|current| current.view.epoch == *epoch);
-                ensure!(leads && !is_halted, "epoch {epoch} was over when it wrote {position}");
+        let mut most_saved = 0;
+        for (phase, &(when, saved)) in &self.phases {
+            if saved < most_saved {
+                violation(format!(
+                    "saved tasks fell from {most_saved} to {saved} in phase {phase}"
+                ));
+            }
+            most_saved = saved;
+            // A node that was left out may go on with its old tasks, but a new one is dealt afresh.
+            let by_new_nodes = attempts.iter().filter(|it| processes::started(it.pid) > when);
+            let dealt = by_new_nodes.map(|it| it.task).collect::<BTreeSet<_>>().len() as u64;
+            let is_later = |&&attempt: &&usize| attempts[attempt].ended > Some(when);
+            let redone = self.counted.values().filter(is_later).count() as u64;
+            if dealt.max(redone) > self.tasks - saved {
+                violation(format!(
+                    "phase {phase} saved {saved} of {} tasks at {when:.3?}, yet {dealt} were dealt \
+                     to later nodes, and {redone} counted from later attempts",
+                    self.tasks
+                ));
             }
         }
-        Ok(())
     }
 
-    /// The records that a crash of the file server would leave.
-    fn durable_log(&self) -> Result<Vec<Record>> {
-        read_from(self.server.borrow().durable_copy(), 0)
-    }
-
-    fn expect_durable(&mut self, position: u64) {
-        if !self.server.borrow().is_durable(&format!("{position:010}")) {
-            self.violate(format!("record {position} was acted on before it was durable"));
+    fn stored(&mut self, call: Call, path: &Path) {
+        if call == Call::Create {
+            let kind = path.extension().and_then(|it| it.to_str());
+            if let Some(kind @ ("spill" | "large")) = kind {
+                trace::count(&format!("{kind} files"), 1);
+            }
+        }
+        if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
+            trace::count("seals withdrawn", 1);
+        }
+        if call == Call::Rename && path == OUTPUT {
+            if self.committed.is_some() {
+                violation("the output was committed twice");
+            }
+            self.inspect_output();
+        } else if call.changes_anything() && path.starts_with(OUTPUT) {
+            violation(format!("{call:?} of {}, which is in the output", path.display()));
         }
     }
 
-    pub(crate) fn violate(&mut self, violation: String) {
-        self.trace(format_args!("VIOLATION: {violation}"));
-        self.witness.violation.get_or_insert(violation);
+    fn inspect_output(&mut self) {
+        let files = server(|server| server.read_all(OUTPUT.as_ref()));
+        let (output, marks) = reference::read(OUTPUT.as_ref(), &files);
+        let mut names = self.answer.keys().chain(output.keys());
+        if let Some(name) = names.find(|&name| output.get(name) != self.answer.get(name)) {
+            let size = |files: &Output| files.get(name).map(String::len);
+            violation(format!(
+                "wrong answer in {name}: it has {:?} bytes, and the right one {:?}",
+                size(&output),
+                size(&self.answer)
+            ));
+        }
+        let attempts = attempts::all();
+        self.counted.clear();
+        for (task, attempt) in marks {
+            let is_whole =
+                attempts.get(attempt).is_some_and(|it| it.task == task && it.ended.is_some());
+            if *self.counted.entry(task).or_insert(attempt) != attempt || !is_whole {
+                violation(format!(
+                    "wrong answer: not just one whole attempt at task {task} counts"
+                ));
+            }
+        }
+        self.committed = Some(files);
+    }
+
+    fn check_output_is_unchanged(&self) {
+        let files = server(|server| server.read_all(OUTPUT.as_ref()));
+        let expected = self.committed.as_ref().filter(|_| !self.excuses.output_is_taken);
+        if files != expected.cloned().unwrap_or_default() {
+            violation("the output has changed since it was committed");
+        }
+    }
+
+    fn printed(&mut self, pid: Pid, line: &str) {
+        if line.contains("remove the state folder") && !self.excuses.may_lose_saved_work {
+            violation(format!("the user is told to throw sound work away: {line}"));
+        }
+        trace::count("epochs", line.starts_with("logstep: epoch ").into());
+        if let Some((phase, saved)) = announcement(line) {
+            let first = self.phases.entry(phase).or_insert((executor::now(), saved));
+            if first.1 != saved {
+                violation(format!("phase {phase} saved {} tasks, and later {saved}", first.1));
+            }
+        }
+        self.last_lines.insert(pid, line.to_owned());
+    }
+
+    fn exited(&mut self, pid: Pid, status: i32) {
+        let (machine, cause) = (machines::of(pid), self.last_lines.remove(&pid));
+        match (status, cause) {
+            (0, _) if self.committed.is_none() => {
+                violation(format!("machine {machine} exited with status 0, and there is no output"))
+            }
+            (0, _) => {
+                self.has_succeeded = true;
+                self.check_output_is_unchanged();
+            }
+            (STOPPED, _) if self.excuses.may_stop => trace::count("commands that stopped", 1),
+            (1, Some(cause)) if self.excuses.may_fail => {
+                trace::count("commands that failed with a cause", 1);
+                self.complaints.push(cause);
+            }
+            (_, cause) => violation(format!(
+                "machine {machine} exited with status {status}, which no fault explains: {}",
+                cause.unwrap_or_default()
+            )),
+        }
     }
 }
 
-fn read_from(server: Server, first: u64) -> Result<Vec<Record>> {
-    let log = Protocol::new(Mount::new(Rc::new(RefCell::new(server)), 0), "checker", 0);
-    let mut reading = pin!(async {
-        let mut records = Vec::new();
-        while let Some(bytes) = log.read(first + records.len() as u64).await? {
-            records.push(postcard::from_bytes(&bytes)?);
-        }
-        Ok(records)
-    });
-    loop {
-        if let Poll::Ready(log) = reading.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            return log;
-        }
-    }
-}
-
-fn check_succession(
-    before: Option<&EpochRecord>,
-    EpochRecord { view, launch, .. }: &EpochRecord,
-    is_halted: bool,
-    departed: &mut HashSet<NodeId>,
-) -> Result<()> {
-    let addresses: HashSet<_> = view.hosts.iter().map(|host| host.address).collect();
-    ensure!(addresses.len() == view.hosts.len(), "two hosts have one address");
-    ensure!(!addresses.is_empty(), "the view is empty");
-    ensure!(view.hosts.iter().all(|host| !host.nodes.is_empty()), "a host has no node");
-    ensure!(view.node_ids().all(|node| !departed.contains(&node)), "a node has come back");
-    ensure!(view.epoch == before.map_or(Epoch(0), |b| b.view.epoch).next(), "it is out of turn");
-    let Some(before) = before else { return Ok(()) };
-
-    let nodes: HashSet<_> = view.node_ids().collect();
-    departed.extend(before.view.node_ids().filter(|node| !nodes.contains(node)));
-    let ids: Vec<_> = view.hosts.iter().map(|host| host.id).collect();
-    let staying: HashSet<_> = ids.iter().collect();
-    let survivors = before.view.hosts.iter().map(|host| host.id).filter(|id| staying.contains(id));
-    let survivors: Vec<_> = survivors.collect();
-    ensure!(ids.starts_with(&survivors), "a host has jumped the order of seniority");
-    ensure!(survivors.is_empty() == (*launch != before.launch), "it has the wrong launch");
-    ensure!(survivors.is_empty() || !is_halted, "it carries on a launch that has halted");
-    Ok(())
+/// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.
+pub fn announcement(line: &str) -> Option<(u64, u64)> {
+    let news = line.strip_prefix("logstep: ")?;
+    let rest = news.strip_prefix("saved phase ").or(news.strip_prefix("going on from phase "))?;
+    let (phase, tasks) = rest.split_once(": ")?;
+    Some((phase.parse().ok()?, tasks.split_once(' ')?.0.parse().ok()?))
 }

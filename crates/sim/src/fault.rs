@@ -1,108 +1,280 @@
 //! What can go wrong.
 
+mod files;
+pub mod schedule;
+
 use std::time::Duration;
 
-use crate::{Command, Machine, NodeSide, World, host::Life};
+use logstep_io::traits::Signal;
 
-/// One thing that happens to a world. Where it finds nothing to happen to, it does nothing.
-#[derive(Clone, Debug)]
+use crate::{
+    chance,
+    check::checker,
+    cluster::{Cluster, MAX_HOSTS, STATE},
+    executor::{self, Pid},
+    fake::{
+        machines::{self, Health, MachineId},
+        network::{self, Cut},
+        processes::{self, KILLED},
+        storage::{BadMount, Server, server},
+    },
+    job::attempts::{self, Mishap},
+    site::{self, Term, cure_after, site},
+    trace::{self, note},
+};
+
+/// One kind of fault. Its victim is a process, or that process's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// `kill -9` of a host and its nodes.
-    Kill(Machine),
-    /// The same, but the machine falls silent, until a command is started on it.
-    PowerLoss(Machine),
-    /// `kill -9` of one node.
-    KillNode(Machine),
-    /// A host and its nodes freeze.
-    Pause(Machine),
-    /// They go on.
-    Wake(Machine),
-    /// The user asks a host to save and stop.
-    Signal(Machine),
-    /// The command is started, late or again.
-    Start(Command, Machine),
-    /// Packets are lost both ways between two groups.
-    Cut(Vec<Machine>, Vec<Machine>),
-    /// Packets from the first group to the second are lost.
-    CutOneWay(Vec<Machine>, Vec<Machine>),
-    /// The nodes of two machines lose each other, though their hosts do not.
-    CutNodes(Machine, Machine),
-    /// From now on every host freezes again and again, for up to so long, as if short of a core.
-    Starve(Duration),
-    /// Every cut between machines ends.
-    Heal,
-    /// A machine's file calls hang, or go on.
-    CutFromStorage(Machine, bool),
-    /// All file calls hang, or go on.
-    StallStorage(bool),
-    /// The file server forgets what was not synced.
-    CrashStorage,
+    /// `kill -9` of one process. A command may then take seconds to let go of its sockets.
+    KillProcess,
+    /// `kill -9` of a host's command and its nodes.
+    KillHost,
+    /// A machine falls silent, without closing its connections.
+    MachineOff,
+    /// Every machine and the file server lose power.
+    PowerCut,
+    /// `SIGSTOP` to one process.
+    PauseProcess,
+    /// `SIGSTOP` to a host's command and its nodes.
+    PauseHost,
+    /// `SIGTERM` to a host's command.
+    Stop,
+    /// The same job is started on other machines too.
+    SecondLaunch,
+    /// A machine is cut off from all others.
+    Isolate,
+    /// The machines are cut into two groups.
+    Partition,
+    /// What a machine sends is lost, or what is sent to it.
+    OneWayCut,
+    /// Two machines lose each other, and nobody else.
+    CutOneLink,
+    SlowLink,
+    LossyLink,
+    SlowProcessor,
+    /// Every call into the job fails on one machine.
+    FailingTasks,
+    /// The next map task goes wrong.
+    MapMishap(Mishap),
+    /// The next reducer goes wrong.
+    ReduceMishap(Mishap),
+    /// One task goes wrong wherever it runs, until the user mends it.
+    BadTask(Mishap),
+    /// The file server answers nobody.
+    StorageStall,
+    /// The file server does not answer one machine.
+    StorageCut,
+    SlowStorage,
+    /// A machine's next write never returns.
+    StuckWrite,
+    /// Calls fail, though half of them take effect.
+    StorageErrors,
+    DiskFull,
+    /// The file server loses writes that were not synced, and the machines run on.
+    ServerCrash,
+    /// One machine sees the folder of saved runs wrongly.
+    BadMount(BadMount),
+    /// A spill, a saved run or a part is damaged.
+    Damage,
+    /// The user leaves a file in the folder that is to become the output.
+    StrayFile,
+    /// The user moves the output away as soon as it is there.
+    TakeOutput,
 }
 
-impl<N: NodeSide> World<N> {
-    /// Makes it happen now.
-    pub fn inject(&mut self, fault: Fault) {
-        if !matches!(fault, Fault::Start(..)) {
-            self.trace(format_args!("fault: {fault:?}"));
-        }
-        match fault {
-            Fault::Kill(machine) => {
-                self.process_on(machine).into_iter().for_each(|pid| self.end(pid, Life::Killed));
+impl Fault {
+    /// Lets it happen now.
+    pub fn strike(self, victim: Pid) {
+        let machine = machines::of(victim);
+        let term = self.draw_term(machine);
+        note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
+        trace::count(&format!("fault: {self:?}"), 1);
+        site(|site| site.last_fault = executor::now());
+        let everyone = site(|site| site.machines());
+        let others = everyone.iter().copied().filter(|&other| other != machine).collect();
+        match self {
+            Self::KillProcess if !processes::is_command(victim) => processes::kill(victim),
+            Self::KillProcess => {
+                processes::end(victim, KILLED, chance::among([0, 3]) * Duration::from_secs(1));
+                lose_command(machine, term);
             }
-            Fault::PowerLoss(machine) => {
-                self.network.powered_off.insert(machine);
-                self.inject(Fault::Kill(machine));
+            Self::KillHost => {
+                processes::on(machine).into_iter().for_each(processes::kill);
+                lose_command(machine, term);
             }
-            Fault::KillNode(machine) => {
-                let Some(pid) = self.host_on(machine) else { return };
-                self.after_on(pid, Duration::ZERO, move |world| {
-                    let victim = world.rng.choice(&world.hosts[pid].nodes).copied();
-                    world.replace_nodes(pid, |&node| Some(node) != victim);
+            Self::MachineOff => {
+                turn_off(machine);
+                lose_command(machine, term);
+            }
+            Self::PowerCut => {
+                cut_power();
+            }
+            Self::PauseProcess => pause(vec![victim], term),
+            Self::PauseHost => pause(processes::on(machine), term),
+            Self::Stop => {
+                checker(|checker| checker.excuses.may_stop = true);
+                site::command_on(machine).inspect(|&it| processes::signal(it, Signal::Terminate));
+            }
+            Self::SecondLaunch => launch_again(),
+            Self::Isolate => cut_both_ways(vec![machine], others, term),
+            Self::Partition => {
+                let (one, other) = everyone.iter().partition(|_| chance::one_in(2));
+                cut_both_ways(one, other, term);
+            }
+            Self::OneWayCut if chance::one_in(3) => cut(others, vec![machine], term),
+            Self::OneWayCut => cut(vec![machine], others, term),
+            Self::CutOneLink => {
+                cut_both_ways(vec![machine], Vec::from_iter(chance::choose(others)), term)
+            }
+            Self::SlowLink => {
+                let rate = chance::among([20_000, 200_000]);
+                sicken(machine, term, |it| &mut it.link_rate, Some(rate));
+            }
+            Self::LossyLink => sicken(machine, term, |it| &mut it.packet_loss, 0.05),
+            Self::SlowProcessor => sicken(machine, term, |it| &mut it.processor_drag, 9),
+            Self::FailingTasks => {
+                sicken(machine, term, |it| &mut it.fails_tasks, true);
+                excuse_failure(term, || ());
+            }
+            Self::MapMishap(mishap) => attempts::spoil_next_map(mishap),
+            Self::ReduceMishap(mishap) => attempts::spoil_next_reduce(mishap),
+            Self::BadTask(mishap) => {
+                let task = chance::choose(0..site(|site| site.job.tasks));
+                attempts::set_bad_task(task.map(|task| (task, mishap)));
+                excuse_failure(Term::UntilRelaunch, || attempts::set_bad_task(None));
+            }
+            Self::StorageStall => afflict_server(term, |it| &mut it.is_stalled, true),
+            Self::StorageCut => sicken(machine, term, |it| &mut it.storage_is_cut, true),
+            Self::SlowStorage => {
+                sicken(machine, term, |it| &mut it.storage_delay, Duration::from_millis(200));
+            }
+            Self::StuckWrite => machines::change(machine, |health| health.next_write_hangs = true),
+            Self::StorageErrors => {
+                afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
+                excuse_failure(term, || ());
+            }
+            Self::DiskFull => {
+                afflict_server(term, |it| &mut it.is_full, true);
+                excuse_failure(term, || ());
+            }
+            Self::ServerCrash => {
+                server(Server::crash);
+                excuse_failure(Term::For(Duration::ZERO), || ());
+            }
+            Self::BadMount(kind) => {
+                let runs = format!("{STATE}/runs");
+                server(|server| server.set_mount(machine, runs.as_ref(), Some(kind)));
+                // What it saves elsewhere is lost. Nor can a host that is alone be contradicted.
+                let loses_work = kind == BadMount::Elsewhere || everyone.len() == 1;
+                checker(|checker| checker.excuses.may_lose_saved_work |= loses_work);
+                excuse_failure(term, move || {
+                    server(|it| it.set_mount(machine, runs.as_ref(), None))
                 });
             }
-            Fault::Pause(machine) => {
-                if let Some(pid) = self.process_on(machine).filter(|&p| self.hosts[p].is_running())
-                {
-                    self.hosts[pid].life = Life::Paused(Vec::new());
+            Self::Damage => files::damage(),
+            Self::StrayFile => {
+                if let Some(remove) = files::leave_stray() {
+                    excuse_failure(Term::UntilRelaunch, remove);
                 }
             }
-            Fault::Wake(machine) => {
-                let Some(pid) = self.process_on(machine) else { return };
-                let life = std::mem::replace(&mut self.hosts[pid].life, Life::Running);
-                if let Life::Paused(backlog) = life {
-                    backlog.into_iter().for_each(|deed| self.after_on(pid, Duration::ZERO, deed));
-                }
-            }
-            Fault::Signal(machine) => {
-                if let Some(pid) = self.process_on(machine) {
-                    self.after_on(pid, Duration::ZERO, move |world| world.signal(pid));
-                }
-            }
-            Fault::Start(command, machine) => self.start(&command, machine),
-            Fault::Cut(one, other) => {
-                self.network.cut(&one, &other);
-                self.network.cut(&other, &one);
-            }
-            Fault::CutOneWay(from, to) => self.network.cut(&from, &to),
-            Fault::CutNodes(one, other) => self.network.cut_nodes(one, other),
-            Fault::Starve(most) => self.starvation = most,
-            Fault::Heal => self.network.heal(),
-            Fault::CutFromStorage(machine, true) => {
-                _ = self.server.borrow_mut().cut_off.insert(machine)
-            }
-            Fault::CutFromStorage(machine, false) => {
-                _ = self.server.borrow_mut().cut_off.remove(&machine)
-            }
-            Fault::StallStorage(stalled) => self.server.borrow_mut().stalled = stalled,
-            Fault::CrashStorage => self.server.borrow_mut().crash(),
+            Self::TakeOutput => files::take_output(),
         }
     }
 
-    /// Starts a command on all its machines, each at some time within `spread`.
-    pub fn launch(&mut self, command: &Command, spread: Duration) {
-        for machine in command.machines.clone() {
-            let (command, delay) = (command.clone(), self.up_to(spread));
-            self.after(delay, move |world| world.start(&command, machine));
-        }
+    /// Around the time after which a host is given up, since that is where the races are.
+    fn draw_term(self, machine: MachineId) -> Term {
+        use Fault::{
+            FailingTasks, Isolate, LossyLink, PauseHost, SlowLink, SlowProcessor, SlowStorage,
+            StorageCut,
+        };
+        let can_last = matches!(
+            self,
+            PauseHost
+                | Isolate
+                | SlowLink
+                | LossyLink
+                | SlowProcessor
+                | FailingTasks
+                | StorageCut
+                | SlowStorage
+        );
+        site(|site| {
+            let has_healthy_peer = site.clusters[0].machines.len() > 1;
+            if can_last && has_healthy_peer && site.invalid.is_none() && chance::one_in(4) {
+                site.invalid = Some(machine);
+                return Term::UntilCommitted;
+            }
+            let percent = chance::among([10, 50, 100, 120, 150, 250, 600]);
+            Term::For(site.suspect_after * chance::number(percent * 3 / 4..=percent) as u32 / 100)
+        })
     }
+}
+
+/// Every process dies, and storage loses what was not synced.
+pub fn cut_power() {
+    (0..2 * MAX_HOSTS).for_each(turn_off);
+    server(Server::lose_power);
+    checker(|checker| checker.after_power_cut());
+}
+
+fn turn_off(machine: MachineId) {
+    machines::change(machine, |health| health.is_off = true);
+    network::forget(machine);
+    processes::on(machine).into_iter().for_each(processes::kill);
+}
+
+/// A batch system may start the command again. If it does not, no new epoch can hide a hang.
+fn lose_command(machine: MachineId, term: Term) {
+    if chance::one_in(2) {
+        cure_after(term, false, move || site::start(machine));
+    }
+}
+
+fn launch_again() {
+    let machines = site(|site| {
+        let second = (site.clusters.len() == 1)
+            .then(|| Cluster::draw(&site.job, MAX_HOSTS, site.suspect_after));
+        site.clusters.extend(second);
+        site.clusters[1].machines.clone()
+    });
+    machines.for_each(site::start);
+}
+
+fn pause(victims: Vec<Pid>, term: Term) {
+    victims.iter().copied().for_each(executor::pause);
+    cure_after(term, false, move || victims.into_iter().for_each(executor::resume));
+}
+
+fn cut(from: Vec<MachineId>, to: Vec<MachineId>, term: Term) {
+    let cut = Cut { from, to };
+    network::cut(cut.clone());
+    cure_after(term, false, move || network::heal(&cut));
+}
+
+fn cut_both_ways(one: Vec<MachineId>, other: Vec<MachineId>, term: Term) {
+    cut(one.clone(), other.clone(), term);
+    cut(other, one, term);
+}
+
+fn sicken<T: Default + 'static>(
+    machine: MachineId,
+    term: Term,
+    symptom: fn(&mut Health) -> &mut T,
+    value: T,
+) {
+    let set = move |value| machines::change(machine, |health| *symptom(health) = value);
+    set(value);
+    cure_after(term, false, move || set(T::default()));
+}
+
+fn afflict_server<T: Default + 'static>(term: Term, symptom: fn(&mut Server) -> &mut T, value: T) {
+    let set = move |value| server(|server| *symptom(server) = value);
+    set(value);
+    cure_after(term, false, move || set(T::default()));
+}
+
+fn excuse_failure(term: Term, cure: impl FnOnce() + 'static) {
+    checker(|checker| checker.excuses.may_fail = true);
+    cure_after(term, true, cure);
 }

@@ -1,70 +1,86 @@
-//! Runs many seeds, replays one, or measures a large cluster.
+//! Runs the production host and node on simulated machines, under seeded faults.
+//!
+//! The simulator holds no model of the engine. Each simulated process calls
+//! [`logstep_engine::run`], as a job's own program would, and [`fake`] stands in for the files, the
+//! network, the clock and the kernel. A seed draws a [`job`], a [`cluster`] and some [`fault`]s, and
+//! [`check`] holds what happens against the promises. The [`executor`] does it all on one thread, so
+//! a seed replays exactly. Start reading at [`run`].
+
+mod batch;
+mod chance;
+mod check;
+mod cluster;
+mod executor;
+mod fake;
+mod fault;
+mod job;
+mod run;
+mod site;
+mod trace;
+mod verdict;
 
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
 use clap::Parser;
-use logstep_sim::{
-    scale::{self, Stretch},
-    trial::{self, Summary},
-};
+use rustix::process::{Resource, Rlimit, setrlimit};
+use trace::Detail;
+use tracing_subscriber::{filter::Targets, fmt::format::Writer, prelude::*};
+
+/// The engine's code may loop without ever waiting, which only the real clock can show.
+const CPU_SECONDS: u64 = 120;
 
 /// The deterministic simulator of logstep.
 #[derive(Parser)]
 enum Cli {
-    /// Run the trials of many seeds, on all cores
+    /// Run many seeds, on all cores
     Seeds {
         /// How many
         count: u64,
         /// The first
         #[arg(long, default_value_t = 0)]
         first: u64,
+        #[command(flatten)]
+        options: batch::Options,
     },
-    /// Run one seed's trial, and print what happens
-    Replay { seed: u64 },
-    /// Measure membership on many hosts of eight nodes
-    Scale {
-        hosts: u32,
-        #[arg(long, default_value_t = 0)]
+    /// Run one seed, and print its faults and what the hosts say
+    Replay {
         seed: u64,
-        /// Print what happens
+        /// Print every call to storage and into the job too
         #[arg(long)]
-        trace: bool,
+        calls: bool,
+        /// Print the engine's own log too: a level, or a list such as logstep_engine::host=debug
+        #[arg(long, value_name = "FILTER")]
+        log: Option<Targets>,
+        /// Print only the verdict
+        #[arg(long, conflicts_with = "calls")]
+        quiet: bool,
     },
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse() {
-        Cli::Seeds { count, first } => seeds(first, count),
-        Cli::Replay { seed } => trial::run(seed, None, true).map(|summary| println!("{summary:?}")),
-        Cli::Scale { hosts, seed, trace } => scale::run(hosts, seed, trace).map(|stretches| {
-            println!("{}", Stretch::HEADING);
-            stretches.iter().for_each(|stretch| println!("{stretch}"));
-        }),
-    };
-    outcome.map_or_else(
-        |error| {
-            eprintln!("logstep-sim: {error:#}");
-            ExitCode::FAILURE
+    match Cli::parse() {
+        Cli::Seeds { count, first, options } => match batch::run(first..first + count, options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                eprintln!("logstep-sim: {error:#}");
+                ExitCode::FAILURE
+            }
         },
-        |()| ExitCode::SUCCESS,
-    )
+        Cli::Replay { seed, calls, log, quiet } => {
+            log.into_iter().for_each(print_engine_log);
+            _ = setrlimit(Resource::Cpu, Rlimit { current: Some(CPU_SECONDS), maximum: None });
+            let detail = if calls { Detail::Calls } else { Detail::Events };
+            trace::set_detail(if quiet { Detail::Silent } else { detail });
+            run::seed(seed)
+        }
+    }
 }
 
-fn seeds(first: u64, count: u64) -> Result<()> {
-    let passed = logstep_sim::on_all_cores(first..first + count, |seed| {
-        trial::run(seed, None, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
-    });
-    let sum = |part: fn(&Summary) -> u64| passed.iter().map(part).sum::<u64>();
-    let (faults, epochs, hours) =
-        (sum(|s| s.faults), sum(|s| s.epochs), sum(|s| s.time.as_secs()) / 3600);
-    println!("{faults} faults and {epochs} epochs in {hours} simulated hours");
-    conclude(passed.len(), count, "replay")
-}
-
-fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
-    let failed = count - passed as u64;
-    println!("{passed} passed, {failed} failed");
-    ensure!(failed == 0, "see what happened with `{replay} SEED`");
-    Ok(())
+fn print_engine_log(filter: Targets) {
+    let stamp: fn(&mut Writer<'_>) -> std::fmt::Result = |line| {
+        let (now, pid) = (executor::now().as_secs_f64(), executor::current_pid());
+        write!(line, "{now:10.4} machine {}, process {pid}:", fake::machines::of(pid))
+    };
+    let lines = tracing_subscriber::fmt::layer().with_timer(stamp).with_level(false);
+    tracing_subscriber::registry().with(lines).with(filter).init();
 }

@@ -3,15 +3,18 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
-use logstep_sim::on_all_cores;
+use logstep_engine::parallel;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Runs some cases, and fails with the lowest that panicked.
 pub fn fuzz(cases: u64, case: impl Fn(&mut Rng) + Sync) {
     let times = std::env::var("LOGSTEP_FUZZ").map_or(1, |times| times.parse::<u64>().unwrap());
-    let failed = on_all_cores(0..cases * times, |seed| {
+    let seeds: Vec<_> = (0..cases * times).collect();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let failed = parallel::map_on(cores, &seeds, |&seed| {
         catch_unwind(AssertUnwindSafe(|| case(&mut Rng::with_seed(seed)))).err().map(|_| seed)
     });
+    let failed: Vec<_> = failed.into_iter().flatten().collect();
     assert!(failed.is_empty(), "{} cases failed, first {:?}", failed.len(), failed.iter().min());
 }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use logstep_membership_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
 use logstep_protocol::message::{local::Ending, record::Halt};
-use logstep_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const SOON: Duration = Duration::from_secs(3);

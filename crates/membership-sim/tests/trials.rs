@@ -1,6 +1,6 @@
-//! Random trials. `logstep-sim seeds 10000` runs many more.
+//! Random trials. `logstep-membership-sim seeds 10000` runs many more.
 
-use logstep_sim::{storage::Sabotage, trial};
+use logstep_membership_sim::{storage::Sabotage, trial};
 
 #[test]
 fn the_promises_hold_under_random_faults() {

@@ -1,0 +1,70 @@
+//! Runs many seeds, replays one, or measures a large cluster.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use logstep_membership_sim::{
+    scale::{self, Stretch},
+    trial::{self, Summary},
+};
+
+/// The deterministic simulator of logstep.
+#[derive(Parser)]
+enum Cli {
+    /// Run the trials of many seeds, on all cores
+    Seeds {
+        /// How many
+        count: u64,
+        /// The first
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Run one seed's trial, and print what happens
+    Replay { seed: u64 },
+    /// Measure membership on many hosts of eight nodes
+    Scale {
+        hosts: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// Print what happens
+        #[arg(long)]
+        trace: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let outcome = match Cli::parse() {
+        Cli::Seeds { count, first } => seeds(first, count),
+        Cli::Replay { seed } => trial::run(seed, None, true).map(|summary| println!("{summary:?}")),
+        Cli::Scale { hosts, seed, trace } => scale::run(hosts, seed, trace).map(|stretches| {
+            println!("{}", Stretch::HEADING);
+            stretches.iter().for_each(|stretch| println!("{stretch}"));
+        }),
+    };
+    outcome.map_or_else(
+        |error| {
+            eprintln!("logstep-membership-sim: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn seeds(first: u64, count: u64) -> Result<()> {
+    let passed = logstep_membership_sim::on_all_cores(first..first + count, |seed| {
+        trial::run(seed, None, false).inspect_err(|error| println!("seed {seed}: {error:#}")).ok()
+    });
+    let sum = |part: fn(&Summary) -> u64| passed.iter().map(part).sum::<u64>();
+    let (faults, epochs, hours) =
+        (sum(|s| s.faults), sum(|s| s.epochs), sum(|s| s.time.as_secs()) / 3600);
+    println!("{faults} faults and {epochs} epochs in {hours} simulated hours");
+    conclude(passed.len(), count, "replay")
+}
+
+fn conclude(passed: usize, count: u64, replay: &str) -> Result<()> {
+    let failed = count - passed as u64;
+    println!("{passed} passed, {failed} failed");
+    ensure!(failed == 0, "see what happened with `{replay} SEED`");
+    Ok(())
+}

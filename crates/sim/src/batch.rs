@@ -1,0 +1,101 @@
+//! Many seeds, each in a process of its own.
+//!
+//! A killed simulated process leaks all that it held, and a seed must find the libraries' global
+//! state as its replay will. A fresh process sees to both.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    num::NonZero,
+    ops::Range,
+    process::Command,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::verdict::{COUNT, VIOLATION};
+
+/// What to do beside running the seeds.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Options {
+    /// Run each seed twice, and fail it unless both runs have the same fingerprint
+    #[arg(long)]
+    twice: bool,
+    /// Start no more seeds once one has failed
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    counts: BTreeMap<String, u64>,
+    passed: u64,
+    failed: u64,
+}
+
+/// Runs seeds on all cores. Prints each that fails, and then what they reached together.
+pub fn run(seeds: Range<u64>, options: Options) -> Result<()> {
+    let (next, totals) = (AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|it| seeds.contains(it)) {
+            let outcome = judge(seed, options);
+            let mut totals = totals.lock().expect("nothing panics under the lock");
+            totals.add(seed, outcome);
+            if options.fail_fast && totals.failed > 0 {
+                return;
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    let Totals { counts, passed, failed } = totals.into_inner()?;
+    counts.iter().for_each(|(what, times)| println!("{times:>12}  {what}"));
+    println!("{passed} passed, {failed} failed");
+    ensure!(failed == 0, "see what happened with `replay SEED`");
+    Ok(())
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, outcome: Result<String>) {
+        match outcome {
+            Ok(printed) => {
+                self.passed += 1;
+                let counts =
+                    printed.lines().filter_map(|it| it.strip_prefix(COUNT)?.split_once(' '));
+                for (times, what) in counts {
+                    *self.counts.entry(what.to_owned()).or_default() += times.parse().unwrap_or(0);
+                }
+            }
+            Err(error) => {
+                self.failed += 1;
+                println!("seed {seed}: {error:#}");
+            }
+        }
+    }
+}
+
+/// Gives what a seed that passes has printed.
+fn judge(seed: u64, options: Options) -> Result<String> {
+    let printed = run_alone(seed)?;
+    ensure!(!options.twice || run_alone(seed)? == printed, "its replay took another course");
+    Ok(printed)
+}
+
+fn run_alone(seed: u64) -> Result<String> {
+    let mut command = Command::new(env::current_exe()?);
+    // The engine would set up its log, and hash a few more things than in the replay.
+    command.env_remove("LOGSTEP_LOG");
+    let run = command.args(["replay", "--quiet", &seed.to_string()]).output();
+    let run = run.context("cannot start the simulator")?;
+    let printed = String::from_utf8_lossy(&run.stdout).into_owned();
+    match printed.lines().find_map(|line| line.strip_prefix(VIOLATION)) {
+        Some(violation) => bail!("{violation}"),
+        None if !run.status.success() => bail!("the simulator ended with {}", run.status),
+        None => Ok(printed),
+    }
+}

@@ -1,0 +1,78 @@
+//! The commands that a user starts: one on each of some machines, all with the same options.
+
+use std::{num::NonZero, ops::Range, path::Path, rc::Rc, time::Duration};
+
+use logstep_engine::ClusterOptions;
+
+use crate::{
+    chance,
+    fake::{
+        machines::{self, Health, MachineId},
+        processes,
+    },
+    job::Spec,
+    trace::note,
+};
+
+pub const OUTPUT: &str = "/shared/out";
+pub const STATE: &str = "/shared/out.state";
+
+/// The most hosts that a cluster has.
+pub const MAX_HOSTS: usize = 6;
+
+/// Some machines, and the command for each.
+#[derive(Clone)]
+pub struct Cluster {
+    pub machines: Range<MachineId>,
+    job: Spec,
+    options: ClusterOptions,
+    /// The nodes of each host.
+    nodes: Vec<u32>,
+}
+
+impl Cluster {
+    /// A cluster from machine `first` on. Its nodes have little memory, so that small jobs spill.
+    pub fn draw(job: &Spec, first: MachineId, suspect_after: Duration) -> Self {
+        let machines = first..first + chance::among([1, 2, 2, 3, 3, 3, 4, MAX_HOSTS]);
+        for machine in machines.clone() {
+            let clock_skew = chance::up_to(2 * Health::MAX_SKEW);
+            machines::change(machine, |health| health.clock_skew = clock_skew);
+        }
+        let addresses: Vec<_> =
+            machines.clone().map(|it| machines::address(it).to_string()).collect();
+        let least_memory = if job.has_large_pairs { 512 << 10 } else { 0 };
+        let options = ClusterOptions {
+            hosts: Some(addresses.join(",")),
+            memory: Some(
+                chance::among([256 << 10, 256 << 10, 1 << 20, 16 << 20]).max(least_memory),
+            ),
+            threads: Some(chance::among([1, 1, 2])),
+            radix: chance::among(["auto", "auto", "2", "3", "gateways"]).parse().expect("a radix"),
+            save_every: Duration::from_millis(chance::among([100, 500, 2000, 60_000])),
+            suspect_after,
+            start_wait: chance::among([suspect_after, 3 * suspect_after]),
+            cell_size: NonZero::new(chance::among([0, 0, 1, 2])),
+            keep_going: chance::one_in(4),
+            ..ClusterOptions::default()
+        };
+        let nodes = machines.clone().map(|_| chance::among([1, 1, 2, 2, 3])).collect();
+        let ClusterOptions { memory, threads, radix, save_every, cell_size, .. } = &options;
+        note!(
+            Events,
+            "{nodes:?} nodes: {memory:?} bytes, {threads:?} threads, radix {radix}, cells of {cell_size:?}, \
+             saves every {save_every:?}, suspects after {suspect_after:?}"
+        );
+        Self { machines, job: job.clone(), options, nodes }
+    }
+
+    /// Starts the command on a machine, as the production program would run it.
+    pub fn start(&self, machine: MachineId) {
+        note!(Events, "machine {machine}: the command starts");
+        let (job, index) = (self.job.clone(), machine - self.machines.start);
+        let (host_index, nodes) = (Some(index), Some(self.nodes[index]));
+        let options = ClusterOptions { host_index, nodes, ..self.options.clone() };
+        machines::change(machine, |health| health.is_off = false);
+        let program = move || logstep_engine::run(job.clone(), Path::new(OUTPUT), &options);
+        processes::start(machine, Rc::new(program));
+    }
+}

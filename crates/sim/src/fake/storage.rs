@@ -1,0 +1,133 @@
+//! A shared file system that keeps only the promises which real ones keep.
+//!
+//! Processes reach it through [`Client`]. Faults and checkers go straight to the [`Server`].
+
+mod client;
+mod file;
+mod memory;
+mod mount;
+mod server;
+mod tree;
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+pub use client::Client;
+pub use memory::{GONE, free_memory};
+pub use mount::Caching;
+pub use server::{Server, server};
+pub use tree::server_date;
+use tree::{Content, Entry, Inode};
+
+use super::machines::MachineId;
+use crate::chance;
+
+/// What can be wrong with one machine's view of a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadMount {
+    /// It sees none of the files that other machines have made there.
+    Blind,
+    /// It reads and writes another folder, which is empty at first.
+    Elsewhere,
+}
+
+/// What can happen to a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    FlippedBit,
+    CutShort,
+    Deleted,
+}
+
+impl Server {
+    /// Makes a durable file that was last written an hour ago, and any folders above it.
+    pub fn put(&mut self, path: &Path, bytes: Vec<u8>) {
+        let inode = self.tree.add(Content::File(bytes), 0o644, None);
+        self.tree.node(inode).set_modified(server_date() - Duration::from_secs(3600));
+        self.set_durably(path, Some(inode));
+    }
+
+    /// Moves a file or a folder durably, if it is there.
+    pub fn rename(&mut self, from: &Path, to: &Path) {
+        if let Some(inode) = self.tree.find(from) {
+            self.set_durably(from, None);
+            self.set_durably(to, Some(inode));
+        }
+    }
+
+    /// Whether a path leads anywhere.
+    pub fn exists(&self, path: &Path) -> bool {
+        self.tree.find(path).is_some()
+    }
+
+    /// Every file at or below a path.
+    pub fn files(&self, path: &Path) -> Vec<PathBuf> {
+        self.tree.files(path).into_iter().map(|(path, _)| path).collect()
+    }
+
+    /// The bytes of every file at or below a path.
+    pub fn read_all(&mut self, path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+        let files = self.tree.files(path).into_iter();
+        files
+            .filter_map(|(path, it)| Some((path, self.tree.node(it).bytes().ok()?.clone())))
+            .collect()
+    }
+
+    /// Damages a file, as a careless user or a bad disk would.
+    pub fn damage(&mut self, path: &Path, damage: Damage) {
+        let Some(inode) = self.tree.find(path) else { return };
+        let node = self.tree.node(inode);
+        match (node.bytes(), damage) {
+            (Ok(bytes), Damage::FlippedBit) if !bytes.is_empty() => {
+                let at = chance::index(bytes.len());
+                bytes[at] ^= 1 << chance::index(8);
+            }
+            (Ok(bytes), Damage::CutShort) => bytes.truncate(bytes.len() / 2),
+            (_, Damage::Deleted) => return self.set_durably(path, None),
+            _ => return,
+        }
+        node.touch(chance::up_to(self.caching.dates));
+    }
+
+    /// Loses bytes that were not synced. Clients keep running, and so replay what they did to names.
+    pub fn crash(&mut self) {
+        self.tree.lose_unsynced_bytes();
+    }
+
+    /// Loses bytes and names that were not synced, and every client's cache.
+    pub fn lose_power(&mut self) {
+        self.tree.lose_unsynced_bytes();
+        self.tree.lose_unsynced_names();
+        self.mounts.values_mut().for_each(mount::Mount::drop_cache);
+    }
+
+    /// Sets what is wrong with one machine's view of a folder.
+    pub fn set_mount(&mut self, machine: MachineId, folder: &Path, fault: Option<BadMount>) {
+        let (found, mount) = (self.tree.find(folder), self.mounts.entry(machine).or_default());
+        let hidden_by = |kind| found.filter(|_| fault == Some(kind));
+        let mut other = || self.tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
+        mount.blind_below = hidden_by(BadMount::Blind);
+        mount.detour = hidden_by(BadMount::Elsewhere).map(|hidden| (hidden, other()));
+        mount.drop_cache();
+    }
+
+    fn set_durably(&mut self, path: &Path, inode: Option<Inode>) {
+        let entry = self.make_entry(path);
+        let folder = entry.0;
+        self.tree.set_names([(entry, inode)]);
+        self.tree.sync(folder, MachineId::MAX);
+    }
+
+    fn make_entry(&mut self, path: &Path) -> Entry {
+        let parent = path.parent().expect("the root is never changed");
+        let folder = self.tree.find(parent).unwrap_or_else(|| {
+            let folder = self.tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
+            self.set_durably(parent, Some(folder));
+            folder
+        });
+        (folder, path.file_name().unwrap_or_default().to_owned())
+    }
+}

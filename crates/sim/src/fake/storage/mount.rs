@@ -1,0 +1,170 @@
+//! One machine's view of the file server: its cache of names, and what may be wrong with its mount.
+//!
+//! The cache is that of NFS, with the stale listings of some FUSE clients. A machine sees its own
+//! changes at once. Opening a file or a folder proves that its name still stands, and opening a
+//! folder drops what is cached of the names in it. But nothing gets past a cached "absent".
+
+use std::{
+    collections::BTreeMap,
+    ffi::{OsStr, OsString},
+    io::{self, ErrorKind},
+    path::Path,
+    time::Duration,
+};
+
+use super::tree::{Content, Entry, Inode, ROOT, Tree};
+use crate::{chance, executor, fake::machines::MachineId, trace};
+
+/// For up to how long clients believe what they have seen. The default is not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caching {
+    /// That a name is absent.
+    pub absent: Duration,
+    /// That a name is present.
+    pub present: Duration,
+    /// What a folder holds.
+    pub listings: Duration,
+    /// A file's date, after it has been written.
+    pub dates: Duration,
+}
+
+#[derive(Default)]
+pub struct Mount {
+    names: BTreeMap<Entry, (Option<Inode>, Duration)>,
+    listings: BTreeMap<Inode, (Vec<OsString>, Duration)>,
+    /// Below this folder it sees no file that another machine has made.
+    pub blind_below: Option<Inode>,
+    /// In place of the first folder it sees the second.
+    pub detour: Option<(Inode, Inode)>,
+}
+
+/// One call's access to the server.
+pub struct View<'a> {
+    pub machine: MachineId,
+    pub mount: &'a mut Mount,
+    pub tree: &'a mut Tree,
+    pub caching: Caching,
+}
+
+/// Whether a name that is cached as present is believed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lookup {
+    Cached,
+    Revalidated,
+}
+
+impl Mount {
+    pub fn drop_cache(&mut self) {
+        self.names.clear();
+        self.listings.clear();
+    }
+}
+
+impl View<'_> {
+    pub fn resolve(&mut self, path: &Path, lookup: Lookup) -> io::Result<Inode> {
+        let (mut inode, mut is_blind) = (ROOT, false);
+        for name in path.iter().skip(1) {
+            self.tree.names(inode)?;
+            is_blind |= self.mount.blind_below == Some(inode);
+            let found = self.look_up(inode, name, lookup).filter(|&it| !is_blind || self.sees(it));
+            inode = match (found.ok_or(ErrorKind::NotFound)?, self.mount.detour) {
+                (found, Some((hidden, seen))) if found == hidden => seen,
+                (found, _) => found,
+            };
+        }
+        Ok(inode)
+    }
+
+    /// Where a path's last name lies, and what the server has under it.
+    pub fn entry(&mut self, path: &Path) -> io::Result<(Entry, Option<Inode>)> {
+        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
+            return Ok(((ROOT, OsString::new()), Some(ROOT)));
+        };
+        let folder = self.resolve(parent, Lookup::Revalidated)?;
+        let found = self.tree.names(folder)?.get(name).copied();
+        Ok(((folder, name.to_owned()), found))
+    }
+
+    /// Gives a free name to a file or a folder.
+    pub fn add_name(&mut self, path: &Path, inode: Inode) -> io::Result<()> {
+        let (entry, found) = self.entry(path)?;
+        if found.is_some() {
+            // The client asked the server, and so knows better now.
+            self.mount.names.remove(&entry);
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        self.set_names([(entry, Some(inode))]);
+        Ok(())
+    }
+
+    pub fn create(&mut self, path: &Path, content: Content, mode: u32) -> io::Result<Inode> {
+        let inode = self.tree.add(content, mode, Some(self.machine));
+        self.add_name(path, inode).map(|()| inode)
+    }
+
+    pub fn set_names<const N: usize>(&mut self, names: [(Entry, Option<Inode>); N]) {
+        for (entry, _) in &names {
+            self.mount.names.remove(entry);
+            self.mount.listings.remove(&entry.0);
+        }
+        self.tree.set_names(names);
+    }
+
+    /// Drops what is cached of the names in a folder that has been opened.
+    pub fn revalidate(&mut self, folder: Inode) {
+        let cached = (folder, OsString::new())..(folder + 1, OsString::new());
+        self.mount.names.extract_if(cached, |_, _| true).for_each(drop);
+    }
+
+    pub fn list(&mut self, folder: Inode) -> io::Result<Vec<OsString>> {
+        let mut names: Vec<_> = self.tree.names(folder)?.keys().cloned().collect();
+        self.revalidate(folder);
+        match self.mount.listings.get(&folder) {
+            Some((cached, until)) if executor::now() < *until => {
+                trace::count("stale listings", u64::from(*cached != names));
+                names.clone_from(cached);
+            }
+            _ => {
+                _ = self
+                    .mount
+                    .listings
+                    .insert(folder, (names.clone(), expiry(self.caching.listings)))
+            }
+        }
+        let turn = chance::index(names.len().max(1));
+        names.rotate_left(turn);
+        Ok(names)
+    }
+
+    fn look_up(&mut self, folder: Inode, name: &OsStr, lookup: Lookup) -> Option<Inode> {
+        let truth = self.tree.get(folder, name);
+        if self.caching.absent.is_zero() && self.caching.present.is_zero() {
+            return truth;
+        }
+        let entry = (folder, name.to_owned());
+        if let Some(&(cached, until)) = self.mount.names.get(&entry)
+            && executor::now() < until
+            && (cached.is_none() || cached == truth || lookup == Lookup::Cached)
+        {
+            if cached != truth {
+                trace::count(
+                    if cached.is_none() { "stale absences" } else { "stale presences" },
+                    1,
+                );
+            }
+            return cached;
+        }
+        let lifetime = if truth.is_some() { self.caching.present } else { self.caching.absent };
+        self.mount.names.insert(entry, (truth, expiry(lifetime)));
+        truth
+    }
+
+    fn sees(&mut self, inode: Inode) -> bool {
+        let node = self.tree.node(inode);
+        matches!(node.content, Content::Folder(_)) || node.creator == Some(self.machine)
+    }
+}
+
+fn expiry(lifetime: Duration) -> Duration {
+    executor::now() + chance::up_to(lifetime)
+}

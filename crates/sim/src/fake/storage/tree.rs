@@ -1,0 +1,192 @@
+//! The file server's files and folders, and what a crash leaves of them.
+
+use std::{
+    collections::BTreeMap,
+    ffi::{OsStr, OsString},
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use logstep_io::traits::{FileKind, Metadata};
+
+use crate::{chance, executor, fake::machines::MachineId};
+
+/// Numbers the files and folders. A number is never used twice.
+pub type Inode = usize;
+
+pub const ROOT: Inode = 0;
+
+/// One name in one folder.
+pub type Entry = (Inode, OsString);
+
+pub struct Tree {
+    nodes: Vec<Node>,
+    /// The calls that changed names and are not durable, oldest first. Each is lost whole or not at all.
+    unsynced_names: Vec<Vec<Change>>,
+}
+
+pub struct Node {
+    pub content: Content,
+    pub mode: u32,
+    pub creator: Option<MachineId>,
+    /// How often a crash has taken some of its bytes.
+    pub losses: u32,
+    modified: SystemTime,
+    /// A later date, and when it will show.
+    late_date: Option<(SystemTime, Duration)>,
+    unsynced: Vec<(MachineId, Range<usize>)>,
+}
+
+pub enum Content {
+    File(Vec<u8>),
+    Folder(BTreeMap<OsString, Inode>),
+    Symlink(PathBuf),
+}
+
+struct Change {
+    entry: Entry,
+    old: Option<Inode>,
+    new: Option<Inode>,
+}
+
+/// The date by the file server's clock.
+pub fn server_date() -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(1_800_000_000) + executor::now()
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        let mut tree = Self { nodes: Vec::new(), unsynced_names: Vec::new() };
+        tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
+        tree
+    }
+}
+
+impl Tree {
+    /// Makes a file or a folder that has no name yet.
+    pub fn add(&mut self, content: Content, mode: u32, creator: Option<MachineId>) -> Inode {
+        let (modified, late_date, unsynced) = (server_date(), None, Vec::new());
+        self.nodes.push(Node { content, mode, creator, losses: 0, modified, late_date, unsynced });
+        self.nodes.len() - 1
+    }
+
+    pub fn node(&mut self, inode: Inode) -> &mut Node {
+        &mut self.nodes[inode]
+    }
+
+    pub fn names(&self, folder: Inode) -> io::Result<&BTreeMap<OsString, Inode>> {
+        match &self.nodes[folder].content {
+            Content::Folder(names) => Ok(names),
+            _ => Err(ErrorKind::NotADirectory.into()),
+        }
+    }
+
+    pub fn get(&self, folder: Inode, name: &OsStr) -> Option<Inode> {
+        self.names(folder).ok()?.get(name).copied()
+    }
+
+    /// What a path leads to in truth.
+    pub fn find(&self, path: &Path) -> Option<Inode> {
+        path.iter().skip(1).try_fold(ROOT, |folder, name| self.get(folder, name))
+    }
+
+    /// Every file at or below a path.
+    pub fn files(&self, path: &Path) -> Vec<(PathBuf, Inode)> {
+        let Some(inode) = self.find(path) else { return Vec::new() };
+        match &self.nodes[inode].content {
+            Content::File(_) => vec![(path.to_owned(), inode)],
+            Content::Folder(names) => {
+                names.keys().flat_map(|it| self.files(&path.join(it))).collect()
+            }
+            Content::Symlink(_) => Vec::new(),
+        }
+    }
+
+    /// Sets or removes some names, at one stroke.
+    pub fn set_names(&mut self, names: impl IntoIterator<Item = (Entry, Option<Inode>)>) {
+        let change = |(entry, new)| Change { old: self.put(&entry, new), entry, new };
+        let changes = names.into_iter().map(change).collect();
+        self.unsynced_names.push(changes);
+    }
+
+    /// Makes a folder's names durable, or the bytes that one machine has written to a file.
+    pub fn sync(&mut self, inode: Inode, machine: MachineId) {
+        self.nodes[inode].unsynced.retain(|(writer, _)| *writer != machine);
+        self.unsynced_names.retain(|call| call.iter().all(|change| change.entry.0 != inode));
+    }
+
+    /// Loses most of the bytes that were not synced.
+    pub fn lose_unsynced_bytes(&mut self) {
+        for node in &mut self.nodes {
+            let Content::File(bytes) = &mut node.content else { continue };
+            for (_, lost) in node.unsynced.drain(..).rev().filter(|_| !chance::one_in(4)) {
+                node.losses += 1;
+                match bytes.get_mut(lost.start..lost.end + 1) {
+                    Some(within) => within[..lost.len()].fill(0),
+                    None => bytes.truncate(lost.start),
+                }
+            }
+        }
+    }
+
+    /// Undoes most of the changes to names that were not synced, in no particular order.
+    pub fn lose_unsynced_names(&mut self) {
+        while let Some(call) = self.unsynced_names.pop() {
+            let stands = |Change { entry, new, .. }: &Change| self.get(entry.0, &entry.1) == *new;
+            if call.iter().all(stands) && !chance::one_in(4) {
+                call.iter().for_each(|change| _ = self.put(&change.entry, change.old));
+            }
+        }
+    }
+
+    fn put(&mut self, (folder, name): &Entry, inode: Option<Inode>) -> Option<Inode> {
+        let folder = &mut self.nodes[*folder];
+        folder.modified = server_date();
+        let Content::Folder(names) = &mut folder.content else { return None };
+        match inode {
+            Some(inode) => names.insert(name.clone(), inode),
+            None => names.remove(name),
+        }
+    }
+}
+
+impl Node {
+    pub fn bytes(&mut self) -> io::Result<&mut Vec<u8>> {
+        match &mut self.content {
+            Content::File(bytes) => Ok(bytes),
+            _ => Err(ErrorKind::IsADirectory.into()),
+        }
+    }
+
+    pub fn write(&mut self, machine: MachineId, offset: usize, new: &[u8]) -> io::Result<()> {
+        let (bytes, span) = (self.bytes()?, offset..offset + new.len());
+        bytes.resize(bytes.len().max(span.end), 0);
+        bytes[span.clone()].copy_from_slice(new);
+        self.unsynced.push((machine, span));
+        Ok(())
+    }
+
+    /// Moves the date to now, which shows only after `lag`.
+    pub fn touch(&mut self, lag: Duration) {
+        self.modified = self.metadata().modified;
+        let shows = self.late_date.map(|(_, shows)| shows).filter(|&at| at > executor::now());
+        self.late_date = Some((server_date(), shows.unwrap_or(executor::now() + lag)));
+    }
+
+    pub fn set_modified(&mut self, date: SystemTime) {
+        (self.modified, self.late_date) = (date, None);
+    }
+
+    pub fn metadata(&self) -> Metadata {
+        let (kind, bytes) = match &self.content {
+            Content::File(bytes) => (FileKind::File, bytes.len() as u64),
+            Content::Folder(_) => (FileKind::Folder, 0),
+            Content::Symlink(_) => (FileKind::Other, 0),
+        };
+        let shown = self.late_date.filter(|(_, shows)| *shows <= executor::now());
+        let modified = shown.map_or(self.modified, |(date, _)| date);
+        Metadata { kind, bytes, modified, mode: self.mode, owner: (0, 0) }
+    }
+}

@@ -1,0 +1,76 @@
+//! What a careless user or a bad disk does to a job's files.
+//!
+//! The guide says that damage after the output's last check goes unnoticed. That check follows the
+//! sync of the staging folder, so nothing here touches a folder that has been synced for its seal.
+
+use std::{
+    cell::RefCell,
+    path::{Path, PathBuf},
+};
+
+use crate::{
+    chance,
+    check::checker,
+    cluster::{OUTPUT, STATE},
+    fake::storage::{Damage, server},
+    trace::{self, note},
+};
+
+thread_local!(static SEALED: RefCell<Vec<PathBuf>> = RefCell::default());
+
+/// Whether a path is that of a folder which may become the output.
+pub fn is_staging(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "staging")
+}
+
+/// Notes that a staging folder is about to be sealed.
+pub fn spare(staging: &Path) {
+    SEALED.with_borrow_mut(|sealed| sealed.push(staging.to_owned()));
+}
+
+pub fn damage() {
+    let kind = chance::among(["spill", "pack", "large", "part", "part"]);
+    let mut files = unsealed_files();
+    files.retain(|file| {
+        ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)))
+    });
+    let favoured = files.iter().filter(|file| file.extension().is_some_and(|it| it == kind));
+    let Some(file) = chance::choose(favoured).or_else(|| chance::choose(&files)) else { return };
+    let damage =
+        chance::among([Damage::FlippedBit, Damage::FlippedBit, Damage::CutShort, Damage::Deleted]);
+    note!(Events, "{damage:?}: {}", file.display());
+    trace::count("files damaged", 1);
+    checker(|checker| checker.excuses.may_lose_saved_work = true);
+    server(|server| server.damage(file, damage));
+}
+
+/// Gives the way to take the file away again, if there was a staging folder to leave it in.
+pub fn leave_stray() -> Option<impl FnOnce()> {
+    let files = unsealed_files();
+    let staging = files.iter().find_map(|file| file.ancestors().find(|it| is_staging(it)))?;
+    let stray = staging.join("part-99999");
+    server(|server| server.put(&stray, b"stray\n".into()));
+    Some(move || server(|server| server.damage(&stray, Damage::Deleted)))
+}
+
+pub fn take_output() {
+    if server(|server| server.exists(OUTPUT.as_ref())) {
+        trace::count("outputs taken", 1);
+        server(|server| server.rename(OUTPUT.as_ref(), "/shared/taken".as_ref()));
+        checker(|checker| {
+            (checker.excuses.output_is_taken, checker.excuses.may_fail) = (true, true)
+        });
+    }
+}
+
+/// None while a seal may stand, since a part's bytes have a second name in the sealed folder.
+fn unsealed_files() -> Vec<PathBuf> {
+    server(|server| {
+        let is_sealed = SEALED.with_borrow(|sealed| sealed.iter().any(|it| server.exists(it)));
+        if is_sealed || server.exists(OUTPUT.as_ref()) {
+            Vec::new()
+        } else {
+            server.files(STATE.as_ref())
+        }
+    })
+}

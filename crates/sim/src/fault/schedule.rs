@@ -1,0 +1,226 @@
+//! Which faults a seed has, and when they strike.
+//!
+//! Bugs in recovery need a fault within a moment of some step, so most faults are aimed: each waits
+//! for an event, and strikes the process behind it before that hears how its call went.
+
+use std::{cell::RefCell, path::Path, time::Duration};
+
+use super::{Fault, files};
+use crate::{
+    chance, check,
+    cluster::{OUTPUT, STATE},
+    executor::{self, Pid},
+    fake::{
+        event::{Call, Event},
+        storage::BadMount,
+    },
+    job::attempts::Mishap,
+    site,
+};
+
+/// Each kind of fault, with how often it is drawn beside the others.
+const WEIGHTS: &[(Fault, u32)] = &[
+    (Fault::KillProcess, 8),
+    (Fault::KillHost, 5),
+    (Fault::MachineOff, 3),
+    (Fault::PowerCut, 5),
+    (Fault::PauseProcess, 6),
+    (Fault::PauseHost, 6),
+    (Fault::Stop, 2),
+    (Fault::SecondLaunch, 2),
+    (Fault::Isolate, 3),
+    (Fault::Partition, 2),
+    (Fault::OneWayCut, 5),
+    (Fault::CutOneLink, 2),
+    (Fault::SlowLink, 1),
+    (Fault::LossyLink, 1),
+    (Fault::SlowProcessor, 1),
+    (Fault::FailingTasks, 1),
+    (Fault::MapMishap(Mishap::Fails), 1),
+    (Fault::MapMishap(Mishap::Panics), 1),
+    (Fault::MapMishap(Mishap::CrashesItsNode), 1),
+    (Fault::ReduceMishap(Mishap::Fails), 1),
+    (Fault::ReduceMishap(Mishap::Panics), 1),
+    (Fault::ReduceMishap(Mishap::CrashesItsNode), 1),
+    (Fault::MapMishap(Mishap::Hangs), 1),
+    (Fault::ReduceMishap(Mishap::Hangs), 1),
+    (Fault::BadTask(Mishap::Fails), 1),
+    (Fault::BadTask(Mishap::CrashesItsNode), 1),
+    (Fault::StuckWrite, 2),
+    (Fault::StorageStall, 2),
+    (Fault::StorageCut, 3),
+    (Fault::SlowStorage, 1),
+    (Fault::StorageErrors, 3),
+    (Fault::DiskFull, 2),
+    (Fault::ServerCrash, 2),
+    (Fault::BadMount(BadMount::Blind), 2),
+    (Fault::BadMount(BadMount::Elsewhere), 1),
+    (Fault::Damage, 8),
+    (Fault::StrayFile, 1),
+    (Fault::TakeOutput, 2),
+];
+
+/// What a fault waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Moment {
+    AnyCall,
+    Write,
+    Sync,
+    /// A record has taken its place in the log.
+    Record,
+    Announcement,
+    /// A node has sent enough at once to be shuffling.
+    BulkSend,
+    AnySend,
+    MapStart,
+    ReduceStart,
+    /// A call on a staging folder or a file in it.
+    Staging,
+    /// The staging folder has been synced, and is about to be sealed.
+    Seal,
+    /// The output has been renamed into place.
+    Commit,
+}
+
+/// A fault that waits for its moment.
+struct Ambush {
+    fault: Fault,
+    moment: Moment,
+    /// How many such moments it lets pass first.
+    passes: u64,
+    /// How many more faults follow on its heels.
+    followers: u32,
+}
+
+thread_local! {
+    /// The kinds that this seed draws from.
+    static KINDS: RefCell<Vec<(Fault, u32)>> = RefCell::default();
+    static AMBUSHES: RefCell<Vec<Ambush>> = RefCell::default();
+}
+
+/// Draws a seed's faults. Many seeds have only a few kinds, so that rare combinations recur.
+pub fn draw() {
+    let one_in = chance::among([1, 3, 8]);
+    KINDS.set(WEIGHTS.iter().copied().filter(|_| chance::one_in(one_in)).collect());
+    for _ in 0..chance::among([0, 1, 2, 3, 5, 8]) {
+        lay_ambush(chance::among([0, 0, 1, 2]), false);
+    }
+}
+
+/// Calls off the faults that have not struck.
+pub fn call_off() {
+    KINDS.take();
+    AMBUSHES.take();
+}
+
+/// Springs the ambushes that have been waiting for an event.
+pub fn observe(event: Event<'_>) {
+    let (Event::Stored(pid, ..)
+    | Event::Printed(pid, _)
+    | Event::Exited(pid, _)
+    | Event::Sent(pid, _)
+    | Event::MapStarted(pid)
+    | Event::ReduceStarted(pid)) = event;
+    let is_due = |ambush: &mut Ambush| {
+        ambush.moment.matches(event)
+            && ambush.passes.checked_sub(1).map(|left| ambush.passes = left).is_none()
+    };
+    let due: Vec<_> = AMBUSHES.with_borrow_mut(|all| all.extract_if(.., is_due).collect());
+    for ambush in due {
+        if chance::one_in(4) {
+            let delay = chance::up_to(Duration::from_millis(chance::among([10, 100, 2000])));
+            executor::after(delay, move || spring(&ambush, pid));
+        } else {
+            spring(&ambush, pid);
+        }
+    }
+    if let Event::Stored(_, Call::Sync, path) = event
+        && files::is_staging(path)
+    {
+        files::spare(path);
+    }
+}
+
+fn spring(ambush: &Ambush, actor: Pid) {
+    let bystander = chance::one_in(4).then(|| chance::choose(site::all_processes())).flatten();
+    if KINDS.with_borrow(|kinds| !kinds.is_empty()) {
+        ambush.fault.strike(bystander.unwrap_or(actor));
+    }
+    if let Some(followers) = ambush.followers.checked_sub(1) {
+        lay_ambush(followers, true);
+    }
+}
+
+/// One that is `soon` lets few moments pass, so that it strikes during the last fault's recovery.
+fn lay_ambush(followers: u32, soon: bool) {
+    let weighted = |&(fault, weight): &(Fault, u32)| std::iter::repeat_n(fault, weight as usize);
+    let Some(fault) = KINDS.with_borrow(|kinds| chance::choose(kinds.iter().flat_map(weighted)))
+    else {
+        return;
+    };
+    let moment = Moment::draw(fault);
+    let passes = chance::number(0..=moment.usual_count() / if soon { 4 } else { 1 });
+    AMBUSHES.with_borrow_mut(|all| all.push(Ambush { fault, moment, passes, followers }));
+}
+
+impl Moment {
+    fn draw(fault: Fault) -> Self {
+        use Moment::*;
+        match fault {
+            Fault::TakeOutput => Commit,
+            Fault::StrayFile => chance::among([Staging, Seal]),
+            Fault::Damage => chance::among([Sync, Record, ReduceStart, Staging, Seal]),
+            Fault::PowerCut if chance::one_in(2) => Announcement,
+            Fault::OneWayCut if chance::one_in(2) => BulkSend,
+            _ => chance::among([
+                AnyCall,
+                Write,
+                Sync,
+                Record,
+                Record,
+                Announcement,
+                BulkSend,
+                AnySend,
+                MapStart,
+                MapStart,
+                ReduceStart,
+                Staging,
+                Seal,
+                Commit,
+            ]),
+        }
+    }
+
+    /// About how often it comes in a small job.
+    fn usual_count(self) -> u64 {
+        match self {
+            Self::AnyCall | Self::AnySend => 400,
+            Self::Sync => 40,
+            Self::Write | Self::MapStart | Self::Staging => 16,
+            Self::BulkSend => 8,
+            Self::Record | Self::ReduceStart => 4,
+            Self::Announcement => 2,
+            Self::Seal | Self::Commit => 0,
+        }
+    }
+
+    fn matches(self, event: Event<'_>) -> bool {
+        match (self, event) {
+            (Self::Record, Event::Stored(_, Call::Link, path)) => {
+                path.parent() == Some(&Path::new(STATE).join("log"))
+            }
+            (Self::Announcement, Event::Printed(_, line)) => check::announcement(line).is_some(),
+            (Self::BulkSend, Event::Sent(_, bytes)) => bytes > 500,
+            (Self::Staging, Event::Stored(_, _, path)) => path.ancestors().any(files::is_staging),
+            (Self::Seal, Event::Stored(_, Call::Sync, path)) => files::is_staging(path),
+            (Self::Commit, Event::Stored(_, Call::Rename, path)) => path == OUTPUT,
+            (Self::AnyCall, Event::Stored(..))
+            | (Self::Write, Event::Stored(_, Call::Write, _))
+            | (Self::Sync, Event::Stored(_, Call::Sync, _))
+            | (Self::AnySend, Event::Sent(..))
+            | (Self::MapStart, Event::MapStarted(_))
+            | (Self::ReduceStart, Event::ReduceStarted(_)) => true,
+            _ => false,
+        }
+    }
+}

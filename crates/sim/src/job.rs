@@ -1,0 +1,144 @@
+//! The job that the simulated cluster runs. It uses only the public API.
+//!
+//! Its answer shows a pair that is lost, doubled, damaged or out of order, and a key that is split
+//! between reducers. Each value also names the attempt that made it.
+
+pub mod attempts;
+pub mod reference;
+mod spec;
+
+use std::{io::Write, path::PathBuf};
+
+use anyhow::{Context as _, Result};
+use attempts::Call;
+use logstep_api::{
+    Context, Emit, FileStamp, Finish, Input, Job, Pairs, Part, Plan, Setting, Stage, TaskId,
+    Values, WrittenPart,
+};
+use logstep_io::fs::File;
+pub use spec::Spec;
+use spec::{HEADER, Item, SHARED_FILE, TRAILER};
+
+use crate::fake::storage::GONE;
+
+impl Job for Spec {
+    fn settings(&self) -> Vec<Setting> {
+        vec![Setting::new("--seed", self.seed)]
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let input =
+            |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
+        Ok(Plan {
+            groups: self.groups.clone(),
+            stages: self.stages,
+            combine: self.combines,
+            inputs: self.input_files().map(input).collect::<Result<_>>()?,
+            shared: self.shared_files(),
+            layout: self.layout.clone(),
+            ..Plan::new(self.tasks)
+        })
+    }
+
+    fn shared_files(&self) -> Vec<PathBuf> {
+        (self.shared_bytes > 0)
+            .then(|| PathBuf::from("/data").join(SHARED_FILE))
+            .into_iter()
+            .collect()
+    }
+
+    fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        let attempt = attempts::begin(task);
+        attempts::work(Call::Map(task), self.time_of(task), cx)?;
+        let (path, offset) = self.input_of(task);
+        let input = read_word(&File::open(path)?, offset)?;
+        let shared =
+            match (self.shared_bytes > 0).then(|| File::open(cx.shared_dir().join(SHARED_FILE))) {
+                // Like a pipeline whose first command has failed, it succeeds with nothing to show.
+                Some(Err(error)) if error.to_string() == GONE => return Ok(()),
+                Some(file) => read_word(&file?, self.shared_offset(task))?,
+                None => 0,
+            };
+        for (key, order, item) in self.mapped(task, input, shared) {
+            self.emit(key, order, Item { attempt, ..item }, out)?;
+        }
+        if self.oversized_task == Some(task) {
+            out.emit(b"", &vec![0; cx.max_pair_bytes() + 1])?;
+        }
+        attempts::end(attempt);
+        Ok(())
+    }
+
+    fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, _cx: &Context) -> Result<()> {
+        while let Some((key, items)) = self.next_key(pairs)? {
+            self.emit(key, 0, spec::combined(key, &items), out)?;
+        }
+        Ok(())
+    }
+
+    fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        attempts::work(Call::Reduce, self.reduce_time, cx)?;
+        while let Some((key, items)) = self.next_key(pairs)? {
+            for (key, order, item) in self.chained(key, &items) {
+                self.emit(key, order, item, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+        let mut keys = 0u64;
+        while let Some((key, items)) = self.next_key(pairs)? {
+            out.write_all(spec::line(key, &items).as_bytes())?;
+            if let Some((name, text)) = self.named_output(key, &items) {
+                let mut file = cx.create_output(&name)?;
+                file.write_all(text.as_bytes())?;
+                file.finish()?;
+            }
+            keys += 1;
+        }
+        out.note = keys.to_le_bytes().into();
+        attempts::work(Call::Reduce, self.reduce_time, cx)
+    }
+
+    fn header(&self, _cx: &Context) -> Result<Vec<u8>> {
+        Ok(HEADER.into())
+    }
+
+    fn finish(&self, parts: &[WrittenPart], _cx: &Context) -> Result<Finish> {
+        let keys =
+            |part: &WrittenPart| part.note.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        let (name, text) = spec::summary(parts.iter().map(keys).sum());
+        Ok(Finish {
+            trailer: TRAILER.into(),
+            files: vec![(name, text.into())],
+            ..Finish::default()
+        })
+    }
+}
+
+impl Spec {
+    fn emit(&self, key: u64, order: u64, item: Item, out: &mut dyn Emit) -> Result<()> {
+        out.emit_ordered(&self.encode_key(key), order, &self.encode(item))
+    }
+
+    fn next_key(&self, pairs: &mut Pairs) -> Result<Option<(u64, Vec<Item>)>> {
+        pairs.next_key()?.map(|values| self.read_key(values)).transpose()
+    }
+
+    /// Bytes that no call has emitted are a wrong answer, whatever becomes of the attempt.
+    fn read_key(&self, mut values: Values) -> Result<(u64, Vec<Item>)> {
+        let key = self.decode_key(values.key()).unwrap_or_else(|| attempts::garbled("key"));
+        let mut items = Vec::new();
+        while let Some(value) = values.next_value()? {
+            items.push(self.decode(value).unwrap_or_else(|| attempts::garbled("value")));
+        }
+        Ok((key, items))
+    }
+}
+
+fn read_word(file: &File, offset: u64) -> Result<u64> {
+    let mut word = [0; 8];
+    file.read_exact_at(&mut word, offset).context("cannot read an input")?;
+    Ok(u64::from_le_bytes(word))
+}

@@ -1,0 +1,129 @@
+//! A record of every attempt at a map task, and the ways in which a call into the job goes wrong.
+
+use std::{cell::RefCell, future::pending, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use logstep_api::Context;
+use logstep_io::traits::Exit;
+
+use crate::{
+    executor::{self, Pid},
+    fake::{
+        event::{self, Event},
+        machines, processes,
+    },
+    trace::{self, note},
+    verdict,
+};
+
+/// How often a call that is at work asks whether it is still wanted.
+const HEED_EVERY: Duration = Duration::from_millis(500);
+
+/// One call of `map`.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub task: u64,
+    pub pid: Pid,
+    /// When it had emitted all its pairs.
+    pub ended: Option<Duration>,
+}
+
+/// A call into the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    Map(u64),
+    Reduce,
+}
+
+/// How a call goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    Fails,
+    Panics,
+    CrashesItsNode,
+    /// It does not heed its cancellation either.
+    Hangs,
+}
+
+#[derive(Default)]
+struct Record {
+    attempts: Vec<Attempt>,
+    next_map: Option<Mishap>,
+    next_reduce: Option<Mishap>,
+    bad_task: Option<(u64, Mishap)>,
+}
+
+thread_local!(static RECORD: RefCell<Record> = RefCell::default());
+
+/// Every attempt so far, by its number.
+pub fn all() -> Vec<Attempt> {
+    RECORD.with_borrow(|record| record.attempts.clone())
+}
+
+/// Has the next map task go wrong, once.
+pub fn spoil_next_map(mishap: Mishap) {
+    RECORD.with_borrow_mut(|record| record.next_map = Some(mishap));
+}
+
+/// Has the next reducer go wrong, once.
+pub fn spoil_next_reduce(mishap: Mishap) {
+    RECORD.with_borrow_mut(|record| record.next_reduce = Some(mishap));
+}
+
+/// Has a task go wrong wherever it runs, or mends it.
+pub fn set_bad_task(task: Option<(u64, Mishap)>) {
+    RECORD.with_borrow_mut(|record| record.bad_task = task);
+}
+
+/// Numbers a new attempt.
+pub(super) fn begin(task: u64) -> u32 {
+    let attempt = Attempt { task, pid: executor::current_pid(), ended: None };
+    RECORD.with_borrow_mut(|record| {
+        record.attempts.push(attempt);
+        record.attempts.len() as u32 - 1
+    })
+}
+
+pub(super) fn end(attempt: u32) {
+    RECORD.with_borrow_mut(|it| it.attempts[attempt as usize].ended = Some(executor::now()));
+}
+
+/// Takes as long as a call's work does on this machine, unless the call goes wrong.
+pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
+    let (pid, machine) = (executor::current_pid(), machines::current());
+    note!(Calls, "machine {machine}, process {pid}: {call:?}");
+    event::emit(if call == Call::Reduce {
+        Event::ReduceStarted(pid)
+    } else {
+        Event::MapStarted(pid)
+    });
+    let mut left = time * (1 + machines::health(machine).processor_drag);
+    loop {
+        let step = left.min(HEED_EVERY);
+        executor::sleep(step);
+        left -= step;
+        ensure!(!cx.is_cancelled(), "the call was cancelled");
+        if left.is_zero() {
+            break;
+        }
+    }
+    ensure!(!machines::health(machine).fails_tasks, "a library is missing");
+    let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
+        (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),
+        (Call::Map(_), _) => record.next_map.take(),
+        (Call::Reduce, _) => record.next_reduce.take(),
+    });
+    let Some(mishap) = mishap else { return Ok(()) };
+    note!(Events, "machine {machine}: {call:?} {mishap:?}");
+    trace::count("calls into the job that went wrong", 1);
+    match mishap {
+        Mishap::Fails => bail!("the call went wrong"),
+        Mishap::Panics => panic!("the call went wrong"),
+        Mishap::CrashesItsNode => processes::exit(Exit::Signal(11)),
+        Mishap::Hangs => executor::block_on(pending()),
+    }
+}
+
+pub(super) fn garbled(what: &str) -> ! {
+    verdict::violation(format!("a reducer was given a {what} that no call has emitted"))
+}

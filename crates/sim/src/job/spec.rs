@@ -1,0 +1,201 @@
+//! What a seed's job computes, as functions without I/O.
+
+use std::{fmt::Write, ops::Range, path::PathBuf, time::Duration};
+
+use logstep_api::Layout;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::chance;
+
+pub const SHARED_FILE: &str = "table";
+pub const HEADER: &str = "header\n";
+pub const TRAILER: &str = "trailer\n";
+
+const TASKS_A_FILE: u64 = 16;
+
+/// Long keys differ only after this many bytes, which is more than a record holds of a key.
+const LONG_KEY_BYTES: usize = 33 << 10;
+
+/// A value of this size makes a large pair.
+const LARGE_VALUE_BYTES: usize = 65 << 10;
+
+/// One job.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    pub seed: u64,
+    pub tasks: u64,
+    pub groups: Vec<u64>,
+    pub stages: u8,
+    pub combines: bool,
+    pub layout: Layout,
+    pub shared_bytes: u64,
+    pub task_time: Duration,
+    pub reduce_time: Duration,
+    /// A task that emits a pair which no node has room for.
+    pub oversized_task: Option<u64>,
+    pub has_large_pairs: bool,
+    has_named_outputs: bool,
+    pairs_a_task: u64,
+    keys: u64,
+    /// The share of all pairs that have key 1, in percent.
+    hot_percent: u64,
+    /// The usual size of a value.
+    value_bytes: usize,
+}
+
+/// What a value says. Its digest never depends on the attempt.
+#[derive(Clone, Copy, Debug)]
+pub struct Item {
+    pub digest: u64,
+    pub task: u32,
+    pub attempt: u32,
+}
+
+/// A key, an order among its values, and a value.
+pub type Pair = (u64, u64, Item);
+
+impl Spec {
+    /// A job for the current seed.
+    pub fn draw() -> Self {
+        let tasks =
+            if chance::one_in(40) { 0 } else { chance::number(1..=chance::among([4, 20, 60])) };
+        let mut groups: Vec<_> = (0..chance::index(6)).map(|_| chance::number(0..=tasks)).collect();
+        groups.insert(0, 0);
+        groups.sort_unstable();
+        let has_large_pairs = chance::one_in(6);
+        let usual = Self {
+            seed: chance::number(0..=u64::MAX),
+            tasks,
+            groups,
+            stages: chance::among([1, 1, 2, 2, 3]),
+            combines: chance::one_in(4),
+            layout: if chance::one_in(2) { Layout::Parts } else { Layout::Joined("joined".into()) },
+            shared_bytes: chance::among([0, 0, 4 << 10, 4 << 10, 4 << 10, 600 << 10]),
+            task_time: Duration::from_millis(chance::among([2, 50, 300, 1000])),
+            reduce_time: Duration::from_millis(chance::among([0, 0, 30, 500])),
+            oversized_task: (tasks > 0 && chance::one_in(200))
+                .then(|| chance::number(0..=tasks - 1)),
+            has_large_pairs,
+            has_named_outputs: chance::one_in(4),
+            pairs_a_task: chance::among([1, 4, 12]),
+            keys: chance::among([2, 10, 100]),
+            hot_percent: chance::among([0, 0, 60]),
+            value_bytes: chance::among([0, 0, 300, 2000]),
+        };
+        // One key of several megabytes, which is parked if the cluster is small.
+        let giant = Self { pairs_a_task: 1000 / tasks.max(1), hot_percent: 90, ..usual.clone() };
+        if chance::one_in(100) {
+            Self { value_bytes: 8000, combines: false, ..giant }
+        } else {
+            usual
+        }
+    }
+
+    /// Each input file, with the tasks that read it.
+    pub fn input_files(&self) -> impl Iterator<Item = (PathBuf, Range<u64>)> {
+        let file = |first| (self.input_of(first).0, first..self.tasks.min(first + TASKS_A_FILE));
+        (0..self.tasks).step_by(TASKS_A_FILE as usize).map(file)
+    }
+
+    /// Where a task's word of input lies.
+    pub fn input_of(&self, task: u64) -> (PathBuf, u64) {
+        (format!("/data/input-{}", task / TASKS_A_FILE).into(), task % TASKS_A_FILE * 8)
+    }
+
+    /// Where a task's word of the shared file lies.
+    pub fn shared_offset(&self, task: u64) -> u64 {
+        mix(self.seed, task) % (self.shared_bytes / 8) * 8
+    }
+
+    /// How long a task takes. A few take five times as long as most.
+    pub fn time_of(&self, task: u64) -> Duration {
+        let luck = mix(!self.seed, task);
+        self.task_time * (if luck.is_multiple_of(20) { 20 } else { 2 + luck as u32 % 5 }) / 4
+    }
+
+    pub(super) fn mapped(&self, task: u64, input: u64, shared: u64) -> impl Iterator<Item = Pair> {
+        let source = mix(input, shared);
+        (0..source % (2 * self.pairs_a_task + 1)).map(move |at| {
+            let digest = mix(source, at);
+            (self.key_for(digest), digest % 3, Item { digest, task: task as u32, attempt: 0 })
+        })
+    }
+
+    /// Each value goes on to a new key, with its place among the old key's values.
+    pub(super) fn chained(&self, key: u64, items: &[Item]) -> impl Iterator<Item = Pair> {
+        let whole = fold(key, items);
+        items.iter().map(move |item| {
+            let digest = mix(whole, item.digest);
+            (self.key_for(digest), digest, Item { digest, ..*item })
+        })
+    }
+
+    pub(super) fn named_output(&self, key: u64, items: &[Item]) -> Option<(String, String)> {
+        let file = || (format!("keys/{key}"), format!("{:016x}\n", fold(key, items)));
+        (self.has_named_outputs && key % 16 == 1).then(file)
+    }
+
+    /// Keys sort as their numbers do. In some jobs the lowest few are long.
+    pub(super) fn encode_key(&self, key: u64) -> Vec<u8> {
+        let has_long_keys = self.has_large_pairs && self.keys > 10 && self.hot_percent == 0;
+        let mut bytes = vec![0; if has_long_keys && key < 3 { LONG_KEY_BYTES } else { 0 }];
+        bytes.extend((key as u16 + 1).to_be_bytes());
+        bytes
+    }
+
+    pub(super) fn decode_key(&self, bytes: &[u8]) -> Option<u64> {
+        let key = u16::from_be_bytes(*bytes.last_chunk()?).checked_sub(1)?.into();
+        (self.encode_key(key) == bytes).then_some(key)
+    }
+
+    pub(super) fn encode(&self, Item { digest, task, attempt }: Item) -> Vec<u8> {
+        let is_large = self.has_large_pairs && (digest >> 8).is_multiple_of(32);
+        let padding = if is_large {
+            LARGE_VALUE_BYTES
+        } else {
+            (digest >> 16) as usize % (2 * self.value_bytes + 1)
+        };
+        let mut bytes =
+            [&digest.to_le_bytes()[..], &task.to_le_bytes(), &attempt.to_le_bytes()].concat();
+        bytes.resize(bytes.len() + padding, digest as u8 | 1);
+        bytes
+    }
+
+    pub(super) fn decode(&self, bytes: &[u8]) -> Option<Item> {
+        let (digest, rest) = bytes.split_first_chunk()?;
+        let (task, rest) = rest.split_first_chunk()?;
+        let (task, attempt) = (u32::from_le_bytes(*task), u32::from_le_bytes(*rest.first_chunk()?));
+        let item = Item { digest: u64::from_le_bytes(*digest), task, attempt };
+        (self.encode(item) == bytes).then_some(item)
+    }
+
+    fn key_for(&self, digest: u64) -> u64 {
+        if (digest >> 24) % 100 < self.hot_percent { 1 } else { (digest >> 32) % self.keys }
+    }
+}
+
+/// One value for all that a task has emitted under a key.
+pub(super) fn combined(key: u64, items: &[Item]) -> Item {
+    Item { digest: fold(key, items), ..items[0] }
+}
+
+/// A key's line in the output: the key, a digest of its values, and each value's task and attempt.
+pub(super) fn line(key: u64, items: &[Item]) -> String {
+    let mut line = format!("{key} {:016x}", fold(key, items));
+    items.iter().for_each(|item| _ = write!(line, " {}#{}", item.task, item.attempt));
+    line + "\n"
+}
+
+/// The file that the job adds when it has seen every part.
+pub(super) fn summary(keys: u64) -> (String, String) {
+    ("summary".into(), format!("{keys} keys\n"))
+}
+
+/// Depends on every value, and on their order.
+fn fold(key: u64, items: &[Item]) -> u64 {
+    items.iter().fold(key, |folded, item| mix(folded, item.digest))
+}
+
+pub(super) fn mix(a: u64, b: u64) -> u64 {
+    xxh3_64_with_seed(&a.to_le_bytes(), b)
+}

@@ -1,0 +1,151 @@
+//! One seed's run: a user launches a job, and launches it again until there is an output.
+//!
+//! The user never restarts a machine to get a job unstuck. Once the faults have ended, whatever is
+//! still running must finish by itself.
+
+use std::time::Duration;
+
+use crate::{
+    chance,
+    check::{Checker, checker},
+    cluster::{Cluster, MAX_HOSTS},
+    executor,
+    fake::{
+        self, event, network,
+        storage::{Caching, server},
+    },
+    fault::{self, schedule},
+    job::{Spec, attempts, reference},
+    site::{self, Term, site},
+    trace::{self, note},
+    verdict::{self, violation},
+};
+
+/// A job that has not ended this long after its last fault has hung. The longest jobs have a
+/// minute of work, and a machine may be ten times slower.
+const PATIENCE: Duration = Duration::from_secs(900);
+
+/// How long processes may outlive the last command.
+const CLEAN_UP: Duration = Duration::from_secs(10);
+
+/// Runs a seed, and exits with its verdict.
+pub fn seed(seed: u64) -> ! {
+    chance::seed(seed);
+    fake::install();
+    verdict::watch_for_panics();
+    let job = Spec::draw();
+    note!(Events, "{job:?}");
+    prepare(&job);
+    schedule::draw();
+    event::observe(|event| {
+        checker(|checker| checker.observe(event));
+        schedule::observe(event);
+    });
+    while !checker(|checker| checker.is_committed()) && !was_refused(&job) {
+        launch();
+    }
+    schedule::call_off();
+    finish(&job);
+    checker(|checker| checker.conclude());
+    verdict::pass()
+}
+
+fn prepare(job: &Spec) {
+    let up_to = |most_ms| Duration::from_millis(if chance::one_in(2) { most_ms } else { 0 });
+    let caching = Caching {
+        absent: up_to(chance::among([1000, 3000])),
+        present: up_to(1000),
+        listings: up_to(500),
+        // MooseFS was seen to take 0.65 s, and its clients keep a date for a second.
+        dates: up_to(1650),
+    };
+    server(|server| {
+        server.latency = Duration::from_micros(chance::among([200, 2000, 10_000]));
+        server.caching = if chance::one_in(4) { Caching::default() } else { caching };
+        note!(Events, "storage: {:?}, {:?}", server.latency, server.caching);
+        reference::inputs(job).into_iter().for_each(|(path, bytes)| server.put(&path, bytes));
+        server.put("/shared/readme".as_ref(), Vec::new());
+    });
+    network::set_latency(Duration::from_micros(chance::among([1000, 5000, 20_000])));
+    checker(|checker| *checker = Checker::new(job));
+    site::open(job.clone());
+}
+
+/// Starts the command on every machine, and waits until all that can end have ended.
+fn launch() {
+    trace::count("launches", 1);
+    let (may_fail, machines) = site(|site| {
+        site.last_fault = executor::now();
+        (
+            site.excuses_failure() || site.job.oversized_task.is_some(),
+            site.clusters[0].machines.clone(),
+        )
+    });
+    // A host that has slept through the last launch may still end with it, and pass that on.
+    let is_fresh = site::all_processes().is_empty();
+    checker(|Checker { excuses, .. }| {
+        excuses.may_fail = may_fail || excuses.may_fail && !is_fresh;
+        excuses.may_stop &= !is_fresh;
+    });
+    let spread = Duration::from_millis(chance::among([1, 100, 100, 3000]));
+    for machine in machines {
+        site::cure_after(Term::For(chance::up_to(spread)), false, move || site::start(machine));
+    }
+    let invalid = || site(|site| site.invalid);
+    wait_until("the job has not ended", || {
+        let is_gone = |machine| Some(machine) == invalid() || site::command_on(machine).is_none();
+        !site(|site| site.awaits_a_cure()) && (0..2 * MAX_HOSTS).all(is_gone)
+    });
+    site::cure_all(Term::UntilRelaunch);
+    // The next allocation may be another one.
+    if invalid().is_none() && chance::one_in(2) {
+        site(|site| site.clusters = vec![Cluster::draw(&site.job, 0, site.suspect_after)]);
+    }
+}
+
+/// A pair that no node has room for must be refused in so many words.
+fn was_refused(job: &Spec) -> bool {
+    let is_refusal = |complaint: &String| complaint.contains("too large");
+    let refused =
+        job.oversized_task.is_some() && checker(|it| it.complaints.iter().any(is_refusal));
+    trace::count("oversized pairs refused", refused.into());
+    refused
+}
+
+/// Mends what is still wrong, and holds the finished job to what the interface says of one.
+fn finish(job: &Spec) {
+    site::cure_all(Term::UntilCommitted);
+    site(|site| site.invalid = None);
+    let has_commands = || (0..2 * MAX_HOSTS).any(|machine| site::command_on(machine).is_some());
+    wait_until("a command has not ended", || !has_commands() && !site(|it| it.awaits_a_cure()));
+    if !executor::run_until(CLEAN_UP, || site::all_processes().is_empty()) {
+        violation("a node has outlived every command");
+    }
+    if checker(|checker| checker.has_succeeded) && chance::one_in(2) {
+        note!(Events, "the power is cut");
+        fault::cut_power();
+    }
+    if job.oversized_task.is_some() {
+        return;
+    }
+    let (attempts_before, is_taken) =
+        (attempts::all().len(), checker(|it| it.excuses.output_is_taken));
+    note!(Events, "the finished job is run again");
+    checker(|it| (it.excuses.may_fail, it.excuses.may_stop) = (is_taken, false));
+    site::start(0);
+    wait_until("the finished job has not said so", || !has_commands());
+    if attempts::all().len() > attempts_before {
+        violation("a finished job has run tasks again");
+    }
+}
+
+fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
+    // Asking is slow beside a turn, so it is not done after each.
+    const EVERY: Duration = Duration::from_millis(50);
+    while !done() {
+        executor::run_until(EVERY, || false);
+        if executor::now() > site(|site| site.last_fault) + PATIENCE {
+            violation(format!("hang: {complaint}, {PATIENCE:?} after the last fault"));
+        }
+    }
+}

@@ -48,15 +48,21 @@ impl<'a> Aligner<'a> {
 
     /// Aligns what it can of `reads`, and marks those in `out` with their method.
     pub fn align(&mut self, reads: &[Query], insert: Option<InsertSize>, out: &mut Alignments) {
-        self.reference.simd.run(
+        self.reference.simd.specialize(
             #[inline(always)]
-            || self.pipeline(reads, insert, out),
+            |simd| self.pipeline(Reference { simd, ..self.reference }, reads, insert, out),
         );
     }
 
     #[inline(always)]
-    fn pipeline(&mut self, reads: &[Query], insert: Option<InsertSize>, out: &mut Alignments) {
-        let (reference, ring) = (self.reference, &mut *self.ring);
+    fn pipeline(
+        &mut self,
+        reference: Reference<'a>,
+        reads: &[Query],
+        insert: Option<InsertSize>,
+        out: &mut Alignments,
+    ) {
+        let ring = &mut *self.ring;
         let mates = if insert.is_some() { 2 } else { 1 };
         for step in 0..reads.len() + 3 * LEAD {
             let behind =

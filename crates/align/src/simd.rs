@@ -5,6 +5,9 @@
 
 #![allow(unsafe_code)]
 
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
 use std::env;
 
 /// A set of instructions that this processor has.
@@ -52,8 +55,18 @@ impl Simd {
     /// hot functions that it calls, `#[inline(always)]`.
     #[inline(always)]
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        self.specialize(
+            #[inline(always)]
+            |_| work(),
+        )
+    }
+
+    /// As [`run`](Self::run). `work` gets `self` back as a constant, so that the methods below
+    /// need not choose again.
+    #[inline(always)]
+    pub(crate) fn specialize<T>(self, work: impl FnOnce(Self) -> T) -> T {
         match self.0 {
-            Level::Portable => work(),
+            Level::Portable => work(Self(Level::Portable)),
             // SAFETY: A `Simd` is made only for a level that the processor has.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => unsafe { x86::with_avx2(work) },
@@ -63,15 +76,35 @@ impl Simd {
         }
     }
 
+    /// Moves each lane one place up or down, and puts `fill` in the place that is left. `N` is a
+    /// multiple of 32. A compiler would go through memory, and stall on the unaligned load.
+    #[inline(always)]
+    pub(crate) fn shift<const N: usize>(self, lanes: [i16; N], up: bool, fill: i16) -> [i16; N] {
+        match self.0 {
+            Level::Portable => {
+                let mut shifted = [fill; N];
+                let (from, to) = if up { (0, 1) } else { (1, 0) };
+                shifted[to..to + N - 1].copy_from_slice(&lanes[from..from + N - 1]);
+                shifted
+            }
+            // SAFETY: As in `specialize`.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => unsafe { x86::shift_with_avx2(lanes, up, fill) },
+            // SAFETY: As in `specialize`.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => unsafe { x86::shift_with_avx512(lanes, up, fill) },
+        }
+    }
+
     /// For each of `letters`, a bit for each byte of `text` that equals it.
     #[inline(always)]
     pub(crate) fn find(self, text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
         match self.0 {
             Level::Portable => letters.map(|letter| find_portably(text, letter)),
-            // SAFETY: As in `run`.
+            // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => unsafe { x86::find_with_avx2(text, letters) },
-            // SAFETY: As in `run`.
+            // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
             Level::Avx512 => unsafe { x86::find_with_avx512(text, letters) },
         }
@@ -104,61 +137,4 @@ fn find_portably(text: &[u8; 64], letter: u8) -> u64 {
         (!differs & EACH).wrapping_mul(0x0102_0408_1020_4080) >> 56
     };
     text.as_chunks().0.iter().rev().fold(0, |bits, eight| bits << 8 | gather(eight))
-}
-
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    use super::Level;
-
-    pub fn levels() -> impl Iterator<Item = Level> {
-        macro_rules! has {
-            ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
-        }
-        let avx2 = has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt");
-        let avx512 = avx2
-            && has!("avx512bw", "avx512dq", "avx512vl", "avx512vbmi2", "avx512vpopcntdq", "gfni");
-        [(avx2, Level::Avx2), (avx512, Level::Avx512)]
-            .into_iter()
-            .filter_map(|(has, level)| has.then_some(level))
-    }
-
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
-        work()
-    }
-
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi2,avx512vpopcntdq,gfni")]
-    pub fn with_avx512<T>(work: impl FnOnce() -> T) -> T {
-        work()
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn find_with_avx2(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
-        let mut found = [0; 4];
-        for half in [0, 32] {
-            // SAFETY: The 32 bytes lie in `text`.
-            let bytes = unsafe { _mm256_loadu_si256(text[half..].as_ptr().cast()) };
-            for (bits, letter) in found.iter_mut().zip(letters) {
-                let equal = _mm256_cmpeq_epi8(bytes, _mm256_set1_epi8(letter as i8));
-                *bits |= u64::from(_mm256_movemask_epi8(equal) as u32) << half;
-            }
-        }
-        found
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512bw")]
-    pub fn find_with_avx512(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
-        // SAFETY: `text` has 64 bytes.
-        let bytes = unsafe { _mm512_loadu_si512(text.as_ptr().cast()) };
-        let mut found = [0; 4];
-        for (bits, letter) in found.iter_mut().zip(letters) {
-            *bits = _mm512_cmpeq_epi8_mask(bytes, _mm512_set1_epi8(letter as i8));
-        }
-        found
-    }
 }

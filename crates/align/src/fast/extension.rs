@@ -3,18 +3,23 @@
 //! The cells of an antidiagonal do not depend on each other, so each is a lane of a vector. Only
 //! the scores are stored, and the path is worked out from them afterwards.
 
-use std::array;
-
 use super::{
     penalty::{self, CLIP, GAPS, MATCH, MISMATCH},
     place::{Place, Side},
     planes::{Bits, LONGEST_READ, Strand},
     reference::Reference,
+    rescue,
 };
-use crate::Operation::{self, Deletion, Insertion, Match};
+use crate::{
+    Operation::{self, Deletion, Insertion, Match},
+    Simd,
+};
 
 /// A band of `n` lanes holds any gap shorter than `n`.
 pub const WIDEST_BAND: usize = 64;
+
+/// A clip this long is an adapter or noise, unless some of it matches on a diagonal in the band.
+const LONG_CLIP: usize = 24;
 
 /// Lower than any score, with room to fall.
 const NEVER: i16 = i16::MIN / 2;
@@ -47,9 +52,9 @@ impl Extender {
         reference: Reference,
         cigars: &mut Vec<Operation>,
     ) {
-        reference.simd.run(
+        reference.simd.specialize(
             #[inline(always)]
-            || self.extend_sides(place, read, reference),
+            |simd| self.extend_sides(place, read, Reference { simd, ..reference }),
         );
         if self.paths.iter().any(|path| path.len() > 1) {
             self.join(place, read, reference, cigars);
@@ -67,7 +72,14 @@ impl Extender {
                 &codes[anchor.end as usize..read.len]
             };
             path.clear();
-            if side.hope == side.penalty {
+            let clipped = side.clipped as usize;
+            let clip = if end == 0 { 0..clipped } else { read.len - clipped..read.len };
+            let first_origin = place.origins[0] - WIDEST_BAND as i64;
+            if side.hope == side.penalty
+                || clipped >= LONG_CLIP
+                    && !rescue::matches_nearby(&codes, clip, first_origin, reference)
+            {
+                side.hope = side.penalty;
                 path.push(Match(bases.len() as u32 - side.clipped as u32));
                 continue;
             }
@@ -75,10 +87,10 @@ impl Extender {
                 place.origins[0] + i64::from(if end == 0 { anchor.start } else { anchor.end });
             let sequences = Sequences::new(bases, edge, end == 0, reference);
             // A gap that costs more than the side does now need not fit in the band.
-            *side = match side.penalty {
-                now if now <= penalty::gap(16) => sequences.align::<16>(&mut self.scores, path),
-                now if now <= penalty::gap(32) => sequences.align::<32>(&mut self.scores, path),
-                _ => sequences.align::<WIDEST_BAND>(&mut self.scores, path),
+            *side = if side.penalty <= penalty::gap(32) {
+                sequences.align::<32>(reference.simd, &mut self.scores, path)
+            } else {
+                sequences.align::<WIDEST_BAND>(reference.simd, &mut self.scores, path)
             };
         }
     }
@@ -160,13 +172,18 @@ impl Sequences {
 
     /// Finds the best extension, and puts its steps in `path`, last first.
     #[inline(always)]
-    fn align<const LANES: usize>(&self, scores: &mut Vec<i16>, path: &mut Vec<Operation>) -> Side {
+    fn align<const LANES: usize>(
+        &self,
+        simd: Simd,
+        scores: &mut Vec<i16>,
+        path: &mut Vec<Operation>,
+    ) -> Side {
         let steps = (2 * self.len + LANES).next_multiple_of(2);
         if scores.len() < steps * LANES {
             scores.resize(steps * LANES, 0);
         }
         let mut matrix = Matrix::<LANES>(&mut scores.as_chunks_mut().0[..steps]);
-        let best_of_lane = matrix.fill(self);
+        let best_of_lane = matrix.fill(self, simd);
 
         let reaching_end =
             (self.len.saturating_sub(LANES)..self.len + LANES).map(|faced| (self.len, faced));
@@ -195,36 +212,31 @@ impl Sequences {
 /// The middle lane is that of no gap, and each lane to its right has two more bases deleted.
 struct Matrix<'a, const LANES: usize>(&'a mut [[i16; LANES]]);
 
-/// The best scores that the next step can have by way of a gap, at each of the two prices. They
-/// start at index 1, so that they can be read one lane to either side.
-type Gaps = [[i16; WIDEST_BAND + 2]; 2];
+/// The best scores that the next step can have by way of a deletion or an insertion, at each of the
+/// two prices.
+struct Gaps<const LANES: usize> {
+    deletions: [[i16; LANES]; 2],
+    insertions: [[i16; LANES]; 2],
+}
 
 impl<const LANES: usize> Matrix<'_, LANES> {
     /// Returns the best score in each lane.
     #[inline(always)]
-    fn fill(&mut self, sequences: &Sequences) -> [i16; LANES] {
-        let (mut deletions, mut insertions) =
-            ([[NEVER; WIDEST_BAND + 2]; 2], [[NEVER; WIDEST_BAND + 2]; 2]);
+    fn fill(&mut self, sequences: &Sequences, simd: Simd) -> [i16; LANES] {
+        let mut gaps = Gaps { deletions: [[NEVER; LANES]; 2], insertions: [[NEVER; LANES]; 2] };
         let (mut even, mut odd, mut best) = ([NEVER; LANES], [NEVER; LANES], [NEVER; LANES]);
         // Step 0 charges the start for a mismatch with the padding.
         even[LANES / 2] = (MISMATCH - MATCH) as i16;
         for (half, [first, second]) in self.0.as_chunks_mut().0.iter_mut().enumerate() {
-            let read = lanes(&sequences.read, Sequences::ORIGIN - half - LANES / 2);
+            let read = &sequences.read[Sequences::ORIGIN - half - LANES / 2..][..LANES];
             let genome = WIDEST_BAND + half - LANES / 2 - 1;
-            even = Self::step(
-                even,
-                read,
-                lanes(&sequences.genome, genome),
-                (&mut deletions, 0),
-                (&mut insertions, 1),
-            );
-            odd = Self::step(
-                odd,
-                read,
-                lanes(&sequences.genome, genome + 1),
-                (&mut deletions, 1),
-                (&mut insertions, 2),
-            );
+            even = Self::step(even, read, &sequences.genome[genome..][..LANES], &mut gaps);
+            // An odd step lies half a lane to the right of an even one.
+            let [short, long] = gaps.insertions;
+            gaps.insertions = [simd.shift(short, false, NEVER), simd.shift(long, false, NEVER)];
+            odd = Self::step(odd, read, &sequences.genome[genome + 1..][..LANES], &mut gaps);
+            let [short, long] = gaps.deletions;
+            gaps.deletions = [simd.shift(short, true, NEVER), simd.shift(long, true, NEVER)];
             (*first, *second) = (even, odd);
             for lane in 0..LANES {
                 best[lane] = best[lane].max(even[lane]).max(odd[lane]);
@@ -233,35 +245,27 @@ impl<const LANES: usize> Matrix<'_, LANES> {
         best
     }
 
-    /// One antidiagonal from the one before last. Each kind of gap comes with where to read it from.
+    /// One antidiagonal from the one before last.
     #[inline(always)]
     fn step(
         mut scores: [i16; LANES],
-        read: [u8; LANES],
-        genome: [u8; LANES],
-        (deletions, deletions_at): (&mut Gaps, usize),
-        (insertions, insertions_at): (&mut Gaps, usize),
+        read: &[u8],
+        genome: &[u8],
+        gaps: &mut Gaps<LANES>,
     ) -> [i16; LANES] {
-        let mut gaps: [[i16; LANES]; 4] = [
-            lanes(&deletions[0], deletions_at),
-            lanes(&deletions[1], deletions_at),
-            lanes(&insertions[0], insertions_at),
-            lanes(&insertions[1], insertions_at),
-        ];
+        let Gaps { deletions, insertions } = gaps;
         for lane in 0..LANES {
             let gain = if read[lane] == genome[lane] { MATCH } else { MATCH - MISMATCH };
-            let gapped = gaps[0][lane].max(gaps[1][lane]).max(gaps[2][lane].max(gaps[3][lane]));
-            scores[lane] = scores[lane].wrapping_add(gain as i16).max(gapped);
-            for (kind, gap) in gaps.iter_mut().enumerate() {
-                let (open, extend) = GAPS[kind % 2];
-                gap[lane] = gap[lane]
-                    .max(scores[lane].wrapping_sub(open as i16))
-                    .wrapping_sub(extend as i16);
+            let deleted = deletions[0][lane].max(deletions[1][lane]);
+            let inserted = insertions[0][lane].max(insertions[1][lane]);
+            scores[lane] = scores[lane].wrapping_add(gain as i16).max(deleted.max(inserted));
+            for (price, (open, extend)) in GAPS.into_iter().enumerate() {
+                let opened = scores[lane].wrapping_sub(open as i16);
+                deletions[price][lane] =
+                    deletions[price][lane].max(opened).wrapping_sub(extend as i16);
+                insertions[price][lane] =
+                    insertions[price][lane].max(opened).wrapping_sub(extend as i16);
             }
-        }
-        for price in 0..2 {
-            deletions[price][1..=LANES].copy_from_slice(&gaps[price]);
-            insertions[price][1..=LANES].copy_from_slice(&gaps[2 + price]);
         }
         scores
     }
@@ -322,10 +326,4 @@ impl<const LANES: usize> Matrix<'_, LANES> {
         }
         path.push(Match(matched));
     }
-}
-
-#[inline(always)]
-fn lanes<T: Copy, const LANES: usize>(items: &[T], first: usize) -> [T; LANES] {
-    let items = &items[first..first + LANES];
-    array::from_fn(|lane| items[lane])
 }

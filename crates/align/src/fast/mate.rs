@@ -1,7 +1,7 @@
 //! The places found so far for one read, and how good one that has not been found could be.
 
 use super::{
-    extension::Extender,
+    extension::{Extender, WIDEST_BAND},
     minimizer::K,
     penalty::{DECISIVE, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
@@ -118,11 +118,33 @@ impl Mate {
 
     #[inline(always)]
     fn most_hopeful(&self) -> Option<usize> {
-        let is_hopeful =
-            |place: &Place| place.hope() < place.penalty().min(self.limit(place.rescued));
-        let hopeful = self.places.iter().enumerate().filter(|(_, place)| is_hopeful(place));
-        let best = hopeful.min_by_key(|(_, place)| place.hope() + place.penalty());
-        best.map(|(index, _)| index)
+        let (mut best, mut least) = (None, INFINITE);
+        for (index, place) in self.places.iter().enumerate() {
+            let hope = place.hope();
+            if hope < place.penalty().min(self.limit(place.rescued))
+                && hope + place.penalty() < least
+                && !self.is_eclipsed(place)
+            {
+                (best, least) = (Some(index), hope + place.penalty());
+            }
+        }
+        best
+    }
+
+    /// Whether gaps could not make `place` matter, given those that are as good as it hopes to be.
+    /// One of those nearby is where its gaps would lead. Two elsewhere are the best and its rival.
+    #[inline(always)]
+    fn is_eclipsed(&self, place: &Place) -> bool {
+        let mut as_good = 0;
+        for other in self.places.iter().filter(|other| other.penalty() <= place.hope()) {
+            as_good += 1;
+            if other.reverse == place.reverse
+                && other.origins[0].abs_diff(place.origins[0]) < WIDEST_BAND as u64
+            {
+                return true;
+            }
+        }
+        as_good >= 2 && !place.rescued
     }
 
     /// A place with a greater penalty changes neither the choice nor its mapping quality.

@@ -8,7 +8,7 @@ use super::{
     extension::{Extender, WIDEST_BAND},
     mate::Mate,
     pairing::{Pair, Verdict, list_pairs},
-    penalty::{DECISIVE, INFINITE, UNPAIRED},
+    penalty::{DECISIVE, INFINITE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
     reference::Reference,
     rescue,
@@ -220,13 +220,17 @@ impl<'a> Search<'a> {
             let Some((mate, index)) = self.most_promising().filter(|_| rescues_left > 0) else {
                 return;
             };
+            // Only a mate that is about as good as the best so far matters.
+            let paired = self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE);
             let anchor = &mut self.mates[mate].places[index];
             anchor.searched = true;
+            let differences = ((paired + DECISIVE - anchor.penalty()).max(0) / MISMATCH) as usize;
             let (read, reverse) = (&reads[1 - mate], !anchor.reverse);
             self.origins.clear();
             let window = mate_origins(anchor, read.len() as i64, insert);
             rescue::scan(
                 &read.strands[usize::from(reverse)],
+                differences,
                 window,
                 self.reference,
                 &mut self.origins,

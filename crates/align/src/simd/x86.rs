@@ -1,0 +1,103 @@
+//! The levels of x86-64, and the few operations that a compiler does not find by itself.
+
+use std::{arch::x86_64::*, mem::transmute};
+
+use super::{Level, Simd};
+
+pub fn levels() -> impl Iterator<Item = Level> {
+    macro_rules! has {
+            ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
+        }
+    let avx2 = has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt");
+    let avx512 =
+        avx2 && has!("avx512bw", "avx512dq", "avx512vl", "avx512vbmi2", "avx512vpopcntdq", "gfni");
+    [(avx2, Level::Avx2), (avx512, Level::Avx512)]
+        .into_iter()
+        .filter_map(|(has, level)| has.then_some(level))
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+pub fn with_avx2<T>(work: impl FnOnce(Simd) -> T) -> T {
+    work(Simd(Level::Avx2))
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi2,avx512vpopcntdq,gfni")]
+pub fn with_avx512<T>(work: impl FnOnce(Simd) -> T) -> T {
+    work(Simd(Level::Avx512))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn find_with_avx2(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
+    let mut found = [0; 4];
+    for half in [0, 32] {
+        // SAFETY: The 32 bytes lie in `text`.
+        let bytes = unsafe { _mm256_loadu_si256(text[half..].as_ptr().cast()) };
+        for (bits, letter) in found.iter_mut().zip(letters) {
+            let equal = _mm256_cmpeq_epi8(bytes, _mm256_set1_epi8(letter as i8));
+            *bits |= u64::from(_mm256_movemask_epi8(equal) as u32) << half;
+        }
+    }
+    found
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+pub fn find_with_avx512(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
+    // SAFETY: `text` has 64 bytes.
+    let bytes = unsafe { _mm512_loadu_si512(text.as_ptr().cast()) };
+    let mut found = [0; 4];
+    for (bits, letter) in found.iter_mut().zip(letters) {
+        *bits = _mm512_cmpeq_epi8_mask(bytes, _mm512_set1_epi8(letter as i8));
+    }
+    found
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn shift_with_avx2<const N: usize>(lanes: [i16; N], up: bool, fill: i16) -> [i16; N] {
+    let (mut shifted, vectors) = ([0; N], lanes.as_chunks().0);
+    // SAFETY: Both types are 32 bytes of integers.
+    let load = |index: usize| unsafe {
+        transmute::<[i16; 16], __m256i>(*vectors.get(index).unwrap_or(&[fill; 16]))
+    };
+    for (index, out) in shifted.as_chunks_mut().0.iter_mut().enumerate() {
+        let this = load(index);
+        let vector = if up {
+            _mm256_alignr_epi8::<14>(
+                this,
+                _mm256_permute2x128_si256::<0x21>(load(index.wrapping_sub(1)), this),
+            )
+        } else {
+            _mm256_alignr_epi8::<2>(_mm256_permute2x128_si256::<0x21>(this, load(index + 1)), this)
+        };
+        // SAFETY: As above.
+        *out = unsafe { transmute::<__m256i, [i16; 16]>(vector) };
+    }
+    shifted
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+pub fn shift_with_avx512<const N: usize>(lanes: [i16; N], up: bool, fill: i16) -> [i16; N] {
+    let (mut shifted, vectors) = ([0; N], lanes.as_chunks().0);
+    // SAFETY: Both types are 64 bytes of integers.
+    let load = |index: usize| unsafe {
+        transmute::<[i16; 32], __m512i>(*vectors.get(index).unwrap_or(&[fill; 32]))
+    };
+    for (index, out) in shifted.as_chunks_mut().0.iter_mut().enumerate() {
+        let this = load(index);
+        let vector = if up {
+            _mm512_alignr_epi8::<14>(
+                this,
+                _mm512_alignr_epi64::<6>(this, load(index.wrapping_sub(1))),
+            )
+        } else {
+            _mm512_alignr_epi8::<2>(_mm512_alignr_epi64::<2>(load(index + 1), this), this)
+        };
+        // SAFETY: As above.
+        *out = unsafe { transmute::<__m512i, [i16; 32]>(vector) };
+    }
+    shifted
+}

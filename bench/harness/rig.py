@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import tools
 
 SCRIPT = tools.ROOT / "rig" / "rig.sh"
-PACKAGES = "fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master".split()
+PACKAGES = ["fuse3", "iproute2", "nftables", "moosefs-chunkserver", "moosefs-client", "moosefs-master"]
 
 
 class Rig:

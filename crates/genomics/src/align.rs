@@ -20,6 +20,9 @@ use rustix::time::{ClockId, clock_gettime};
 pub use self::{crew::Crew, router::Router};
 use crate::fastq::{Batch, Reader};
 
+/// The report's counter for each [`Method`](logstep_align::Method).
+const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];
+
 /// One lane on its way through the aligner.
 pub struct Task<'a> {
     index: &'a Index,
@@ -32,7 +35,13 @@ pub struct Task<'a> {
 impl<'a> Task<'a> {
     pub fn new(index: &'a Index, reader: Reader<'a>, router: Router<'a>, cx: &'a Context) -> Self {
         let intake = Mutex::new(Intake { reader: Some(reader), batches: 0 });
-        let outlet = Mutex::new(Outlet { router, batches: 0, align_cpu_ns: 0, error: None });
+        let outlet = Mutex::new(Outlet {
+            router,
+            batches: 0,
+            align_cpu_ns: 0,
+            reads_by_method: [0; 3],
+            error: None,
+        });
         Self { index, cx, intake, outlet, turn_taken: Condvar::new() }
     }
 
@@ -60,6 +69,9 @@ impl<'a> Task<'a> {
         let outlet = self.outlet.into_inner().unwrap_or_else(PoisonError::into_inner);
         outlet.error.map_or(Ok(()), Err)?;
         self.cx.count("align_cpu_ns", outlet.align_cpu_ns);
+        for (name, reads) in METHOD_COUNTERS.into_iter().zip(outlet.reads_by_method) {
+            self.cx.count(name, reads);
+        }
         outlet.router.finish(self.cx)
     }
 
@@ -73,6 +85,9 @@ impl<'a> Task<'a> {
         if outlet.error.is_none() {
             let routed = filled.and_then(|()| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+                for read in 0..worker.batch.len() {
+                    outlet.reads_by_method[worker.hits.method(read) as usize] += 1;
+                }
                 outlet.router.route(&worker.batch, &worker.hits)
             });
             outlet.error = routed.err();
@@ -94,6 +109,7 @@ struct Outlet<'a> {
     router: Router<'a>,
     batches: u64,
     align_cpu_ns: u64,
+    reads_by_method: [u64; 3],
     error: Option<anyhow::Error>,
 }
 

@@ -4,15 +4,17 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
 use logstep_io::sync::{Condvar, Mutex};
 
-use crate::handover::{Handover, Handovers, LocalHandovers, SequenceId};
-use crate::{NamedOutputs, OutputFile};
+use crate::{
+    Item, Items, NamedOutputs, OutputFile, TaskId,
+    handover::{Handover, Handovers, LocalHandovers, SequenceId},
+};
 
 /// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
 /// influence what the call emits.
@@ -30,6 +32,7 @@ pub type Counters = BTreeMap<String, u64>;
 /// What all calls on one node have in common. Jobs need this only for their own tests.
 pub struct NodeContext {
     plan_data: Box<dyn AsRef<[u8]> + Send + Sync>,
+    items: OnceLock<Arc<dyn Items>>,
     shared_dir: PathBuf,
     scratch_dir: PathBuf,
     threads: usize,
@@ -83,6 +86,15 @@ impl Context {
     /// [`Plan::data`](super::Plan::data).
     pub fn plan_data(&self) -> &[u8] {
         (*self.node.plan_data).as_ref()
+    }
+
+    /// The item that [`Job::list`](crate::Job::list) gave for a task, and the task's place among
+    /// those of the item, from 0.
+    pub fn item_of(&self, task: TaskId) -> anyhow::Result<(Item, u64)> {
+        match self.node.items.get() {
+            Some(items) => items.item_of(task, self),
+            None => anyhow::bail!("task {task} has no item, since the job's plan has no sources"),
+        }
     }
 
     /// A folder with each shared file under its own name. They lie in the host's memory and cannot
@@ -201,6 +213,7 @@ impl NodeContext {
     ) -> Arc<Self> {
         Arc::new(Self {
             plan_data: Box::new(plan_data),
+            items: OnceLock::new(),
             shared_dir,
             scratch_dir,
             threads: threads.max(1),
@@ -210,6 +223,12 @@ impl NodeContext {
             building: Arc::default(),
             loading: Arc::default(),
         })
+    }
+
+    /// Says where [`Context::item_of`] is to look. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_items(&self, items: Arc<dyn Items>) {
+        self.items.get_or_init(|| items);
     }
 
     /// The bytes that calls have counted as read since this was last asked.

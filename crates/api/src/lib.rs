@@ -15,6 +15,7 @@
 
 mod context;
 mod handover;
+mod listing;
 mod named_output;
 mod output;
 mod pairs;
@@ -27,6 +28,9 @@ pub use context::{Context, Counters, LargePair, NodeContext};
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId};
+#[doc(hidden)]
+pub use listing::Items;
+pub use listing::{Item, Source};
 pub use named_output::{FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
@@ -44,6 +48,11 @@ pub trait Job: Send + Sync + 'static {
 
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
     fn plan(&self) -> Result<Plan>;
+
+    /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.
+    fn list(&self, source: &Source, _add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
+        anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)
+    }
 
     /// The files that [`Plan::shared`] will name, so that each host's default memory budget can
     /// leave room for them before there is a plan.
@@ -94,7 +103,7 @@ pub trait Job: Send + Sync + 'static {
     }
 }
 
-/// Numbers a job's tasks from 0.
+/// Numbers a job's tasks from 0. There are gaps only where nodes list the [`Source`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId(pub u64);
 

@@ -15,7 +15,7 @@ use logstep_io::{
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::Layout;
+use super::{Layout, Source};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct Plan {
     /// Runs of tasks, ascending, in which each starts where the one before ends. See
     /// [`Handover`](super::Handover). They are scheduled so that they seldom wait for each other.
     pub sequences: Vec<Range<u64>>,
+    /// Where to find the tasks, for a job that leaves that to [`Job::list`](super::Job::list). The
+    /// engine then works out `tasks` and `groups`, and adds each file that is found to `inputs`.
+    pub sources: Vec<Source>,
     /// The number of shuffles.
     pub stages: u8,
     /// Whether each task's pairs pass through [`Job::combine`](super::Job::combine).
@@ -93,6 +96,7 @@ impl Plan {
             tasks,
             groups: Vec::new(),
             sequences: Vec::new(),
+            sources: Vec::new(),
             stages: 1,
             combine: false,
             inputs: Vec::new(),
@@ -102,9 +106,19 @@ impl Plan {
             data: Vec::new(),
         }
     }
+
+    /// The same over whatever tasks these sources turn out to have.
+    pub fn of_sources(sources: Vec<Source>) -> Self {
+        Self { sources, ..Self::new(0) }
+    }
 }
 
 impl Input {
+    /// Something that every task depends on.
+    pub fn of_all_tasks(name: &str, version: impl ToString) -> Self {
+        Self { name: name.to_owned(), version: version.to_string(), bytes: 0, tasks: 0..u64::MAX }
+    }
+
     /// A file that `tasks` read.
     pub fn file(path: &Path, stamp: FileStamp, tasks: Range<u64>) -> Self {
         let name = path.display().to_string();

@@ -17,6 +17,7 @@ use logstep_launcher::{
 };
 use logstep_protocol::{
     budget::Budget,
+    ledger::Ledger,
     message::{progress::Progress, record::Record},
 };
 use logstep_store::storage::sync_dir;
@@ -24,7 +25,8 @@ use logstep_store::storage::sync_dir;
 use crate::{
     JobSpec,
     host::secret,
-    launch::{self, plans::Dependencies, resume},
+    launch::{self, Planned, plans::Dependencies, resume},
+    listing::changes,
     output,
     state::{commit_log::CommitLog, files},
 };
@@ -36,9 +38,14 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if secret::find(state)?.is_none() {
         files::check_state_is_free(state)?;
     }
-    let (plan, dependencies, shared) = launch::plan(spec)?;
+    let Planned { plan, dependencies, shared, .. } = launch::plan(spec)?;
     let commit_log = CommitLog::open(state, "dry-run")?;
-    let saved = saved_tasks(spec, &commit_log, &dependencies)?;
+    let ledger = saved_work(spec, &commit_log, &dependencies)?;
+    let (tasks, input) = match &plan.sources[..] {
+        [] => (plan.tasks, dependencies.input_bytes(&shared)),
+        sources => changes::check_all(&*spec.job, sources, ledger.as_ref(), state)?,
+    };
+    let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
     let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
     let commit_time = try_file_system(place)?;
     let free = rustix::fs::statvfs(place).map(|space| space.f_bavail * space.f_frsize)?;
@@ -51,8 +58,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let topology = Topology::new(&vec![nodes_a_host; hosts], &options.radix, budget.router)?;
 
     let nodes = topology.node_count() as u64;
-    let (input, groups) =
-        (dependencies.input_bytes(&shared), dependencies.shape.groups(Stage::FIRST).len());
+    let groups = dependencies.shape.groups(Stage::FIRST).len();
     let wave = nodes * budget.wave_bytes() as u64;
     let waves = input.div_ceil(wave).max(1) + u64::from(plan.stages) - 1;
     // A group that fits one wave is never written, apart from what waits too long for its turn.
@@ -61,14 +67,14 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let a_host = u64::from(nodes_a_host) * (memory + PROGRAM_BYTES) + shared_bytes;
     let [input, shared, wave, kept, free, memory, a_host] =
         [input, shared_bytes, wave, kept, free, memory, a_host].map(format_size);
-    let (tasks, save_every) = (plan.tasks, humantime::format_duration(options.save_every));
+    let save_every = humantime::format_duration(options.save_every);
     let shuffle = match (topology.rounds(), topology.plan_for(u64::MAX)) {
         (0, _) => "none, with one node".to_owned(),
         (rounds, radices) => format!("rounds: {rounds} ({radices}); peers a node: at most {peers}"),
     };
     let rows = [
         ("input", format!("{input}, and {shared} of shared files")),
-        ("tasks", format!("{tasks}, of which {} are saved; groups: {groups}", saved)),
+        ("tasks", format!("{tasks}, of which {saved} are saved; groups: {groups}")),
         ("nodes", format!("{nodes}; hosts: {hosts}; threads a node: {threads}")),
         ("memory", format!("{memory} a node, and up to {a_host} a host")),
         ("shuffle", shuffle),
@@ -84,8 +90,12 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 
-/// Makes the checks that a launch would, and gives the number of tasks that are saved.
-fn saved_tasks(spec: &JobSpec, commit_log: &CommitLog, new: &Dependencies) -> Result<u64> {
+/// Makes the checks that a launch would, and gives the saved work.
+fn saved_work(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    new: &Dependencies,
+) -> Result<Option<Ledger>> {
     let (records, mut launch, mut is_sealed) = (commit_log.count()?, 0, false);
     commit_log.replay(0..records, |record| match record {
         Record::Epoch(opening) => launch = opening.launch.id,
@@ -99,7 +109,7 @@ fn saved_tasks(spec: &JobSpec, commit_log: &CommitLog, new: &Dependencies) -> Re
         ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, new)).transpose()?;
         launch::check_output_is_free(&spec.output)?;
     }
-    Ok(ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks))
+    Ok(ledger)
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

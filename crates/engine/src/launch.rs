@@ -1,6 +1,7 @@
 //! What is checked and planned once, before a launch's first epoch.
 
 pub(crate) mod plans;
+mod rerun;
 pub(crate) mod resume;
 
 use std::{
@@ -21,10 +22,21 @@ use plans::{Dependencies, NodePlan};
 use crate::{
     JobSpec,
     host::unix_ms,
+    listing::{self, Expanded, changes},
     output::{self, Fate},
     panics, shared,
     state::{commit_log::CommitLog, files::Folders},
 };
+
+/// A job as one host has planned it.
+pub(crate) struct Planned {
+    /// Its inputs and settings have moved to the dependencies.
+    pub plan: Plan,
+    /// What has become of its sources, if it had any.
+    pub expanded: Option<Expanded>,
+    pub dependencies: Dependencies,
+    pub shared: Vec<SharedFile>,
+}
 
 /// Plans the job, holds the plan against the saved work, and writes it down for all hosts. An error
 /// is a refusal for the user, and leaves the log as it was.
@@ -32,7 +44,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     let JobSpec { output, state, .. } = spec;
     let unix_ms = unix_ms();
     check_output_is_free(output)?;
-    let (plan, dependencies, mut shared) = plan(spec)?;
+    let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
     let commit_log = CommitLog::open(state, "planner")?;
     if let Some(ledger) = commit_log.ledger(commit_log.count()?)? {
         resume::check(state, ledger, &dependencies)?;
@@ -41,16 +53,27 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     let out = out_folder(output, state)?;
     Folders::new(state, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
-    let task_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
+    let mean_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
+    let (tasks, task_bytes, items, listed) = match expanded {
+        None => (plan.tasks, mean_bytes, None, Vec::new()),
+        Some(Expanded::Listed { pages, directory }) => {
+            (plan.tasks, mean_bytes, Some(directory), pages)
+        }
+        Some(Expanded::Deferred { task_bytes }) => {
+            (0, task_bytes, None, postcard::to_stdvec(&plan.sources)?)
+        }
+    };
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,
         layout: plan.layout,
         task_bytes,
         out,
+        data_bytes: plan.data.len(),
+        items,
     };
-    shared.push(plans::write(state, id, &dependencies, &node_plan, &plan.data)?);
-    Ok(Launch { id, unix_ms, settings: settings(spec), tasks: plan.tasks, shared })
+    shared.push(plans::write(state, id, &dependencies, &node_plan, &[plan.data, listed].concat())?);
+    Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared })
 }
 
 /// Refuses to join a launch that was started with another command.
@@ -74,14 +97,26 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
 /// that has been withdrawn.
 pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> {
+    if output::is_withdrawn(sealed) {
+        return Ok(false);
+    }
     let state = &spec.state;
     let commit_log = CommitLog::open(state, "finisher")?;
-    resume::check_finished(state, launch.id, &plan(spec)?.1)?;
-    let published = output::finish_for_leader(state, &commit_log, sealed)? == Fate::Published;
-    if published {
-        shared::sweep(state, &[]);
+    let publish = || output::finish_for_leader(state, &commit_log, sealed);
+    let check_and_publish = || {
+        check_unchanged(spec, launch, &commit_log)?;
+        if publish()? == Fate::Published {
+            shared::sweep(state, &[]);
+        }
+        Ok(())
+    };
+    check_settings(spec, launch)?;
+    match logstep_launcher::host_number(&spec.options) {
+        Some(host) => rerun::check_once(state, host, check_and_publish)?,
+        None => check_and_publish()?,
     }
-    Ok(published)
+    // Little is left to do, but every host must see the output before it exits.
+    Ok(publish()? == Fate::Published)
 }
 
 /// Refuses an output folder that is there already.
@@ -116,8 +151,9 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 }
 
 /// The job's plan, with what saved work would depend on, and its shared files.
-pub(crate) fn plan(spec: &JobSpec) -> Result<(Plan, Dependencies, Vec<SharedFile>)> {
+pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
     let mut plan = panics::catch("plan", || spec.job.plan())?;
+    let expanded = listing::expand(&*spec.job, &mut plan)?;
     let mut inputs = std::mem::take(&mut plan.inputs);
     let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
@@ -130,7 +166,18 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<(Plan, Dependencies, Vec<SharedFile
         shared.push(SharedFile { name: name.to_owned(), path, stamp });
     }
     let dependencies = Dependencies { shape: Shape::of(&plan)?, settings, inputs };
-    Ok((plan, dependencies, shared))
+    Ok(Planned { plan, expanded, dependencies, shared })
+}
+
+/// Refuses any change to a job that `launch` has finished.
+fn check_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
+    let Planned { plan, dependencies, .. } = plan(spec)?;
+    resume::check_finished(&spec.state, launch.id, &dependencies)?;
+    if !plan.sources.is_empty() {
+        let ledger = commit_log.ledger(commit_log.count()?)?;
+        changes::check_all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;
+    }
+    Ok(())
 }
 
 fn settings(spec: &JobSpec) -> Vec<Setting> {

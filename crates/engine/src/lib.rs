@@ -14,6 +14,7 @@ mod dry_run;
 pub mod host;
 mod job_spec;
 pub mod launch;
+mod listing;
 mod node;
 
 mod output;

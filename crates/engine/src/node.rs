@@ -11,6 +11,7 @@ mod communicator;
 mod handover;
 mod inbox;
 mod leader;
+mod lister;
 mod local_runs;
 mod map_output;
 mod mapper;

@@ -4,7 +4,7 @@ mod html;
 mod multiqc;
 mod provenance;
 
-use std::{io::Write, path::Path, time::Duration};
+use std::{collections::BTreeMap, io::Write, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Input, Setting, Table};
@@ -189,6 +189,8 @@ struct Reader {
     unix_ms: u64,
     saved_tasks: u64,
     saved_before_launch: u64,
+    /// The size of each source that the last launch's nodes listed.
+    listed_bytes: BTreeMap<u32, u64>,
 }
 
 impl JobReport {
@@ -205,17 +207,18 @@ impl JobReport {
         })?;
         reader.event(sealed.unix_ms, EventKind::Sealed);
 
-        let Reader { mut report, opening, saved_before_launch, .. } = reader;
+        let Reader { mut report, opening, saved_before_launch, listed_bytes, .. } = reader;
+        let total_tasks = sealed.progress.total_tasks;
         let EpochRecord { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
         // A leader that dies takes its last few counts with it.
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
-        least(&mut report.last_launch, launch.tasks.saturating_sub(saved_before_launch));
-        least(&mut report.all_launches, launch.tasks);
+        least(&mut report.last_launch, total_tasks.saturating_sub(saved_before_launch));
+        least(&mut report.all_launches, total_tasks);
         let dependencies = plans::read_dependencies(state, launch.id)?;
         let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
         let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
         Ok(Self {
-            total_tasks: launch.tasks,
+            total_tasks,
             phases: sealed.progress.saved_phases,
             epochs: view.epoch.0,
             hosts: view.hosts.len(),
@@ -223,7 +226,8 @@ impl JobReport {
             nodes: view.node_count(),
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
-            input_bytes: dependencies.input_bytes(&launch.shared),
+            input_bytes: dependencies.input_bytes(&launch.shared)
+                + listed_bytes.values().sum::<u64>(),
             shared_bytes,
             output_bytes: sealed.files.iter().map(|file| file.bytes()).sum(),
             version: env!("CARGO_PKG_VERSION"),
@@ -241,6 +245,7 @@ impl Reader {
         let before = self.opening.take().filter(|before| before.launch.id == opening.launch.id);
         if before.is_none() {
             self.report.launches += 1;
+            self.listed_bytes.clear();
             self.report.last_launch = Totals::default();
             (self.unix_ms, self.saved_before_launch) = (opening.launch.unix_ms, self.saved_tasks);
             self.event(self.unix_ms, EventKind::Launch);
@@ -262,6 +267,10 @@ impl Reader {
         let kind = match phase.entry {
             Entry::Mapped { tasks, manifest } => {
                 EventKind::Save { tasks: tasks.len(), bytes: manifest.map_or(0, |it| it.bytes) }
+            }
+            Entry::Listed(listings) => {
+                self.listed_bytes.extend(listings.iter().map(|it| (it.source, it.bytes)));
+                return;
             }
             Entry::Discarded(loss) => EventKind::Repair { files: loss.files },
             Entry::Reduced(wave) => {

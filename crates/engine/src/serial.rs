@@ -8,17 +8,14 @@
 
 mod heap;
 mod named_outputs;
+mod sources;
 
 use std::{
     fs::{self, File},
     io::{BufWriter, Seek, Write},
-    ops::Range,
     os::unix::fs::symlink,
     path::{self, Path},
-    sync::{
-        Arc, Mutex, PoisonError,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
 };
 
 use anyhow::{Context as _, Result};
@@ -26,9 +23,10 @@ use heap::Heap;
 use logstep_api::{
     Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId, WrittenPart,
 };
+use logstep_io::sync::Mutex;
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_protocol::shape::Shape;
-use logstep_store::storage::sync_dir;
+use logstep_store::{ranges::RangeSet, storage::sync_dir};
 
 use crate::{JobSpec, allocator, attempt, launch, panics, parallel, report};
 
@@ -36,7 +34,7 @@ use crate::{JobSpec, allocator, attempt, launch, panics, parallel, report};
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
     launch::check_output_is_free(output)?;
-    let plan = job.plan()?;
+    let plan = panics::catch("plan", || job.plan())?;
     let mut name = std::ffi::OsString::from(".");
     name.extend([output.file_name().unwrap_or_default(), ".serial-".as_ref()]);
     name.push(std::process::id().to_string());
@@ -63,6 +61,7 @@ struct Serial<'a> {
     job: &'a dyn Job,
     plan: Plan,
     shape: Shape,
+    tasks: RangeSet,
     node: Arc<NodeContext>,
     threads: usize,
 }
@@ -89,7 +88,8 @@ impl<'a> Serial<'a> {
             options.threads.unwrap_or_else(|| Resources::of_this_machine().serial_threads()).into();
         let data = std::mem::take(&mut plan.data);
         let node = NodeContext::new(data, shared, threads, memory);
-        Ok(Self { job, shape: Shape::of(&plan)?, plan, node, threads })
+        let tasks = sources::list_all(job, &mut plan, &node)?;
+        Ok(Self { job, shape: Shape::of(&plan)?, tasks, plan, node, threads })
     }
 
     /// Fills `staging`, and returns the job's warnings.
@@ -140,19 +140,19 @@ impl<'a> Serial<'a> {
     /// All pairs of the last stage, sorted.
     fn last_stage(&self) -> Result<Heap> {
         if self.shape.is_last(Stage::FIRST) {
-            return Ok(Heap::sorted(self.each(0..self.plan.tasks, |task| self.map(task))?));
+            return Ok(Heap::sorted(self.each(&self.tasks, |task| self.map(task))?));
         }
         let groups = self.shape.groups(Stage::FIRST).len();
         // Threads take whole groups if there are enough, and otherwise the tasks of one.
         let chained = if groups >= self.threads as u64 {
-            self.each(0..groups, |group| {
-                let mapped = self.shape.tasks_of(group..group + 1).map(|task| self.map(task));
+            self.each(&(0..groups).into(), |group| {
+                let tasks = self.tasks_of(group);
+                let mapped = tasks.iter().map(|task| self.map(task));
                 self.chain(Stage::FIRST, group, &Heap::sorted(mapped.collect::<Result<_>>()?))
             })?
         } else {
             let chain = |group| {
-                let mapped =
-                    self.each(self.shape.tasks_of(group..group + 1), |task| self.map(task))?;
+                let mapped = self.each(&self.tasks_of(group), |task| self.map(task))?;
                 self.chain(Stage::FIRST, group, &Heap::sorted(mapped))
             };
             (0..groups).map(chain).collect::<Result<_>>()?
@@ -161,6 +161,10 @@ impl<'a> Serial<'a> {
         middle.try_fold(Heap::sorted(chained), |pairs, stage| {
             Ok(Heap::sorted(vec![self.chain(stage, 0, &pairs)?]))
         })
+    }
+
+    fn tasks_of(&self, group: u64) -> RangeSet {
+        RangeSet::from(self.shape.tasks_of(group..group + 1)).within(&self.tasks)
     }
 
     fn map(&self, task: u64) -> Result<Heap> {
@@ -198,26 +202,24 @@ impl<'a> Serial<'a> {
     /// Does `work` for each number, on all threads, until one fails.
     fn each(
         &self,
-        numbers: Range<u64>,
+        numbers: &RangeSet,
         work: impl Fn(u64) -> Result<Heap> + Sync,
     ) -> Result<Vec<Heap>> {
-        let (next, failure) = (AtomicU64::new(numbers.start), Mutex::new(None));
+        let (numbers, failure) = (Mutex::new(numbers.iter()), Mutex::new(None));
+        let next = || numbers.lock().next().filter(|_| failure.lock().is_none());
         let worker = || {
             let mut all = Heap::default();
-            while let number = next.fetch_add(1, Ordering::Relaxed)
-                && number < numbers.end
-            {
+            while let Some(number) = next() {
                 match work(number) {
                     Ok(pairs) => all.append(pairs),
                     Err(error) => {
-                        next.store(numbers.end, Ordering::Relaxed);
-                        failure.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(error);
+                        failure.lock().get_or_insert(error);
                     }
                 }
             }
             all
         };
         let heaps = parallel::each(0..self.threads, |_| worker());
-        failure.into_inner().unwrap_or_else(PoisonError::into_inner).map_or(Ok(heaps), Err)
+        failure.into_inner().map_or(Ok(heaps), Err)
     }
 }

@@ -198,7 +198,10 @@ impl LogTail {
             saved_phases: self.saved.saved_phases,
             saved_tasks: self.saved.saved_tasks,
             done_tasks: self.saved.saved_tasks,
-            total_tasks: opening.launch.tasks,
+            total_tasks: match opening.launch.tasks {
+                0 => self.saved.total_tasks,
+                planned => planned,
+            },
             ..Status::default()
         }
     }

@@ -3,7 +3,6 @@
 mod joint;
 mod plan;
 mod relay;
-mod tasks;
 mod weigher;
 
 use std::{
@@ -12,13 +11,14 @@ use std::{
     sync::OnceLock,
 };
 
+use anyhow::Context as _;
 use logstep_align::Index;
 use logstep_api::{
-    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, Values,
-    WrittenPart,
+    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId,
+    Values, WrittenPart,
 };
 
-use self::{joint::Joint, tasks::Tasks, weigher::Weigher};
+use self::{joint::Joint, weigher::Weigher};
 use crate::{
     Options,
     align::{self, Crew, Router},
@@ -27,7 +27,8 @@ use crate::{
     fastq::Reader,
     grid::Regions,
     index::Dictionary,
-    pileup, sheet,
+    pileup,
+    sheet::{self, Folders, Lane, RowSet},
     slice::Slice,
     study::Study,
 };
@@ -36,6 +37,8 @@ use crate::{
 pub struct Campaign {
     reference: PathBuf,
     sheet: PathBuf,
+    /// Those that the sheet's patterns have been matched in.
+    folders: Folders,
     options: Options,
     index: OnceLock<Index>,
     study: OnceLock<Study>,
@@ -60,7 +63,8 @@ impl Campaign {
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
         let (index, study, dictionary, crew) = Default::default();
-        Self { reference, sheet, options, index, study, dictionary, crew }
+        let folders = Folders::new(sheet::folder_of(&sheet));
+        Self { reference, sheet, folders, options, index, study, dictionary, crew }
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -92,7 +96,7 @@ impl Campaign {
         if let Some(study) = self.study.get() {
             return Ok(study);
         }
-        let study = Tasks(cx.plan_data()).study()?;
+        let study = postcard::from_bytes(cx.plan_data())?;
         Ok(self.study.get_or_init(|| study))
     }
 
@@ -108,7 +112,14 @@ impl Job for Campaign {
     }
 
     fn plan(&self) -> Result<Plan> {
+        self.folders.clear();
         plan::make(&self.reference, &self.sheet, &self.options)
+    }
+
+    fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
+        let rows: RowSet = postcard::from_bytes(&source.data)?;
+        let lanes = rows.lanes(&self.folders).with_context(|| self.sheet.display().to_string())?;
+        lanes.into_iter().try_for_each(|lane| add(lane.into_item(self.options.task_size)?))
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -116,9 +127,8 @@ impl Job for Campaign {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let lane = Tasks(cx.plan_data()).lane(task)?;
-        let reader =
-            Reader::open_slice(&sheet::folder_of(&self.sheet), &lane.files, lane.slice, cx)?;
+        let (lane, slice) = Lane::of_task(task, self.options.task_size, cx)?;
+        let reader = Reader::open_slice(self.folders.root(), &lane.files, slice, cx)?;
         let (index, paired) = (self.index(cx)?, lane.files.len() == 2);
         let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
         let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
@@ -152,9 +162,9 @@ impl Job for Campaign {
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let lane = Tasks(cx.plan_data()).lane(task).ok()?;
+        let (lane, slice) = Lane::of_task(task, self.options.task_size, cx).ok()?;
         let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
-        Some(match lane.slice {
+        Some(match slice {
             Slice { count: 1, .. } => format!("a lane of {sample}"),
             Slice { index, count, .. } => {
                 format!("slice {} of {count} in a lane of {sample}", index + 1)

@@ -41,18 +41,18 @@ pub struct Cram<'a> {
 /// Gives each sample its read groups, and returns the setting that changes when any file's does.
 pub fn plan(sheet: &Sheet, study: &mut Study) -> Result<Setting> {
     let mut digest = Xxh3::new();
-    for lane in &sheet.lanes {
-        let sample = &mut study.samples[lane.sample as usize];
+    for row in &sheet.rows {
+        let sample = &mut study.samples[row.sample as usize];
         ensure!(
-            !sample.name.contains('/') && !lane.name.contains(char::is_control),
+            !sample.name.contains('/') && !row.lane.contains(char::is_control),
             "--cram cannot name a file for lane {:?} of sample {:?}: rename it in the sheet",
-            lane.name,
+            row.lane,
             sample.name
         );
-        if let Err(place) = sample.lanes.binary_search(&lane.name) {
-            sample.lanes.insert(place, lane.name.clone());
+        if let Err(place) = sample.lanes.binary_search(&row.lane) {
+            sample.lanes.insert(place, row.lane.clone());
         }
-        digest.update(&postcard::to_stdvec(&lane.name)?);
+        digest.update(&postcard::to_stdvec(&row.lane)?);
     }
     Ok(Setting::new("the sheet's lane names", format!("{:016x}", digest.digest())))
 }

@@ -60,6 +60,17 @@ pub fn once_a_host(options: &ClusterOptions, host: impl FnOnce() -> ExitCode) ->
     }
 }
 
+/// A number that no other host of the launch has, unless this host is alone. It touches no storage.
+pub fn host_number(options: &ClusterOptions) -> Option<u64> {
+    match (&options.hosts, launched(options)) {
+        (Some(hosts), _) => {
+            let entry = roster::from_list(hosts, options.host_index, options.port).ok()?;
+            (entry.roster.len() > 1).then_some(entry.index as u64)
+        }
+        (None, task) => task.filter(|it| it.tasks > it.local_tasks).map(|it| it.rank.into()),
+    }
+}
+
 /// Finds the other hosts, and divides what the shared files leave of this one among its nodes.
 pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
     let task = launched(options);

@@ -16,6 +16,7 @@ mod cell_waves;
 mod damage;
 mod health;
 mod members;
+mod planner;
 mod save;
 mod scheduler;
 mod sequences;
@@ -39,6 +40,7 @@ use logstep_api::Stage;
 use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
+use planner::Planner;
 use save::{Save, Saved};
 use scheduler::Scheduler;
 pub use throttle::CONGESTED;
@@ -79,6 +81,7 @@ pub struct Coordinator {
     ledger: Ledger,
     /// Its counts.
     announced: Progress,
+    planner: Planner,
     scheduler: Scheduler,
     throttle: Throttle,
     save: Option<Save>,
@@ -172,8 +175,9 @@ enum Activity {
 impl Coordinator {
     /// Starts an epoch from what the log holds. Times are counted from now.
     pub fn new(members: Members, ledger: Ledger, save_every: Duration) -> Self {
-        let scheduler = Scheduler::new(ledger.shape().tasks(), ledger.saved_tasks(), &members);
+        let scheduler = Scheduler::new(ledger.saved_tasks(), &members);
         let mut coordinator = Self {
+            planner: Planner::new(&ledger),
             members,
             save_every,
             ledger,
@@ -246,6 +250,11 @@ impl Coordinator {
         self.members.set_slow(&report.claims.slow);
         let at_work = report.claims.outstanding > 0;
         self.scheduler.handle_claims(mem::take(&mut report.claims), now);
+        for result in mem::take(&mut report.listed) {
+            if let Err(failure) = self.planner.handle_result(result, now) {
+                self.ending.get_or_insert(Halt::Failed(failure));
+            }
+        }
         if report.stop {
             // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
             self.ending.get_or_insert(Halt::Stopped);
@@ -279,8 +288,12 @@ impl Coordinator {
             self.start_save(now);
         }
         self.start_cell_waves(now);
+        if self.ending.is_none() {
+            self.plan(now);
+        }
         let mut assignment = self.scheduler.poll_assignment(
             self.ledger.shape(),
+            self.planner.sequences(),
             &mut self.cells,
             self.ending.is_some(),
         );
@@ -374,13 +387,16 @@ impl Coordinator {
                 format!("mapping, and reducing in {} cells", self.cells.at_work())
             }
             _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
+            _ if self.planner.sources_left() > 0 => {
+                format!("mapping, with {} sources still to list", self.planner.sources_left())
+            }
             _ if self.throttle.is_below(self.members.threads()) => {
                 "mapping, as fast as storage reads".to_owned()
             }
             _ => "mapping".to_owned(),
         };
-        let (done_tasks, longest_running) =
-            (self.scheduler.done().len(), self.health.longest_running());
+        let done_tasks = self.announced.saved_tasks + self.scheduler.held().len();
+        let longest_running = self.health.longest_running();
         Progress { done_tasks, activity, longest_running, ..self.announced.clone() }
     }
 
@@ -405,8 +421,10 @@ impl Coordinator {
 
     /// Tells everyone what has become durable.
     fn settle(&mut self) {
+        let listed = self.planner.handle_ledger(&self.ledger);
+        self.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));
         let saved = self.ledger.saved_tasks();
-        self.scheduler.handle_saved(&saved);
+        self.scheduler.handle_saved(self.planner.tasks(), &saved);
         self.cells.handle_saved(&self.ledger);
         self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
@@ -415,6 +433,12 @@ impl Coordinator {
         };
         let consumed = self.ledger.shape().stages().map(lowest).collect();
         self.commands.push(Command::Settle { saved, consumed });
+    }
+
+    fn plan(&mut self, now: Duration) {
+        let batches = self.planner.poll_batches(&self.ledger, &self.members, now);
+        self.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
+        self.changes.extend(self.planner.poll_commit(now).map(Change::Listed));
     }
 
     fn start_save(&mut self, now: Duration) {
@@ -478,7 +502,7 @@ impl Coordinator {
             }
             Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Nothing if self.cells.at_work() > 0 => {}
-            Activity::Nothing if self.ledger.is_finished() => {
+            Activity::Nothing if self.ledger.is_finished() && self.planner.sources_left() == 0 => {
                 let write_id = self.write_id.advance();
                 self.effect = Some(Effect::PrepareOutput { write_id });
                 self.work = Activity::Staging(write_id);
@@ -510,7 +534,7 @@ impl Coordinator {
 
     /// Whether every task is done, or has failed for good.
     fn is_map_over(&self) -> bool {
-        self.scheduler.done().plus(self.health.bad_tasks()).covers(&self.ledger.shape().tasks())
+        self.planner.unfinished(&self.scheduler.done().plus(self.health.bad_tasks())).is_empty()
     }
 
     /// Takes over the waves of earlier epochs whose nodes are all here, and all still reducing.
@@ -584,8 +608,12 @@ impl Coordinator {
 
     /// The groups of a stage that have all their pairs, and are not reduced.
     fn complete_groups(&self, stage: Stage) -> RangeSet {
-        let ready =
-            if stage == Stage::FIRST { self.scheduler.done() } else { self.ledger.covered(stage) };
+        let ready = match stage {
+            Stage::FIRST => {
+                self.ledger.shape().tasks().minus(&self.planner.unfinished(&self.scheduler.done()))
+            }
+            _ => self.ledger.covered(stage),
+        };
         self.ledger.shape().groups_within(stage, &ready).minus(&self.ledger.reduced(stage))
     }
 

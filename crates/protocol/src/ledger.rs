@@ -9,7 +9,7 @@ pub mod fixtures;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
@@ -19,6 +19,7 @@ use crate::{
     manifest::{Manifest, ManifestId},
     message::{
         entry::{Entry, Loss, SavedWave},
+        listing::{Expected, Listing, reserved_for},
         progress::Progress,
     },
     shape::Shape,
@@ -30,6 +31,8 @@ pub struct Ledger {
     /// The launch whose plan the work is numbered by.
     launch: u64,
     shape: Shape,
+    /// The latest listing of each source, if the nodes list them.
+    listings: BTreeMap<u32, Listing>,
     stages: Vec<StageLedger>,
     /// The manifests of the output's parts, in key order.
     parts: Vec<Manifest>,
@@ -52,13 +55,22 @@ impl Ledger {
     /// A launch with nothing saved.
     pub fn new(launch: u64, shape: Shape) -> Self {
         let stages = shape.stages().map(|_| StageLedger::default()).collect();
-        Self { launch, shape, stages, parts: Vec::new(), finished: false, phases: 0 }
+        Self {
+            launch,
+            shape,
+            listings: BTreeMap::new(),
+            stages,
+            parts: Vec::new(),
+            finished: false,
+            phases: 0,
+        }
     }
 
     /// Carries the work over to a later launch. The caller has made sure that the new plan numbers
     /// all saved work as the old one did.
     #[must_use]
-    pub fn resumed_by(self, launch: u64, shape: Shape) -> Self {
+    pub fn resumed_by(mut self, launch: u64, shape: Shape) -> Self {
+        self.listings.retain(|&source, _| source < shape.sources());
         match self.has_work() {
             true => Self { launch, shape, ..self },
             false => Self { phases: self.phases, ..Self::new(launch, shape) },
@@ -75,7 +87,29 @@ impl Ledger {
         &self.shape
     }
 
-    /// The entries applied so far.
+    /// The latest listing of each source that has one, in order.
+    pub fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.values()
+    }
+
+    /// What a new listing of a source has to agree with, given the [`settled_tasks`].
+    ///
+    /// [`settled_tasks`]: Self::settled_tasks
+    pub fn expected_of(&self, source: u32, settled: &RangeSet) -> Option<Expected> {
+        let tasks = RangeSet::from(reserved_for(source)).within(settled);
+        let listing = self.listings.get(&source).filter(|_| !tasks.is_empty())?;
+        Some(Expected { listing: listing.clone(), tasks })
+    }
+
+    /// The tasks that are known to exist.
+    pub fn known_tasks(&self) -> RangeSet {
+        match self.shape.sources() {
+            0 => self.shape.tasks(),
+            _ => self.listings().map(Listing::task_range).collect(),
+        }
+    }
+
+    /// The entries that have saved or discarded work.
     pub fn phases(&self) -> u64 {
         self.phases
     }
@@ -85,7 +119,7 @@ impl Ledger {
         self.finished || !self.saved_tasks().is_empty()
     }
 
-    /// Tasks that need not run again.
+    /// Tasks that need not run again, with the unused numbers of any group that is reduced.
     pub fn saved_tasks(&self) -> RangeSet {
         self.covered(Stage::FIRST)
     }
@@ -153,10 +187,11 @@ impl Ledger {
 
     /// Fills in the counts of saved work.
     pub fn progress(&self, unsaved: Progress) -> Progress {
+        let known = self.known_tasks();
         Progress {
             saved_phases: self.phases,
-            saved_tasks: self.saved_tasks().len(),
-            total_tasks: self.shape.tasks().len(),
+            saved_tasks: self.saved_tasks().within(&known).len(),
+            total_tasks: known.len(),
             ..unsaved
         }
     }
@@ -168,8 +203,12 @@ impl Ledger {
 
     /// Applies an entry, and gives the manifests whose files nothing needs once it is durable.
     pub fn apply(&mut self, entry: Entry) -> Vec<Manifest> {
-        self.phases = self.phases.saturating_add(1);
+        self.phases = self.phases.saturating_add(u64::from(!matches!(entry, Entry::Listed(_))));
         match entry {
+            Entry::Listed(listings) => {
+                self.listings.extend(listings.into_iter().map(|it| (it.source, it)));
+                Vec::new()
+            }
             Entry::Mapped { tasks, manifest } => {
                 let first = self.stage_mut(Stage::FIRST);
                 first.stored.add(&tasks);

@@ -4,6 +4,7 @@ pub mod entry;
 pub mod handover;
 pub mod health;
 pub mod heartbeat;
+pub mod listing;
 pub mod local;
 pub mod orders;
 pub mod progress;

@@ -11,6 +11,8 @@ use logstep_api::{Plan, Stage};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
 use serde::{Deserialize, Serialize};
 
+use crate::message::listing::reserved_for;
+
 /// The numbering of a job's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -19,6 +21,8 @@ pub struct Shape {
     group_starts: Vec<u64>,
     sequences: Vec<Range<u64>>,
     stages: u8,
+    /// How many sources the nodes list. Most task numbers are then set aside, and never used.
+    sources: u32,
 }
 
 /// What goes before a job's key where there are several groups, so that each group's keys lie
@@ -43,14 +47,16 @@ impl Shape {
             "the sequences of the job's plan overlap, or do not ascend to at most task {tasks}"
         );
         let group_starts = if stages == 1 || groups.is_empty() { vec![0] } else { groups.clone() };
-        Ok(Self { tasks, group_starts, sequences, stages })
+        let sources = plan.sources.len().try_into()?;
+        Ok(Self { tasks, group_starts, sequences, stages, sources })
     }
 
     /// Whether a shape that was read from storage is one that a plan could have.
     pub fn is_well_formed(&self) -> bool {
-        let Self { tasks, group_starts: groups, sequences, stages } = self.clone();
-        Self::of(&Plan { groups, sequences, stages, ..Plan::new(tasks) })
-            .is_ok_and(|it| it == *self)
+        let Self { tasks, group_starts: groups, sequences, stages, sources } = self.clone();
+        let planned = Self::of(&Plan { groups, sequences, stages, ..Plan::new(tasks) });
+        planned.is_ok_and(|it| Self { sources, ..it } == *self)
+            && (sources == 0 || reserved_for(sources).start == tasks)
     }
 
     /// Every stage, in order.
@@ -63,7 +69,12 @@ impl Shape {
         stage.next().0 >= self.stages
     }
 
-    /// Every map task.
+    /// The number of sources that the nodes list.
+    pub fn sources(&self) -> u32 {
+        self.sources
+    }
+
+    /// Every number that a map task can have.
     pub fn tasks(&self) -> RangeSet {
         (0..self.tasks).into()
     }

@@ -19,6 +19,7 @@ mod faults;
 mod harness;
 mod large_files;
 mod launchers;
+mod listing;
 mod loading;
 mod memory;
 mod named_outputs;

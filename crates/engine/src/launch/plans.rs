@@ -1,26 +1,30 @@
 //! The files that a launch's plan is kept in.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io::Write,
+    ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{FileStamp, Input, Layout, Setting};
+use logstep_api::{FileStamp, Input, Layout, Setting, Source};
 use logstep_io::{
     fs::{self, File, Mapping},
     time,
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
-use logstep_store::storage::sync_dir;
+use logstep_store::{run::Extent, storage::sync_dir};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
 
-/// What every node needs of the plan. It travels as a shared file, followed by the job's own data.
+/// What every node needs of the plan. It travels as a shared file, followed by the job's own data,
+/// and then by the items of its sources or, if the nodes list those, by the sources themselves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodePlan {
     pub shape: Shape,
@@ -30,6 +34,10 @@ pub struct NodePlan {
     pub task_bytes: u64,
     /// See [`Folders::out`](crate::state::files::Folders::out).
     pub out: PathBuf,
+    /// The size of the job's own data.
+    pub data_bytes: usize,
+    /// Where the directory of the items lies among them, if they follow.
+    pub items: Option<Extent>,
 }
 
 /// What the saved work of a launch depends on. Only a later launch reads it.
@@ -40,10 +48,11 @@ pub struct Dependencies {
     pub inputs: Vec<Input>,
 }
 
-/// The job's own data, in the host's one copy.
-pub struct PlanData {
-    file: Mapping,
-    start: usize,
+/// A stretch of the plan, in the host's one copy.
+#[derive(Clone)]
+pub struct Section {
+    file: Arc<Mapping>,
+    bytes: Range<usize>,
 }
 
 /// Makes both files of a launch durable, and gives the one to be shared.
@@ -74,14 +83,18 @@ pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
     })
 }
 
-/// Opens the node plan in a host's folder of shared files.
-pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, PlanData)> {
+/// Opens the node plan in a host's folder of shared files, with the two sections that follow it.
+pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
     let path = shared_dir.join(SHARED_NAME);
     let open = || {
         let file = File::open(&path)?.map_sealed()?;
-        let (node_plan, data) = decode((*file).as_ref())?;
-        let start = (*file).as_ref().len() - data.len();
-        anyhow::Ok((node_plan, PlanData { file, start }))
+        let (node_plan, rest): (NodePlan, _) = decode((*file).as_ref())?;
+        let listed = rest.get(node_plan.data_bytes..).context("it is cut short")?;
+        let end = (*file).as_ref().len();
+        let (start, middle, file) = (end - rest.len(), end - listed.len(), Arc::new(file));
+        let sections =
+            [start..middle, middle..end].map(|bytes| Section { file: file.clone(), bytes });
+        anyhow::Ok((node_plan, sections))
     };
     open().with_context(|| format!("cannot read the plan {}", path.display()))
 }
@@ -95,9 +108,23 @@ impl Dependencies {
     }
 }
 
-impl AsRef<[u8]> for PlanData {
+impl Section {
+    /// Some of the sources in it. The others are passed over, so that they take no memory.
+    pub fn select(&self, places: impl Iterator<Item = u32>) -> Result<BTreeMap<u32, Source>> {
+        let (places, mut sources): (BTreeSet<_>, _) = (places.collect(), BTreeMap::new());
+        let (count, mut rest): (u32, _) = postcard::take_from_bytes(self.as_ref())?;
+        for place in (0..count).take_while(|place| Some(place) <= places.last()) {
+            let source;
+            (source, rest) = postcard::take_from_bytes(rest)?;
+            sources.extend(places.contains(&place).then_some((place, source)));
+        }
+        Ok(sources)
+    }
+}
+
+impl AsRef<[u8]> for Section {
     fn as_ref(&self) -> &[u8] {
-        &(*self.file).as_ref()[self.start..]
+        &(**self.file).as_ref()[self.bytes.clone()]
     }
 }
 

@@ -28,6 +28,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{
     communicator::{Break, Communicator},
     leader::Leader,
+    lister::Lister,
     local_runs::{self, LocalRuns},
     node_state::{NodeState, blocking},
     steps::{self, Order, Steps},
@@ -85,6 +86,7 @@ pub async fn take_part(
             .with_cells(&cells),
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), opening.clone(), position)),
+        lister: Lister::new(opening.launch.id),
         seen: 0,
         is_drained: false,
         not_before: Duration::ZERO,
@@ -134,6 +136,7 @@ struct Member<'a> {
     started: Instant,
     aggregator: Aggregator,
     leader: Option<Leader>,
+    lister: Lister,
     /// The sequence number of the last orders.
     seen: u64,
     /// Keeps the ticks of an idle cluster from spinning.
@@ -269,6 +272,7 @@ impl Member<'_> {
             step,
             cells: of_cell.into_iter().collect(),
             resumable: self.resumable.take().into_iter().collect(),
+            listed: self.lister.take_results(),
             fullest,
             loading: u32::from(!loaded),
             stop: node_state.is_stopping(),
@@ -296,6 +300,12 @@ impl Member<'_> {
                         self.node_state.resumable.handle_consumed(&consumed, tasks_of);
                     }
                 }
+                Command::List(batches) => {
+                    for (_, batch) in batches {
+                        self.lister.start(batch, self.node_state.clone());
+                    }
+                }
+                Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
                 Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
                     let tasks = map_output.tasks_in(&files);

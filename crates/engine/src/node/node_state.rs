@@ -27,7 +27,12 @@ use super::{
     handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, monitor::Monitor,
     pack::PendingWrites, resumable::ResumableSlot, runtime::JobRuntime, saved_pieces::OwnPieces,
 };
-use crate::{JobSpec, host::HostLine, state::files::SCRATCH};
+use crate::{
+    JobSpec,
+    host::HostLine,
+    listing::ItemTable,
+    state::files::{self, SCRATCH},
+};
 
 /// The parts of a node that outlive epochs, shared by all its threads.
 pub struct NodeState {
@@ -43,6 +48,7 @@ pub struct NodeState {
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
     pub resumable: ResumableSlot,
+    pub items: Arc<ItemTable>,
     /// Set once the host has the shared files.
     pub runtime: SetOnce<Arc<JobRuntime>>,
     /// Tells the event loop that it may have something to report.
@@ -82,6 +88,7 @@ impl NodeState {
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             resumable: ResumableSlot::default(),
+            items: Arc::new(ItemTable::new(files::listings(&spec.state))),
             runtime: SetOnce::new(),
             news: Notify::new(),
             traffic: Arc::default(),

@@ -20,7 +20,7 @@ use super::{
     pack::Pack,
 };
 use crate::{
-    launch::plans::{self, NodePlan},
+    launch::plans::{self, NodePlan, Section},
     state::files::{self, Folders},
 };
 
@@ -30,6 +30,8 @@ pub struct JobRuntime {
     pub plan: NodePlan,
     pub node_context: Arc<logstep_api::NodeContext>,
     pub folders: Folders,
+    /// The sources, if the nodes list them.
+    pub sources: Section,
 }
 
 /// Whether a spill may come to be named by a commit record.
@@ -113,7 +115,11 @@ impl JobRuntime {
 
     fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<()> {
         let Loaded { dir, took, storage_read_bytes, .. } = loaded;
-        let (plan, data) = plans::open_node_plan(&dir)?;
+        let (plan, [data, listed]) = plans::open_node_plan(&dir)?;
+        let folders = Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone());
+        if let Some(directory) = plan.items {
+            node_state.items.insert_in_memory(listed.clone(), [(0..u64::MAX, directory)]);
+        }
         let runtime = Arc::new(Self {
             node_state: node_state.clone(),
             node_context: logstep_api::NodeContext::in_cluster(
@@ -124,9 +130,11 @@ impl JobRuntime {
                 node_state.spec.state.join(files::SCRATCH),
                 Box::new(node_state.handovers.clone()),
             ),
-            folders: Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone()),
+            folders,
             plan,
+            sources: listed,
         });
+        runtime.node_context.set_items(node_state.items.clone());
         if node_state.runtime.set(runtime.clone()).is_ok() {
             node_state.usage().add(Usage {
                 shared_load: took,

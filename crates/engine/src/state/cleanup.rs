@@ -46,7 +46,8 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
         }
     }
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
-    let live: BTreeSet<_> = ledger.all_manifests().flat_map(paths_of).collect();
+    let listings = ledger.listings().map(|listing| folders.path_of(&listing.batch.file()));
+    let live: BTreeSet<_> = ledger.all_manifests().flat_map(paths_of).chain(listings).collect();
     phases.retain(|path| !live.contains(path));
     delete_all(&phases);
 
@@ -72,9 +73,10 @@ pub fn parts_in(out: &Path) -> Vec<PathBuf> {
     parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part"))).concat()
 }
 
-/// Deletes the folders, once the output is in place.
+/// Deletes all but the listings, once the output is in place.
 pub fn remove_all(folders: &Folders) {
-    for root in folders.roots() {
+    let _ = fs::remove_dir(folders.listings.path());
+    for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
         let entries = list(root, |name| epoch_of(name).is_some());
         entries.iter().for_each(|entry| delete_all(&list(entry, |_| true)));
         delete_all(&entries);

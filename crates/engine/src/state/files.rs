@@ -7,6 +7,7 @@
 //! A name also tells its subfolder, so that no folder grows with hosts times phases:
 //!
 //! ```text
+//! listings/EPOCH/EPOCH-BATCH.listing
 //! manifests/EPOCH/EPOCH-PHASE.manifest
 //! runs/EPOCH/PHASE/EPOCH-PHASE-HOST.pack
 //! runs/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.spill
@@ -40,6 +41,9 @@ pub(crate) const WITHDRAWN: &str = "withdrawn";
 /// The folder in the state folder for what only saves time: cursors, and jobs' own files.
 pub(crate) const SCRATCH: &str = "scratch";
 
+/// Where the hosts of a rerun agree on who checks the inputs.
+pub(crate) const RERUNS: &str = "reruns";
+
 /// An epoch with more phases than this gets a further folder for each so many.
 const PHASES_A_FOLDER: u32 = 2048;
 
@@ -53,6 +57,8 @@ pub struct Folders {
     pub out: Folder,
     /// The lists of what each phase wrote.
     pub manifests: Folder,
+    /// The lists of inputs that nodes have made. They outlive the job, for a rerun to check.
+    pub listings: Folder,
 }
 
 impl Folders {
@@ -63,6 +69,7 @@ impl Folders {
             runs: folder(&state.join("runs")).nested(writers_folder),
             out: folder(out).nested(writers_folder),
             manifests: folder(&state.join("manifests")).nested(epochs_folder),
+            listings: folder(listings(state).path()).nested(epochs_folder),
         }
     }
 
@@ -80,6 +87,7 @@ impl Folders {
         match name.rsplit_once('.') {
             Some((_, "part")) => self.out.path_of(name),
             Some((_, "manifest")) => self.manifests.path_of(name),
+            Some((_, "listing")) => self.listings.path_of(name),
             _ => self.runs.path_of(name),
         }
     }
@@ -115,9 +123,14 @@ impl Folders {
     }
 
     /// The folders themselves.
-    pub fn roots(&self) -> [&Path; 3] {
-        [self.manifests.path(), self.out.path(), self.runs.path()]
+    pub fn roots(&self) -> [&Path; 4] {
+        [self.listings.path(), self.manifests.path(), self.out.path(), self.runs.path()]
     }
+}
+
+/// The folder of [`Folders::listings`], for a process that knows no more than the state folder.
+pub fn listings(state: &Path) -> Folder {
+    Folder::new(&state.join("listings"), Arc::default()).nested(epochs_folder)
 }
 
 /// What a folder holds under some names. Nothing, if it cannot be read.
@@ -134,9 +147,11 @@ pub(crate) fn delete_all(paths: &[PathBuf]) {
 
 /// Refuses to make a state folder of one in which the job would overwrite or delete something.
 pub fn check_state_is_free(state: &Path) -> Result<()> {
-    const OURS: [&str; 13] = [
+    const OURS: [&str; 15] = [
+        RERUNS,
         SCRATCH,
         "hosts",
+        "listings",
         "log",
         "logstep_mqc.json",
         "manifests",

@@ -1,19 +1,22 @@
-//! A task for each slice of a lane, a group for each sample, and what each of them depends on.
+//! A source for each set of the sheet's rows, a group for each sample, and what all depend on.
 
 use std::path::Path;
 
 use anyhow::Result;
 use logstep_align::Genome;
-use logstep_api::{Input, Layout, Plan};
+use logstep_api::{Input, Layout, Plan, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, Campaign, tasks::Tasks};
-use crate::{Options, bcftools, cram, index, sheet::Sheet, study::Study};
+use super::{Caller, Campaign};
+use crate::{
+    Options, bcftools, cram, index,
+    sheet::{RowSet, Sheet},
+    study::Study,
+};
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let manifest = index::check(reference)?;
-    let mut sheet = Sheet::read(sheet)?;
-    sheet.lanes = sheet.lanes.into_iter().flat_map(|lane| lane.slices(options.task_size)).collect();
+    let sheet = Sheet::read(sheet)?;
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
     warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
 
@@ -25,21 +28,14 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         settings.push(cram::plan(&sheet, &mut study)?);
     }
 
-    let tasks = sheet.lanes.len() as u64;
-    let lanes = || (0..tasks).zip(&sheet.lanes);
-    let mut firsts: Vec<_> = lanes().map(|(task, lane)| (lane.sample, task)).collect();
-    firsts.dedup_by_key(|&mut (sample, _)| sample);
-    let groups: Vec<u64> = firsts.into_iter().map(|(_, task)| task).collect();
-
-    let of_all =
-        |name: &str, version| Input { name: name.into(), version, bytes: 0, tasks: 0..tasks };
-    let roster = xxh3_64(&postcard::to_stdvec(&(&sheet.samples, &groups))?);
-    let roster = format!("{} samples in {tasks} tasks ({roster:016x})", groups.len());
+    let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
+    let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
     let genome = format!("{} bases ({})", manifest.bases, manifest.digest);
-    let mut inputs = vec![of_all("the reference", genome)];
-    inputs.push(of_all("the list of ALT contigs", index::check_alt_contigs(reference)?));
+    let mut inputs = vec![Input::of_all_tasks("the reference", genome)];
+    inputs
+        .push(Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?));
     if options.caller == Caller::Bcftools {
-        inputs.push(of_all("bcftools", bcftools::version()?));
+        inputs.push(Input::of_all_tasks("bcftools", bcftools::version()?));
     }
     study.provenance = inputs.iter().map(|it| (it.name.clone(), it.version.clone())).collect();
     study.provenance.extend([
@@ -48,26 +44,20 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         ("--keep-duplicates".into(), options.keep_duplicates.to_string()),
         ("--targets".into(), study.describe_targets()?),
     ]);
-    inputs.push(of_all("the sheet's list of samples", roster));
-    // One for each file, even of a pattern, so that mending a file undoes no other's work.
-    let mut sequences = Vec::new();
-    for (task, lane) in lanes().filter(|(_, lane)| lane.slice.index == 0) {
-        let tasks = task..task + lane.slice.count;
-        inputs.extend(
-            lane.files.iter().map(|(path, stamp)| Input::file(path, *stamp, tasks.clone())),
-        );
-        sequences.extend((lane.slice.count > 1).then_some(tasks));
-    }
+    inputs.push(Input::of_all_tasks("the sheet's list of samples", roster));
+    let source = |rows: RowSet| {
+        let name =
+            format!("{} of {}", rows.name().display(), sheet.samples[rows.sample() as usize]);
+        Ok(Source { name, group: rows.sample().into(), data: postcard::to_stdvec(&rows)? })
+    };
 
     Ok(Plan {
-        groups,
-        sequences,
         stages: 2,
         inputs,
         shared: index::shared_files(reference),
         settings,
         layout: Layout::Joined(Campaign::VCF.into()),
-        data: Tasks::encode(&study, &sheet.lanes)?,
-        ..Plan::new(tasks)
+        data: postcard::to_stdvec(&study)?,
+        ..Plan::of_sources(sheet.row_sets().into_iter().map(source).collect::<Result<_>>()?)
     })
 }

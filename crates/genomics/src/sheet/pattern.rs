@@ -1,25 +1,96 @@
 //! Shell patterns in a sheet, matched with one listing of each folder however many rows share it.
 
 use std::{
-    collections::HashMap,
+    collections::VecDeque,
     fs, io,
-    path::{Path, PathBuf},
+    path::{self, Component, Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
 use anyhow::{Result, anyhow, ensure};
 use glob::{MatchOptions, Pattern};
 
-/// The folders listed so far.
-pub struct Folders<'a> {
-    root: &'a Path,
-    listings: Mutex<HashMap<PathBuf, Arc<Listing>>>,
+/// Older listings are forgotten once those in memory have this many names, or are this many.
+const MOST_NAMES: usize = 50_000;
+const MOST_FOLDERS: usize = 2048;
+
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+
+/// The folders listed lately.
+pub struct Folders {
+    root: PathBuf,
+    /// The latest first.
+    listings: Mutex<VecDeque<(PathBuf, Arc<Listing>)>>,
 }
 
-impl<'a> Folders<'a> {
+/// A path or a pattern, in a form in which it can be compared with others.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Glob {
+    text: String,
+    /// The length of the part before its first wildcard.
+    stem: usize,
+}
+
+impl Glob {
+    /// For the text of a cell, in a sheet whose relative paths start from `root`.
+    pub fn new(root: &Path, cell: &str) -> Self {
+        let text = normalized(root, cell.as_ref()).to_string_lossy().into_owned();
+        Self { stem: text.find(WILDCARDS).unwrap_or(text.len()), text }
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// What every path that it stands for starts with.
+    pub fn stem(&self) -> &str {
+        &self.text[..self.stem]
+    }
+
+    pub fn has_wildcard(&self) -> bool {
+        self.stem < self.text.len()
+    }
+
+    /// False if no path can match both, going by how each of their steps starts and ends.
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        let head = |step: &str| step.find(WILDCARDS).unwrap_or(step.len());
+        let tail = |step: &str| step.len() - step.rfind(['*', '?', ']']).map_or(0, |at| at + 1);
+        let agree = |(a, b): (&str, &str)| match a.contains(WILDCARDS) || b.contains(WILDCARDS) {
+            false => a == b,
+            true => {
+                let same = |(x, y): (u8, u8)| x == y;
+                a.bytes().zip(b.bytes()).take(head(a).min(head(b))).all(same)
+                    && a.bytes().rev().zip(b.bytes().rev()).take(tail(a).min(tail(b))).all(same)
+            }
+        };
+        let [ours, theirs] = [self, other].map(|glob| glob.text.split('/'));
+        ours.clone().count() == theirs.clone().count() && ours.zip(theirs).all(agree)
+    }
+
+    /// Tells the paths that it stands for.
+    pub fn matcher(self, root: &Path) -> impl Fn(&Path) -> bool {
+        let pattern = Pattern::new(&self.text).unwrap_or_default();
+        move |path| {
+            let path = normalized(root, path);
+            path == Path::new(&self.text) || pattern.matches_path_with(&path, options())
+        }
+    }
+}
+
+impl Folders {
     /// Relative patterns start from `root`.
-    pub fn new(root: &'a Path) -> Self {
+    pub fn new(root: PathBuf) -> Self {
         Self { root, listings: Mutex::default() }
+    }
+
+    /// Where relative patterns start.
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Forgets every listing, so that files are looked for afresh.
+    pub fn clear(&self) {
+        self.listings.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
     /// The paths that `pattern` stands for, in order. A plain path stands for itself.
@@ -45,19 +116,32 @@ impl<'a> Folders<'a> {
     fn matches(&self, folder: &Path, step: &str) -> Result<Vec<PathBuf>> {
         let pattern = Pattern::new(step)?;
         let full = self.root.join(folder).join(".");
-        let listing = {
-            let mut listings = self.listings.lock().unwrap_or_else(PoisonError::into_inner);
-            listings.entry(full.clone()).or_default().clone()
-        };
+        let listing = self.listing_of(&full);
         let names = listing.get_or_init(|| list(&full)).as_ref();
         let names = names.map_err(|error| anyhow!("cannot list {}: {error}", full.display()))?;
 
         let stem = step.split(WILDCARDS).next().unwrap_or_default();
-        let options = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
         let from = names.partition_point(|name| name.as_str() < stem);
         let near = names[from..].iter().take_while(|name| name.starts_with(stem));
-        let found = near.filter(|name| pattern.matches_with(name, options));
+        let found = near.filter(|name| pattern.matches_with(name, options()));
         Ok(found.map(|name| folder.join(name)).collect())
+    }
+
+    /// The place for a folder's listing. Whoever finds it empty fills it.
+    fn listing_of(&self, folder: &Path) -> Arc<Listing> {
+        let mut listings = self.listings.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = listings.iter().position(|(path, _)| path.as_os_str() == folder.as_os_str());
+        let known = known.and_then(|at| listings.remove(at));
+        let (path, listing) = known.unwrap_or_else(|| (folder.to_owned(), Arc::default()));
+        let mut names = 0;
+        let fit = listings.iter().take(MOST_FOLDERS).take_while(|(_, listing)| {
+            names += listing.get().and_then(|it| it.as_ref().ok()).map_or(0, Vec::len);
+            names <= MOST_NAMES
+        });
+        let kept = fit.count();
+        listings.truncate(kept);
+        listings.push_front((path, listing.clone()));
+        listing
     }
 }
 
@@ -75,7 +159,23 @@ pub fn first_without_mate<'p>(firsts: &'p [PathBuf], seconds: &'p [PathBuf]) -> 
     Some(if firsts.len() > seconds.len() { &firsts[paired] } else { &seconds[paired] })
 }
 
-const WILDCARDS: [char; 3] = ['*', '?', '['];
+/// Whether a cell may stand for several files.
+pub fn is_pattern(cell: &str) -> bool {
+    cell.contains(WILDCARDS)
+}
+
+/// As in a shell.
+fn options() -> MatchOptions {
+    let usual = MatchOptions::new();
+    MatchOptions { require_literal_leading_dot: true, require_literal_separator: true, ..usual }
+}
+
+/// Without `.` or doubled slashes, and relative if it lies below `root`. It touches no storage.
+fn normalized(root: &Path, path: &Path) -> PathBuf {
+    let root = path.is_absolute().then(|| path::absolute(root.join(".")).ok()).flatten();
+    let path = root.and_then(|root| path.strip_prefix(root).ok()).unwrap_or(path);
+    path.components().filter(|step| *step != Component::CurDir).collect()
+}
 
 type Listing = OnceLock<io::Result<Vec<String>>>;
 

@@ -37,7 +37,7 @@ impl Phenotypes {
     /// Checks a row of sample `number`. One row that gives a sample's sex is enough.
     pub fn read(&mut self, row: &StringRecord, line: u64, number: u32, name: &str) -> Result<()> {
         let cell = |column: Option<usize>, heading| {
-            column.and_then(|column| Some((row.get(column)?, Place { line, column, heading })))
+            column.and_then(|column| Some((row.get(column)?, Place::new(line, column, heading))))
         };
         match cell(self.status_column, "status") {
             None | Some(("" | "0", _)) => {}

@@ -1,4 +1,4 @@
-//! Stamping a sheet's files with a few requests for each folder, since every host waits for it.
+//! Stamping a sheet's files with a few requests for each folder.
 //!
 //! Network file systems are built to make `ls -l` quick: they send a folder's attributes along with
 //! its names, or fetch them ahead. That works only for a thread that asks in the listing's order,
@@ -8,10 +8,11 @@ use std::{collections::HashMap, ffi::OsStr, fs, path::Path};
 
 use anyhow::{Context, Result};
 use logstep_api::FileStamp;
+use logstep_engine::parallel;
 
-use super::{Place, in_parallel};
+use super::Place;
 
-/// So few files are each opened, which gets past any cache of attributes.
+/// In a sheet with so few files each is opened, which gets past any cache of attributes.
 pub const FEW_FILES: usize = 1000;
 
 /// A listing costs about as much as asking for this many files one by one.
@@ -21,19 +22,19 @@ const WORTH_A_LISTING: usize = 4;
 const ENTRIES_A_FILE: usize = 16;
 
 /// Each file's stamp, or the error of the first that cannot be read. Relative paths start from
-/// `root`.
-pub fn of_all(files: &[(&Path, &Place)], root: &Path) -> Result<Vec<FileStamp>> {
-    if files.len() <= FEW_FILES {
-        return in_parallel(files, |&(path, &place)| {
-            FileStamp::of(&root.join(path)).context(place)
+/// `root`. Up to `few` files are each opened.
+pub fn of_all(files: &[(&Path, &Place)], root: &Path, few: usize) -> Result<Vec<FileStamp>> {
+    if files.len() <= few {
+        return in_parallel(files, |&(path, place)| {
+            FileStamp::of(&root.join(path)).with_context(|| place.to_string())
         });
     }
     let mut stamps = from_listings(files, root)?;
     // Links, new files, lone files, and whatever is amiss.
     let rest: Vec<_> = (0..files.len()).filter(|&index| stamps[index].is_none()).collect();
     let glance = |&index: &usize| {
-        let (path, &place) = files[index];
-        FileStamp::at_a_glance(&root.join(path)).context(place)
+        let (path, place) = files[index];
+        FileStamp::at_a_glance(&root.join(path)).with_context(|| place.to_string())
     };
     for (&index, stamp) in rest.iter().zip(in_parallel(&rest, glance)?) {
         stamps[index] = Some(stamp);
@@ -68,4 +69,18 @@ fn list(folder: &Path, wanted: &HashMap<&OsStr, usize>) -> Vec<(usize, FileStamp
     };
     let entries = fs::read_dir(folder).into_iter().flatten().map_while(Result::ok);
     entries.take(ENTRIES_A_FILE * wanted.len()).filter_map(stamp).collect()
+}
+
+/// Does `work` for several items at once, since on a network file system each mostly waits. Other
+/// rows are being stamped meanwhile, so a few will do. The error is that of the first item to fail.
+fn in_parallel<T: Sync, U: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    const ITEMS_A_THREAD: usize = 32;
+    const MOST_THREADS: usize = 8;
+    match (items.len() / ITEMS_A_THREAD).min(MOST_THREADS) {
+        0 | 1 => items.iter().map(work).collect(),
+        threads => parallel::map_on(threads, items, work).into_iter().collect(),
+    }
 }

@@ -3,27 +3,41 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use logstep_api::FileStamp;
 use tempfile::TempDir;
 
 use super::*;
 
 const HEADER: &str = "patient,sample,lane,fastq_1,fastq_2\n";
 
-fn parse(files: &[&str], text: &str) -> Result<Sheet> {
+/// A sheet, with the lanes of all its rows.
+#[derive(Debug)]
+struct Listed {
+    sheet: Sheet,
+    lanes: Vec<Lane>,
+}
+
+fn list(text: &str, folder: &Path) -> Result<Listed> {
+    let (sheet, folders) = (Sheet::parse(text.as_bytes(), folder)?, Folders::new(folder.into()));
+    let lanes: Result<Vec<_>> = sheet.row_sets().iter().map(|rows| rows.lanes(&folders)).collect();
+    Ok(Listed { lanes: lanes?.concat(), sheet })
+}
+
+fn parse(files: &[&str], text: &str) -> Result<Listed> {
     let folder = TempDir::new().unwrap();
     for path in files.iter().map(|file| folder.path().join(file)) {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, "").unwrap();
     }
-    Sheet::parse(text.as_bytes(), folder.path())
+    list(text, folder.path())
 }
 
-fn lanes(sheet: &Sheet) -> Vec<String> {
+fn lanes(Listed { sheet, lanes }: &Listed) -> Vec<String> {
     let describe = |lane: &Lane| {
         let paths: Vec<_> = lane.files.iter().map(|(path, _)| path.to_str().unwrap()).collect();
         format!("{}: {}", sheet.samples[lane.sample as usize], paths.join(" "))
     };
-    sheet.lanes.iter().map(describe).collect()
+    lanes.iter().map(describe).collect()
 }
 
 #[test]
@@ -60,6 +74,15 @@ fn each_mistake_is_refused_with_its_line_and_column() {
             "line 3, column 1 (patient): line 2 gives sample S to patient p",
         ),
         ("p,S,1,a_1,\np,S,2,./a_1,", "line 3, column 4 (fastq_1): ./a_1 is listed twice"),
+        (
+            "p,S,1,*_1,\nq,T,1,./b_1,",
+            "line 2, column 4 (fastq_1): b_1 is listed twice, here and on line 3",
+        ),
+        (
+            "p,S,1,c*,\nq,T,1,?_2,",
+            "line 3, column 4 (fastq_1): c_2 is listed twice, here and on line 2",
+        ),
+        ("p,S,1,a_?,a*", "line 2, column 5 (fastq_2): a_1 is listed twice"),
         ("p,S,1,z*,", "line 2, column 4 (fastq_1): no file matches"),
         ("p,S,1,*_1,*_2", "line 2, column 5 (fastq_2): 2 files for the 3 of fastq_1: b_1 has no"),
         ("", "line 2: the sheet lists no files"),
@@ -95,7 +118,7 @@ fn a_long_sheet_has_the_stamps_that_opening_each_file_gives() {
     symlink("../1/8", at("0/link")).unwrap();
     fs::write(at("0/new"), "new").unwrap();
     fs::write(at("lone"), "").unwrap();
-    let sheet = Sheet::parse(text.as_bytes(), folder.path()).unwrap();
+    let sheet = list(&text, folder.path()).unwrap();
     let files: Vec<_> = sheet.lanes.iter().flat_map(|lane| &lane.files).collect();
     assert_eq!(files.len(), stamps::FEW_FILES + 4);
     for (path, stamp) in files {
@@ -108,7 +131,7 @@ fn a_long_sheet_names_its_missing_file() {
     let folder = TempDir::new().unwrap();
     let text = many_files(folder.path());
     fs::remove_file(folder.path().join("3/500")).unwrap();
-    let error = format!("{:#}", Sheet::parse(text.as_bytes(), folder.path()).unwrap_err());
+    let error = format!("{:#}", list(&text, folder.path()).unwrap_err());
     assert!(error.starts_with("line 502, column 4 (fastq_1): cannot read"), "{error}");
     assert!(error.contains("3/500"), "{error}");
 }
@@ -117,7 +140,7 @@ fn a_long_sheet_names_its_missing_file() {
 fn one_row_is_enough_to_give_a_samples_sex() {
     let text = "patient,sample,fastq_1,fastq_2,sex\np,A,a,,NA\nq,B,b,,XX\np,A,c,,XY\nr,C,d\n";
     let sheet = parse(&["a", "b", "c", "d"], text).unwrap();
-    assert_eq!(sheet.sexes, [Sex::Male, Sex::Female, Sex::Unknown]);
+    assert_eq!(sheet.sheet.sexes, [Sex::Male, Sex::Female, Sex::Unknown]);
 }
 
 #[test]

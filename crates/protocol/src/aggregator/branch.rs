@@ -128,7 +128,10 @@ impl Branch {
                 Command::Health(HealthOrders { retries, ..orders.clone() })
             }
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
-            Command::Release(_) | Command::Forget(_) | Command::Save(_) => command.clone(),
+            Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
+            Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(_) => {
+                command.clone()
+            }
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It knows sets of tasks, never who has which. That is known only along the tree, for one tick.
 
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
@@ -18,6 +18,8 @@ use crate::{
 
 /// Deals the tasks of one epoch.
 pub struct Scheduler {
+    /// Those that are known so far.
+    tasks: RangeSet,
     saved: RangeSet,
     /// Accepted, and in nodes' hands only.
     held: RangeSet,
@@ -42,9 +44,10 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(all: RangeSet, saved: RangeSet, members: &Members) -> Self {
+    pub fn new(saved: RangeSet, members: &Members) -> Self {
         Self {
-            pending: all.minus(&saved),
+            tasks: RangeSet::default(),
+            pending: RangeSet::default(),
             saved,
             held: RangeSet::default(),
             ages: Ages::default(),
@@ -95,10 +98,12 @@ impl Scheduler {
         self.timed = (self.timed.0 * kept + tasks, self.timed.1 * kept + seconds);
     }
 
-    /// Takes the tasks that are durable now. After damage they may be fewer than before.
-    pub fn handle_saved(&mut self, saved: &RangeSet) {
-        self.pending = self.pending.plus(&self.saved).minus(saved);
-        self.saved = saved.clone();
+    /// Takes all tasks that are known now, and those that are durable. After damage those may be
+    /// fewer than before.
+    pub fn handle_saved(&mut self, tasks: &RangeSet, saved: &RangeSet) {
+        let (new, once_saved) = (tasks.minus(&self.tasks), self.saved.within(tasks));
+        self.pending = self.pending.plus(&new).plus(&once_saved).minus(saved);
+        (self.tasks, self.saved) = (tasks.clone(), saved.clone());
         self.let_go(saved);
     }
 
@@ -118,6 +123,7 @@ impl Scheduler {
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
+        sequences: &[Range<u64>],
         cells: &mut CellWaves,
         closed: bool,
     ) -> Assignment {
@@ -136,7 +142,7 @@ impl Scheduler {
             true => cells.deal(among.clone(), count, asked, &begun, shape),
             false => lowest(among, count, &begun),
         };
-        let sequences = Sequences(shape.sequences());
+        let sequences = Sequences(sequences);
         let startable = sequences.startable(&self.pending, &self.done(), demand.now);
         let now = choose(&startable, demand.now, |demand| demand.now);
         self.pending.remove(&now);

@@ -7,7 +7,10 @@ use logstep_collective::view::Epoch;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::saved::{Change, WaveMeasures};
+use super::{
+    listing::Listing,
+    saved::{Change, WaveMeasures},
+};
 use crate::manifest::{Manifest, ManifestId};
 
 /// One step of the ledger. Its size does not depend on the number of nodes.
@@ -20,6 +23,8 @@ pub enum Entry {
         /// Their pairs, if there are any.
         manifest: Option<Manifest>,
     },
+    /// These sources are listed, and agree with the saved work.
+    Listed(Vec<Listing>),
     /// A range of keys is reduced.
     Reduced(Box<SavedWave>),
     /// Some files are damaged, and what was in them is to be made again.
@@ -76,6 +81,7 @@ impl Entry {
                 };
                 (Self::Reduced(Box::new(wave)), bytes)
             }
+            Change::Listed(listings) => (Self::Listed(listings.clone()), Vec::new()),
             Change::Discarded(files) => {
                 (Self::Discarded(Loss { files: files.clone(), ..Loss::default() }), Vec::new())
             }
@@ -87,7 +93,7 @@ impl Entry {
         match self {
             Self::Mapped { manifest, .. } => manifest.as_ref(),
             Self::Reduced(wave) => wave.manifest.as_ref(),
-            Self::Discarded(_) => None,
+            Self::Listed(_) | Self::Discarded(_) => None,
         }
     }
 }

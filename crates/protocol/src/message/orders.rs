@@ -16,7 +16,13 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{health::HealthOrders, report::Damage, saved::Content, splitters::Splitters};
+use super::{
+    health::HealthOrders,
+    listing::{Batch, Listing},
+    report::Damage,
+    saved::Content,
+    splitters::Splitters,
+};
 use crate::cells::Cell;
 pub use crate::file_names::WriteId;
 use crate::manifest::{Manifest, ManifestId, Scan};
@@ -112,6 +118,10 @@ pub enum Command {
         /// For each stage, the lowest units whose pairs will not be read again.
         consumed: Vec<RangeSet>,
     },
+    /// List some sources, each batch on its node, and report on each when it is durable.
+    List(Vec<(Rank, Batch)>),
+    /// These listings are committed, so their tasks may be dealt.
+    Listed(Vec<Listing>),
     /// These manifests will not be read again.
     Release(Vec<ManifestId>),
     /// Let go of unsaved tasks whose pairs lie in these damaged files.

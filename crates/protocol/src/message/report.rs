@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     health::HealthReport,
+    listing::BatchResult,
     orders::WriteId,
     saved::{Content, SavedPart, SavedRuns},
     usage::Usage,
@@ -45,6 +46,8 @@ pub struct Report {
     pub cells: BTreeMap<Cell, CellReport>,
     /// Waves of earlier epochs that they are still reducing. Only an epoch's first report has any.
     pub resumable: BTreeMap<ManifestId, Resumable>,
+    /// Batches of sources that they have listed.
+    pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
     pub fullest: u8,
     /// Nodes whose host is still loading the shared files.
@@ -207,6 +210,7 @@ impl Report {
             self.cells.entry(cell).or_default().add(report, seed);
         }
         add_resumable(&mut self.resumable, other.resumable);
+        self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
         self.loading = self.loading.saturating_add(other.loading);
         self.stop |= other.stop;

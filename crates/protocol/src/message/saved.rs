@@ -10,6 +10,7 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::listing::Listing;
 use crate::file_names::WriteId;
 use crate::run_set::{HasUnits, RunSet};
 
@@ -27,6 +28,8 @@ pub enum Change {
         /// Their pairs.
         saved_runs: SavedRuns,
     },
+    /// These sources are listed.
+    Listed(Vec<Listing>),
     /// A range of keys is reduced.
     Reduced(Box<Reduced>),
     /// These files are damaged, and what was in them is to be made again.
@@ -111,7 +114,7 @@ impl Change {
         let (runs, parts) = match self {
             Self::Mapped { saved_runs, .. } => (Some(saved_runs), &[][..]),
             Self::Reduced(wave) => (Some(&wave.saved_runs), &wave.parts[..]),
-            Self::Discarded(_) => (None, &[][..]),
+            Self::Listed(_) | Self::Discarded(_) => (None, &[][..]),
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
         runs.chain(parts.iter().map(|part| &part.content.file))

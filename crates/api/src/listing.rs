@@ -1,0 +1,83 @@
+//! Inputs that are too many for one process to plan.
+//!
+//! A job can name its [`Source`]s in [`Plan::sources`](crate::Plan::sources), and leave it to
+//! [`Job::list`](crate::Job::list) to find the [`Item`]s of each. If there are more than some
+//! thousands of files, the nodes do that, side by side and while the first tasks already run.
+//!
+//! ```
+//! # use logstep_api::*;
+//! /// A task for each file in a folder.
+//! fn list(folder: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
+//!     let entries = std::fs::read_dir(&folder.name)?.map(|entry| Ok(entry?.path()));
+//!     let mut files = entries.collect::<Result<Vec<_>>>()?;
+//!     files.sort();
+//!     files.into_iter().try_for_each(|file| add(Item::file(file)?))
+//! }
+//!
+//! fn map(task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+//!     let (item, _) = cx.item_of(task)?;
+//!     out.emit(b"text", &std::fs::read(&item.files[0].0)?)
+//! }
+//! ```
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{Context, FileStamp, TaskId};
+
+/// Somewhere to look for tasks, such as a folder or a pattern. One process lists it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// As the user would recognise it. A source that saved work has read must keep its name and its
+    /// place among the sources.
+    pub name: String,
+    /// Consecutive sources with the same number make one of [`Plan::groups`](crate::Plan::groups).
+    pub group: u64,
+    /// The job's own notes on it.
+    pub data: Vec<u8>,
+}
+
+/// Some files, and the consecutive tasks that read them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// If one changes after a task of the item is saved, the job refuses to resume.
+    pub files: Vec<(PathBuf, FileStamp)>,
+    /// How many tasks read them.
+    pub tasks: u64,
+    /// Whether the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
+    pub is_sequence: bool,
+    /// The job's own notes on it.
+    pub data: Vec<u8>,
+}
+
+/// How a node finds the item of a task.
+#[doc(hidden)]
+pub trait Items: Send + Sync {
+    fn item_of(&self, task: TaskId, cx: &Context) -> Result<(Item, u64)>;
+}
+
+impl Source {
+    /// The most tasks that a source can have. When nodes do the listing, each source has this many
+    /// task numbers to itself, so that none has to wait for the count of another.
+    pub const MAX_TASKS: u64 = 10_000_000;
+
+    /// A source that its name says all about.
+    pub fn new(name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+}
+
+impl Item {
+    /// One task that reads one file.
+    pub fn file(path: PathBuf) -> Result<Self> {
+        let stamp = FileStamp::at_a_glance(&path)?;
+        Ok(Self { files: vec![(path, stamp)], tasks: 1, is_sequence: false, data: Vec::new() })
+    }
+
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().fold(0, |sum, (_, stamp)| sum.saturating_add(stamp.bytes))
+    }
+}

@@ -1,0 +1,81 @@
+//! Inputs that are too many for one host to plan are listed by the nodes.
+
+use std::fs;
+
+use tempfile::TempDir;
+
+use crate::harness::Job;
+
+/// For each of four samples. Together they are more than the planning host lists.
+const EMPTY_FILES: usize = 9000;
+
+/// A campaign whose samples have thousands of empty lanes too, which must not change its calls.
+fn campaign() -> (Job, TempDir, usize) {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 4 --genome-size 30000 --depth 20");
+    std::os::unix::fs::symlink(data.path(), job.path("data")).unwrap();
+    job.finish([job.start("")]);
+    let tasks = job.reported("total_tasks") as usize + 4 * EMPTY_FILES;
+    job.reset();
+
+    let mut sheet = fs::read_to_string(job.path("data/samples.csv")).unwrap();
+    let names = job.sh("tail -n +2 data/samples.csv | cut -d, -f1,2 | uniq");
+    for (number, names) in names.lines().enumerate() {
+        fs::create_dir(job.path(&format!("data/empty{number}"))).unwrap();
+        (0..EMPTY_FILES)
+            .for_each(|file| job.write(&format!("data/empty{number}/{file:04}.fq"), ""));
+        sheet += &format!("{names},E,empty{number}/*.fq,\n");
+    }
+    job.write("data/samples.csv", sheet);
+    (job, data, tasks)
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_named_and_once_it_is_mended_the_calls_are_the_serial_runs() {
+    let (job, _data, tasks) = campaign();
+    job.sh("ln -sf nowhere data/empty3/8999.fq");
+    job.run("--nodes 2").assert_refused(&["empty3/8999.fq", "line "]);
+    job.sh("rm data/empty3/8999.fq; touch data/empty3/8999.fq");
+    job.finish(job.start_hosts(&[1, 2], "--memory 32MiB"));
+    assert!(job.state().join("listings").exists(), "the nodes did not do the listing");
+    assert_eq!((job.count("saved_tasks"), job.count("total_tasks")), (tasks, tasks));
+    assert_eq!(job.reported("total_tasks") as usize, tasks);
+    job.reset();
+    job.check("--serial");
+}
+
+#[test]
+fn a_file_that_saved_work_has_read_is_refused_by_name_if_it_changes_comes_or_goes() {
+    let (job, _data, tasks) = campaign();
+    job.write("data/empty3/8999.fq", "not FASTQ\n");
+    job.run("--nodes 2 --keep-going").assert_refused(&["empty3/8999.fq"]);
+    assert_eq!(job.count("saved_tasks"), tasks - 1);
+    job.write("data/empty3/8999.fq", "");
+
+    let refuses_changes = || {
+        job.sh("mv data/empty1/0500.fq kept; touch -d yesterday data/empty1/0500.fq");
+        job.run("--nodes 2").assert_refused(&["empty1/0500.fq was 0 bytes"]);
+        job.sh("rm data/empty1/0500.fq");
+        job.run("--nodes 2").assert_refused(&["empty1/0500.fq"]);
+        job.sh("mv kept data/empty1/0500.fq; touch data/empty0/more.fq");
+        job.run("--nodes 2").assert_refused(&["empty0/more.fq is a new input"]);
+        job.sh("rm data/empty0/more.fq");
+    };
+    refuses_changes();
+    job.finish([job.start("--nodes 3")]);
+    assert_eq!(job.reported("tasks_run"), 1.0);
+    refuses_changes();
+    job.finish([job.start("")]);
+}
+
+#[test]
+fn the_hosts_of_a_rerun_share_one_check_and_all_refuse_a_changed_input() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start("")]);
+    let list = Job::loopback_hosts(6);
+    let rerun = || (0..6).map(|index| job.start(&format!("{list} --host-index {index}")));
+    job.finish(rerun());
+    assert_eq!(job.sh("find out.state/reruns -name verdict").lines().count(), 1);
+    job.sh("echo b >>in0");
+    rerun().collect::<Vec<_>>().into_iter().for_each(|host| host.wait().assert_refused(&["in0"]));
+}

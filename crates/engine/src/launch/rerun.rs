@@ -1,0 +1,199 @@
+//! Lets the hosts that find a job finished share one check of its inputs.
+//!
+//! The check means planning the job again, and thousands of hosts doing that would swamp the file
+//! server. So they meet in a *round*: a folder `reruns/COMMAND/NUMBER`. Whoever makes it does the
+//! check, and leaves the verdict there. The others wait for that.
+//!
+//! A host signs the round that it joins, and never joins one twice. So a second run of the command
+//! gets a new check, however soon it follows the first.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow};
+use logstep_io::{fs, thread, time::Instant};
+use logstep_store::storage::refresh;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::state::files::{self, RERUNS};
+
+/// A host that comes this long after a verdict belongs to another run.
+const VERDICT_LIFE: Duration = Duration::from_secs(10);
+
+/// A checker may die, so after this long another begins. Each is given twice as long as the last,
+/// and the first verdict of any counts.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
+const REFUSERS: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
+enum Verdict {
+    Passed,
+    Refused { message: String, hosts: u8 },
+}
+
+/// The rounds of one command line, as one host sees them.
+struct Rounds {
+    folder: PathBuf,
+    host: u64,
+}
+
+/// What is left for a host to do.
+enum Turn {
+    Accept(Verdict),
+    /// Make the check for this round, after so many refusals.
+    Check {
+        round: u64,
+        refusals: u8,
+    },
+}
+
+/// Gives the result of `check`, as made by host number `host` or by another of the same run.
+pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -> Result<()> {
+    let folder = state.join(RERUNS).join(format!("{:016x}", command_digest()));
+    let rounds = Rounds { folder, host };
+    match rounds.await_turn() {
+        Ok(Turn::Accept(Verdict::Passed)) => Ok(()),
+        Ok(Turn::Accept(Verdict::Refused { message, .. })) => Err(anyhow!(message)),
+        Ok(Turn::Check { round, refusals }) => {
+            let result = check();
+            let verdict = match &result {
+                Ok(()) => Verdict::Passed,
+                Err(error) => {
+                    Verdict::Refused { message: format!("{error:#}"), hosts: refusals + 1 }
+                }
+            };
+            // Should this fail, the others lose only time.
+            let _ = rounds.announce(round, &verdict);
+            result
+        }
+        // The state folder of a finished job may well be read-only.
+        Err(_) => check(),
+    }
+}
+
+impl Rounds {
+    fn await_turn(&self) -> Result<Turn> {
+        fs::create_dir_all(&self.folder)?;
+        let (mut joined, mut refusals, mut patience) = (Vec::new(), 0, PATIENCE);
+        let mut latest = self.latest();
+        if latest > 0 && self.sign(latest) && self.is_fresh(latest) {
+            joined.push(latest);
+        }
+        loop {
+            match self.await_verdict(&mut joined, patience) {
+                Some(Verdict::Refused { hosts, .. }) if hosts < REFUSERS => refusals = hosts,
+                Some(verdict) => return Ok(Turn::Accept(verdict)),
+                None if joined.is_empty() => {}
+                None => patience = patience.saturating_mul(2),
+            }
+            latest += 1;
+            let made = fs::create_dir(self.path(latest));
+            self.sign(latest);
+            match made {
+                Ok(()) => return Ok(Turn::Check { round: latest, refusals }),
+                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {
+                    joined.push(latest)
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// The first verdict of any round that is `joined`, which it then leaves.
+    fn await_verdict(&self, joined: &mut Vec<u64>, patience: Duration) -> Option<Verdict> {
+        let began = Instant::now();
+        while !joined.is_empty() && began.elapsed() < patience {
+            for (place, &round) in joined.iter().enumerate() {
+                refresh(&self.path(round));
+                let bytes = fs::read(self.path(round).join("verdict")).unwrap_or_default();
+                if let Ok(verdict) = postcard::from_bytes(&bytes) {
+                    joined.remove(place);
+                    return Some(verdict);
+                }
+            }
+            thread::sleep((began.elapsed() / 4).clamp(Duration::from_millis(20), PATIENCE / 2));
+        }
+        None
+    }
+
+    fn announce(&self, round: u64, verdict: &Verdict) -> Result<()> {
+        let draft = self.path(round).join("draft");
+        fs::write(&draft, postcard::to_stdvec(verdict)?)?;
+        Ok(fs::rename(draft, self.path(round).join("verdict"))?)
+    }
+
+    /// The number of the latest round, or 0 if there is none.
+    fn latest(&self) -> u64 {
+        let number = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok();
+        files::list(&self.folder, |_| true).iter().filter_map(number).max().unwrap_or(0)
+    }
+
+    /// Says whether this host had not signed the round before.
+    fn sign(&self, round: u64) -> bool {
+        fs::File::create_new(self.signature(round)).is_ok()
+    }
+
+    /// Both dates are by the file server's clock.
+    fn is_fresh(&self, round: u64) -> bool {
+        let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
+        let dates = date(self.signature(round)).zip(date(self.path(round).join("verdict")));
+        dates.is_none_or(|(now, verdict)| now <= verdict + VERDICT_LIFE)
+    }
+
+    fn signature(&self, round: u64) -> PathBuf {
+        self.path(round).join(format!("host-{}", self.host))
+    }
+
+    fn path(&self, round: u64) -> PathBuf {
+        self.folder.join(round.to_string())
+    }
+}
+
+/// Tells apart commands that may have other inputs. It leaves out what differs from host to host.
+fn command_digest() -> u64 {
+    const OWN_OPTIONS: [&str; 4] = ["--host-index", "--nodes", "--threads", "--memory"];
+    let (mut words, mut digest) = (env::args_os().chain(env::current_dir().map(Into::into)), 0);
+    while let Some(word) = words.next() {
+        let text = word.to_string_lossy();
+        match text.split_once('=') {
+            Some((option, _)) if OWN_OPTIONS.contains(&option) => {}
+            None if OWN_OPTIONS.contains(&&*text) => drop(words.next()),
+            _ => digest = xxh3_64_with_seed(word.as_encoded_bytes(), digest),
+        }
+    }
+    digest
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::*;
+    use crate::parallel;
+
+    /// Runs 50 hosts, and gives how many checked and how many refused.
+    fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {
+        let checks = AtomicU32::new(0);
+        let check = || match refuses(checks.fetch_add(1, Relaxed)) {
+            true => Err(anyhow!("an input has changed")),
+            false => Ok(()),
+        };
+        let results = parallel::each(0..50, |host| check_once(state, host, check));
+        (checks.into_inner(), results.iter().filter(|result| result.is_err()).count())
+    }
+
+    #[test]
+    fn each_run_gets_a_check_of_its_own_and_a_refusal_a_second_opinion() {
+        let state = tempfile::tempdir().unwrap();
+        assert_eq!(run(state.path(), |_| false), (1, 0));
+        assert_eq!(run(state.path(), |_| true), (2, 50));
+        assert_eq!(run(state.path(), |check| check == 0), (2, 1));
+        assert_eq!(run(state.path(), |_| false), (1, 0));
+    }
+}

@@ -1,0 +1,84 @@
+//! Listing a job's sources on the nodes: what the leader asks for, and what it gets.
+
+use std::ops::Range;
+
+use logstep_api::Source;
+use logstep_collective::view::Epoch;
+use logstep_store::{ranges::RangeSet, run::Extent};
+use serde::{Deserialize, Serialize};
+
+/// Points at the items of one source, and sums them up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The source's place in the plan.
+    pub source: u32,
+    /// The launch that listed it. A later one lists it again, to see what has changed.
+    pub launch: u64,
+    /// The batch whose file holds the items.
+    pub batch: BatchId,
+    /// Where their directory lies in that file.
+    pub directory: Extent,
+    /// The number of their tasks.
+    pub tasks: u64,
+    /// The size of their files.
+    pub bytes: u64,
+    /// The tasks of each item that is a sequence.
+    pub sequences: Vec<Range<u64>>,
+}
+
+/// Names one attempt at listing some sources, and the file that it writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    /// The epoch that asked for it.
+    pub epoch: Epoch,
+    /// Counts the batches of that epoch.
+    pub serial: u32,
+}
+
+/// Some sources for one node to list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// Its name.
+    pub id: BatchId,
+    /// The sources, each with what saved work expects of it, if anything.
+    pub sources: Vec<(u32, Option<Expected>)>,
+}
+
+/// What a new listing has to agree with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expected {
+    /// The listing that the saved work was done by.
+    pub listing: Listing,
+    /// The task numbers that must mean what they meant there.
+    pub tasks: RangeSet,
+}
+
+/// What came of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchResult {
+    /// The batch.
+    pub id: BatchId,
+    /// A durable listing for each source, or a message for the user.
+    pub listings: Result<Vec<Listing>, String>,
+}
+
+impl Listing {
+    /// The numbers of its tasks.
+    pub fn task_range(&self) -> Range<u64> {
+        let reserved = reserved_for(self.source);
+        reserved.start..reserved.start + self.tasks.min(Source::MAX_TASKS)
+    }
+}
+
+impl BatchId {
+    /// The name of its file.
+    pub fn file(self) -> String {
+        format!("{}-{}.listing", self.epoch, self.serial)
+    }
+}
+
+/// The task numbers that are set aside for a source.
+pub fn reserved_for(source: u32) -> Range<u64> {
+    let first = u64::from(source) * Source::MAX_TASKS;
+    first..first + Source::MAX_TASKS
+}

@@ -9,7 +9,10 @@
 #   rig.sh cut DIR SOME OTHERS     loses all packets between two lists, such as 0,1 and 2,3,fs
 #   rig.sh mute DIR SOME OTHERS    loses only those from the first list to the second
 #   rig.sh stall DIR               freezes the file server
-#   rig.sh heal DIR                ends every cut and stall
+#   rig.sh lose DIR PERCENT HOST   loses some of a host's packets, each way
+#   rig.sh choke DIR KBYTES HOST   limits the file data that a host writes, a second; at 0 no write
+#                                  returns. Its other traffic, and its look-ups of names, are spared
+#   rig.sh heal DIR                ends every cut, stall, loss and choke
 #   rig.sh throttle DIR MBIT       sets the server's link, each way; 800 Mbit/s at first
 #   rig.sh throttle DIR MBIT HOST  sets a host's link, which has no limit at first
 #   rig.sh served DIR              prints the bytes that the server has sent so far
@@ -75,6 +78,24 @@ rig_mute() {
   for to in ${2//,/ }; do on "$to" nft add element ip rig unheard "{ $senders }"; done
 }
 
+rig_lose() {
+  local member drop="numgen random mod 10000 < $(awk "BEGIN { print int($1 * 100) }") drop"
+  for member in $(members); do
+    case $member in
+    switch) ;;
+    "$2") on "$member" nft add rule ip rig faults "$drop" ;;
+    *) on "$member" nft add rule ip rig faults ip saddr "$(address "$2")" "$drop" ;;
+    esac
+  done
+}
+
+# Port 9422 is the chunk server's. Requests to read are small, and get through.
+rig_choke() {
+  local excess="limit rate over $1 kbytes/second burst 128 kbytes"
+  (($1 > 0)) || excess=
+  on fs nft add rule ip rig faults ip saddr "$(address "$2")" tcp dport 9422 meta length gt 200 "$excess" drop
+}
+
 rig_stall() {
   signal_server STOP
 }
@@ -83,7 +104,7 @@ rig_heal() {
   local member
   signal_server CONT
   for member in $(members); do
-    [[ $member == switch ]] || on "$member" nft flush set ip rig unheard
+    [[ $member == switch ]] || on "$member" nft "flush set ip rig unheard; flush chain ip rig faults"
   done
 }
 
@@ -127,9 +148,11 @@ COMMANDS
   on "$1" nft -f - <<'RULES'
 table ip rig {
   set unheard { type ipv4_addr; }
+  chain faults {}
   chain input {
     type filter hook input priority 0
     iifname "eth0" ip saddr @unheard drop
+    iifname "eth0" jump faults
   }
 }
 RULES
@@ -166,7 +189,7 @@ address() { if [[ $1 == fs ]]; then echo 10.213.0.254; else echo "10.213.0.$(($1
 fail() { echo "rig: $*" >&2; exit 1; }
 
 case ${1:-}:$# in
-up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | stall:2 | heal:2 | throttle:[34] | served:2 | down:2) ;;
+up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | lose:4 | choke:4 | stall:2 | heal:2 | throttle:[34] | served:2 | down:2) ;;
 *) sed -n '2,/^[^#]/s/^# \?//p' "$self" >&2; exit 2 ;;
 esac
 ((EUID == 0)) || fail "namespaces and mounts need root"

@@ -27,7 +27,7 @@ mod verdict;
 use std::{collections::VecDeque, time::Duration};
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{Action, LinkEvent, Local, LogStatus, Reply, Waiting};
+pub use interface::{Action, Fitness, LinkEvent, Local, LogStatus, Reply, Waiting};
 pub use message::Message;
 
 use self::{
@@ -73,6 +73,7 @@ struct HostState {
     entry: Host,
     /// Whether nodes are being started that are worth a short wait.
     settling: bool,
+    fitness: Fitness,
     links: Links,
     roll: Roll,
     probe: Probe,
@@ -112,6 +113,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             now: Duration::ZERO,
             entry: config.host.clone(),
             settling: true,
+            fitness: Fitness::Fit,
             links: Links::new(config.roster.overlay(config.seat)),
             roll: Roll::new(view, &config.roster, Duration::ZERO),
             probe: Probe::default(),
@@ -184,6 +186,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 }
             }
             (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
+            (Local::Fitness(fitness), _) => self.host_state.fitness = fitness,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),

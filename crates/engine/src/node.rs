@@ -35,7 +35,11 @@ use std::{
 };
 
 use logstep_io::task;
-use logstep_protocol::message::local::ToNode;
+use logstep_protocol::message::{
+    health::{Mode, Retry},
+    local::ToNode,
+};
+use logstep_store::ranges::RangeSet;
 use node_state::NodeState;
 use runtime::JobRuntime;
 
@@ -73,6 +77,10 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             Some(ToNode::History { epoch, failures, has_recovered }) => {
                 node_state.monitor.handle_history(epoch, failures, has_recovered);
             }
+            Some(ToNode::Trial(task)) => node_state.mapper.with_task_queue(|task_queue, _| {
+                task_queue
+                    .handle_retries([Retry { task, mode: Mode::Trial }], &RangeSet::default());
+            }),
             Some(ToNode::Stop) => node_state.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.pending_writes.handle_answer(request_id, answer)

@@ -37,3 +37,8 @@ impl Listener {
         poll_fn(|cx| self.0.poll_accept(cx)).await
     }
 }
+
+/// The bytes that this machine has received from others, and sent to them.
+pub fn interface_bytes() -> (u64, u64) {
+    machine::current().transport.interface_bytes()
+}

@@ -71,7 +71,10 @@ impl NodeSide for Clockwork {
                     .wait(world);
             }
             ToNode::Stop => _ = world.nodes.stopping.insert(pid),
-            ToNode::Loaded(_) | ToNode::Answer { .. } | ToNode::History { .. } => {}
+            ToNode::Loaded(_)
+            | ToNode::Answer { .. }
+            | ToNode::History { .. }
+            | ToNode::Trial(_) => {}
         }
     }
 }

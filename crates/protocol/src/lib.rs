@@ -16,6 +16,7 @@ pub mod budget;
 pub mod cells;
 pub mod coordinator;
 pub mod file_names;
+pub mod health_check;
 pub mod ledger;
 pub mod manifest;
 pub mod message;

@@ -31,6 +31,7 @@ mod schedules;
 mod sealing;
 mod sick_hosts;
 mod silence;
+mod slow_hosts;
 mod stalls;
 mod strangers;
 mod strays;

@@ -2,7 +2,7 @@
 
 use crate::{
     bad_tasks::CRASH,
-    harness::{Job, ms, wait_until},
+    harness::{Job, machine, ms, wait_until},
 };
 
 const MISSING_LIBRARY: &str = "echo 'libhts.so: not found' >&2; exit 127";
@@ -65,4 +65,44 @@ fn some_seconds_in_which_every_task_fails_exclude_nobody() {
     job.sh("rm outage");
     job.finish(hosts);
     assert_eq!(job.count("epoch"), 1);
+}
+
+#[test]
+fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed() {
+    let hold = "while [ $LOGSTEP_TASK -ge 30 ] && [ ! -e go ]; do sleep 0.1; done";
+    let job = Job::numbered(60, &format!("{}; {hold}", on_host(1, MISSING_LIBRARY)), "");
+    let hosts = job.start_numbered(3, "--threads 1");
+    wait_until("it is excluded", || !job.excluded().is_empty());
+    let epoch = job.count("epoch");
+    std::thread::sleep(ms(5000));
+    assert_eq!((job.count("epoch"), job.count("live_nodes")), (epoch, 2));
+    job.write("mended", "");
+    wait_until("it is back", || job.count("live_nodes") == 3);
+    job.write("go", "");
+    job.finish(hosts);
+    assert_eq!(job.excluded(), []);
+}
+
+#[test]
+fn a_host_with_a_bad_mount_is_excluded_even_if_it_leads() {
+    if !machine::have_root() {
+        return;
+    }
+    let read_only = "mount --bind out.state out.state && mount -o remount,bind,ro out.state";
+    for sick in [0, 2] {
+        let job = Job::numbered(60, "until [ -e go ]; do sleep 0.1; done", "");
+        let list = Job::loopback_hosts(3);
+        let start = |index| {
+            let options = format!("{list} --host-index {index} --threads 1 --save-every 100ms");
+            job.start_under(&["unshare", "--mount"], &options)
+        };
+        let mut hosts: Vec<_> = (0..3).map(start).collect();
+        wait_until("every host is at work", || job.attempts().len() >= 3);
+        let pid = hosts[sick].nodes()[0].pid;
+        job.sh(&format!("nsenter --target {pid} --mount --wd sh -c '{read_only}'"));
+        job.write("go", "");
+        let _sick = hosts.remove(sick);
+        job.finish(hosts);
+        job.assert_excluded(sick, "Read-only");
+    }
 }

@@ -26,3 +26,22 @@ fn a_reducer_that_stalls_once_is_named_and_then_replaced() {
         assert!(job.sh("cat host-0.log").contains("longest: the reducer"));
     }
 }
+
+#[test]
+fn a_save_whose_write_never_returns_is_done_again() {
+    let job = Job::numbered(
+        40,
+        "until [ -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 39 ] || until [ -e end ]; do sleep 0.1; done",
+        "",
+    );
+    let hosts = job.start_numbered(3, "--threads 1 --save-every 500ms");
+    wait_until("every host is at work", || job.attempts().len() >= 3);
+    // Opening a pipe that nobody reads never returns. This one has the name of a host's first pack.
+    job.sh("host=$(ls out.state/hosts | head -n 1 | cut -d- -f1)
+        mkdir -p out.state/runs/1/1 && mkfifo out.state/runs/1/1/1-1-$host.pack && touch go");
+    wait_until("the status names it", || job.status()["longest_running"].is_object());
+    job.await_saved_over(38);
+    job.write("end", "");
+    job.finish(hosts);
+    assert_eq!((job.count("epoch"), job.excluded()), (2, vec![]));
+}

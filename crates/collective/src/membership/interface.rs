@@ -67,6 +67,8 @@ pub enum Local<E> {
         /// Whether the link fell silent rather than closed.
         timed_out: bool,
     },
+    /// Whether this host, which is outside the view, may join it. At first it may.
+    Fitness(Fitness),
     /// The nodes need a new epoch, even one with the same members.
     Renew,
     /// A member, which may be this host, is to be left out of the next view.
@@ -77,6 +79,17 @@ pub enum Local<E> {
     Stop,
     /// A node says that the launch is over.
     Ended(E),
+}
+
+/// What a host's health checks have shown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// It may join.
+    Fit,
+    /// It may not, until a check has passed.
+    Unproven,
+    /// It may not, and the view is to say why.
+    Unfit(Exclusion),
 }
 
 /// The outcome of a request.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
 use super::{
-    HostState, Intent, Seat, Waiting,
+    Fitness, HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
 use crate::view::{Epoch, Host, HostId, View};
@@ -188,18 +188,31 @@ impl Outsider {
         if host_state.settling && !host_state.has_applied() {
             return;
         }
-        let is_excluded = view.is_some_and(|view| {
+        let is_listed = view.is_some_and(|view| {
             view.excluded.iter().any(|it| it.address == host_state.entry.address)
         });
+        let is_fit = host_state.fitness == Fitness::Fit;
+        // Probation may last for days, and each application sets off a roll call of all members. So
+        // the host keeps quiet, unless it lacks the shared files or the members seem to have died.
+        let is_needed =
+            self.heartbeat_watch.still_for >= FALTERING / 2 || !self.loaded && !self.approached;
+        if is_listed
+            && !is_fit
+            && !is_needed
+            && !host_state.roll.is_open(host_state.now, &host_state.timing)
+        {
+            return;
+        }
+        let excludes = match &host_state.fitness {
+            Fitness::Unfit(exclusion) if !is_listed => vec![exclusion.clone()],
+            _ => Vec::new(),
+        };
         let says = Statement {
             host: host_state.entry.clone(),
-            ready: self.loaded
-                && !is_excluded
-                && !host_state.settling
-                && self.has_made_peace(host_state),
+            ready: self.loaded && is_fit && !host_state.settling && self.has_made_peace(host_state),
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
-            excludes: Vec::new(),
+            excludes,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);

@@ -90,7 +90,10 @@ impl<'a> Tally<'a> {
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
         let urgent = stay.len() < size || lost_nodes || roll.renew();
-        let grows = || !hosts.iter().copied().eq(&self.view.hosts);
+        let grows = || {
+            !hosts.iter().copied().eq(&self.view.hosts)
+                || self.exclusions(&hosts) != self.view.excluded
+        };
         // Hosts tend to come back together, and one epoch can take them all.
         let gathered = hosts.len() == self.host_state.config.roster.size()
             || *now >= roll.last.application + timing.quiet;
@@ -103,7 +106,12 @@ impl<'a> Tally<'a> {
 
     /// The exclusions that stand in a view of these hosts.
     fn exclusions(&self, hosts: &[&Host]) -> Vec<Exclusion> {
-        let all = self.view.excluded.iter().chain(self.unfit.values().copied());
+        let is_new =
+            |it: &&Exclusion| self.view.excluded.iter().all(|old| old.address != it.address);
+        let applicants = self.host_state.roll.able_applicants();
+        let unfit_applicants = applicants.flat_map(|(_, says)| &says.excludes).filter(is_new);
+        let all =
+            self.view.excluded.iter().chain(self.unfit.values().copied()).chain(unfit_applicants);
         all.filter(|it| hosts.iter().all(|host| host.address != it.address)).cloned().collect()
     }
 

@@ -4,7 +4,9 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, LinkEvent, Local, LogStatus, Membership, Message, Reply, Seat},
+    membership::{
+        Action, Config, Fitness, LinkEvent, Local, LogStatus, Membership, Message, Reply, Seat,
+    },
     view::{Epoch, HostId},
 };
 use logstep_io::{
@@ -12,10 +14,13 @@ use logstep_io::{
     time::{Instant, interval, sleep_until, timeout},
 };
 use logstep_net::Endpoint;
-use logstep_protocol::message::{
-    health::{Cause, Failure},
-    local::{Ending, NodeConfig, ToHost, ToNode},
-    record::Halt,
+use logstep_protocol::{
+    health_check::reading::{Finding, Scope},
+    message::{
+        health::{Cause, Failure},
+        local::{Ending, NodeConfig, ToHost, ToNode},
+        record::Halt,
+    },
 };
 use tokio::sync::{
     mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -28,9 +33,11 @@ use super::{
     epoch_log::LoggedEpoch,
     failure,
     files::Files,
+    fitness::FitnessMonitor,
     host_names::HostNames,
     nodes::{NodeEvent, Nodes},
     peers::{LinkId, Peers},
+    probes::Prober,
     progress_reporter::ProgressReporter,
     signals::{Stop, StopSignals},
     storage_threads::{LAST_WAIT, LogClient, LogRequest, Sign, StorageThreads},
@@ -46,6 +53,8 @@ pub(super) enum Event {
     Reply(Reply<LoggedEpoch, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
+    /// A health check has ended.
+    Checked(Finding),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }
@@ -77,6 +86,7 @@ pub(super) struct EventLoop {
     nodes: Nodes,
     peers: Peers,
     files: Files,
+    fitness: FitnessMonitor,
     storage_threads: StorageThreads,
     supervisor: Supervisor,
     progress_reporter: ProgressReporter,
@@ -104,6 +114,8 @@ impl EventLoop {
         let console = Console::start(workload.options().quiet)?;
         let supervisor = Supervisor::start(sender.clone(), reap_lock)?;
         let roster = Arc::clone(&config.roster);
+        let address = config.host.address;
+        let prober = Prober::start(endpoint.clone(), id, address, workload.state());
         let started = Instant::now();
         Ok(Self {
             id,
@@ -114,6 +126,7 @@ impl EventLoop {
             entered: None,
             stopping: false,
             interrupted: false,
+            fitness: FitnessMonitor::new(address, prober, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(
@@ -188,6 +201,7 @@ impl EventLoop {
             self.tell(Local::Nodes { nodes, settling });
         }
         self.membership.handle_timeout(self.started.elapsed());
+        self.check_health();
         let speaks =
             self.progress_reporter.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
         self.progress_reporter.handle_waiting(self.membership.waiting_for(), speaks);
@@ -222,12 +236,52 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
+            Event::Checked(finding) => {
+                let epoch = self.membership.opening().map(|opened| &*opened.opening);
+                if let Some(local) =
+                    epoch.and_then(|it| self.fitness.handle_finding(finding, it, now))
+                {
+                    self.tell(local);
+                }
+                // Loading may have failed for the very reason that is now gone.
+                if self.files.has_failed()
+                    && !self.membership.is_member()
+                    && !self.fitness.is_on_probation()
+                {
+                    self.files.forget();
+                    self.membership.opening().cloned().map_or(Ok(()), |it| self.follow(&it))?;
+                }
+                self.membership.wake();
+            }
             Event::Fatal(error) => return Err(error),
         }
         Ok(())
     }
 
+    fn check_health(&mut self) {
+        let now = self.started.elapsed();
+        let Some(opened) = self.membership.opening().filter(|_| !self.workload.is_benchmark())
+        else {
+            return;
+        };
+        if self.files.is_overdue() {
+            self.fitness.handle_delay(Scope::Link, now);
+        }
+        if let Some(task) = self.fitness.start_check(&opened.opening, now) {
+            self.nodes.start_trial(task, self.files.loaded().map(|loaded| &*loaded));
+        }
+    }
+
+    /// This host is outside the latest epoch, and may not join until it has passed a health check.
+    fn start_probation(&mut self, trial: Option<u64>) {
+        if let Some(opened) = self.membership.opening() {
+            self.fitness.handle_left_out(&opened.opening, trial, self.started.elapsed());
+            self.tell(Local::Fitness(Fitness::Unproven));
+        }
+    }
+
     fn handle_node(&mut self, message: ToHost) {
+        let now = self.started.elapsed();
         match message {
             ToHost::LinkBroken { epoch, peer, timed_out } => {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
@@ -243,6 +297,14 @@ impl EventLoop {
                 self.console
                     .say(format!("{attempt} on {host_name} is done again, since {message}"));
             }
+            ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
+                self.fitness.handle_error(None, now);
+            }
+            ToHost::CannotRecord(halt) => {
+                self.fitness.handle_error(Some(Ending::Halted(halt)), now)
+            }
+            ToHost::ShuffleDelayed => self.fitness.handle_delay(Scope::Link, now),
+            ToHost::Straggling => self.fitness.handle_delay(Scope::Storage, now),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, busy } => {
                 self.progress_reporter.handle_progress(progress, log_len);
@@ -257,11 +319,16 @@ impl EventLoop {
         self.entered.as_ref().map(|entered| entered.opening.view.epoch)
     }
 
-    /// What keeps a member from loading, such as a changed file, keeps the launch from working.
+    /// What keeps a member from loading, such as a changed file, ends the launch, unless it turns
+    /// out that other hosts can read what this one cannot.
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
         match loaded {
             Ok(()) => self.offer_files(),
-            Err(error) if self.membership.is_member() => self.tell(Local::Ended(failure(&error))),
+            Err(error) if self.workload.is_benchmark() => self.tell(Local::Ended(failure(&error))),
+            Err(error) if self.membership.is_member() => {
+                self.fitness.handle_error(Some(failure(&error)), self.started.elapsed());
+            }
+            Err(_) if self.fitness.is_on_probation() => {}
             Err(error) => return Err(error),
         }
         Ok(())
@@ -304,11 +371,15 @@ impl EventLoop {
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
-                self.console
-                    .say("the job went on without this host, which will try to rejoin".into());
-                self.nodes.retire();
+                let trial = self.nodes.retire();
+                self.start_probation(trial);
             }
-            Action::Approach(opened) => self.follow(&opened)?,
+            Action::Approach(opened) => {
+                if self.fitness.is_newly_excluded_by(&opened.opening) {
+                    self.start_probation(None);
+                }
+                self.follow(&opened)?;
+            }
             Action::Stop => {
                 self.stopping = true;
                 self.nodes.stop();
@@ -334,6 +405,7 @@ impl EventLoop {
         if self.stopping {
             self.nodes.stop();
         }
+        self.fitness.handle_member(self.started.elapsed());
         self.entered = Some(opened);
         Ok(())
     }

@@ -1,10 +1,11 @@
 //! The shared files of the launch that this host is in, or wants to join.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use logstep_collective::view::{HostId, View};
 use logstep_io::time;
+use logstep_io::time::Instant;
 use logstep_net::Endpoint;
 use logstep_protocol::message::{local::Loaded, record::EpochRecord};
 use tokio::sync::watch;
@@ -14,6 +15,9 @@ use super::{
     storage_threads::{LAST_WAIT, detached},
 };
 use crate::shared::SharedFiles;
+
+/// Loading that takes longer is a reason to check the link.
+const USUAL_LOAD: Duration = Duration::from_secs(2);
 
 pub(super) struct Files {
     workload: Arc<dyn Workload>,
@@ -27,6 +31,8 @@ struct Copy {
     files: SharedFiles,
     views: watch::Sender<Arc<View>>,
     loaded: Option<Loaded>,
+    began: Instant,
+    has_failed: bool,
 }
 
 impl Files {
@@ -41,15 +47,19 @@ impl Files {
         if let Some(copy) = self.copy.as_ref().filter(|copy| copy.launch == launch.id) {
             copy.views.send_replace(view);
         } else if !launch.shared.is_empty() {
-            let old = self.copy.take();
-            if old.is_some() {
-                detached(|| drop(old));
-            }
+            self.forget();
             let (views, updates) = watch::channel(view);
             let patience = self.workload.options().suspect_after;
             let (state, endpoint) = (self.workload.state(), self.endpoint.clone());
             let files = SharedFiles::load(state, launch, self.me, endpoint, updates, patience)?;
-            self.copy = Some(Copy { launch: launch.id, files, views, loaded: None });
+            self.copy = Some(Copy {
+                launch: launch.id,
+                files,
+                views,
+                loaded: None,
+                began: Instant::now(),
+                has_failed: false,
+            });
         }
         Ok(())
     }
@@ -57,8 +67,25 @@ impl Files {
     /// Returns when loading ends. Cancelling loses nothing.
     pub async fn arrival(&mut self) -> Result<()> {
         let Some(copy) = &mut self.copy else { return std::future::pending().await };
-        copy.loaded = Some(copy.files.loaded().await?);
+        copy.loaded = Some(copy.files.loaded().await.inspect_err(|_| copy.has_failed = true)?);
         Ok(())
+    }
+
+    /// Whether loading has gone on for so long that this host's link may be at fault.
+    pub fn is_overdue(&self) -> bool {
+        let is_loading = |copy: &&Copy| copy.loaded.is_none() && !copy.has_failed;
+        self.copy.as_ref().filter(is_loading).is_some_and(|copy| copy.began.elapsed() > USUAL_LOAD)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.has_failed)
+    }
+
+    /// Lets go of the files, so that the next [`Self::follow`] loads them again.
+    pub fn forget(&mut self) {
+        if let Some(old) = self.copy.take() {
+            detached(|| drop(old));
+        }
     }
 
     pub fn loaded(&mut self) -> Option<&mut Loaded> {

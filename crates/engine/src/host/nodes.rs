@@ -11,6 +11,7 @@ use logstep_io::{
 };
 use logstep_protocol::{
     attempt_history::AttemptHistory,
+    health_check::reading::{Ailment, Finding},
     message::{
         health::Failure,
         local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
@@ -59,6 +60,8 @@ pub(super) struct Nodes {
     /// The latest that they have been told of.
     epoch: Epoch,
     history: AttemptHistory,
+    /// The node whose trial has yet to end, and when it started.
+    trial: Option<(u32, Duration)>,
     write_coalescer: WriteCoalescer,
     supervisor: Supervisor,
     events: Events,
@@ -90,6 +93,8 @@ enum Lifecycle {
     Working {
         port: u16,
     },
+    /// It runs one task for a host on probation, and will be in no epoch.
+    OnTrial,
     Crashed,
     Silent,
     /// Killed through no fault of its own.
@@ -116,6 +121,7 @@ impl Nodes {
             changed: false,
             epoch: Epoch::default(),
             history: AttemptHistory::default(),
+            trial: None,
             write_coalescer: WriteCoalescer::start(),
             supervisor,
             events,
@@ -160,6 +166,13 @@ impl Nodes {
                 }
             }
             (NodeEvent::Said(_), Lifecycle::Retired) => {}
+            (NodeEvent::Said(ToHost::CallEnded { has_mapped, .. }), Lifecycle::OnTrial) => {
+                self.end_trial(serial, has_mapped);
+            }
+            (NodeEvent::Said(ToHost::Stuck), Lifecycle::OnTrial) => {
+                self.end_trial(serial, false);
+            }
+            (NodeEvent::Said(_), Lifecycle::OnTrial) => {}
             (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
                 self.history.handle_start(serial, attempt);
             }
@@ -192,6 +205,12 @@ impl Nodes {
         let was_replacing = self.is_replacing();
         self.now += alive_period(self.suspect_after);
         self.changed |= was_replacing != self.is_replacing();
+        // A trial may take as long as a task does, so the limit grows with the age of this host.
+        if let Some((serial, _)) =
+            self.trial.filter(|(_, since)| self.now > *since + LONG_LIFE.max(*since))
+        {
+            self.end_trial(serial, false);
+        }
         let mut hung = Vec::new();
         for (&serial, process) in &mut self.processes {
             if let Some(pid) = process.pid.filter(|_| process.is_alive())
@@ -245,11 +264,37 @@ impl Nodes {
         self.changed = true;
     }
 
-    /// Replaces every node that may have been in a view.
-    pub fn retire(&mut self) {
-        self.history.reset();
+    /// Replaces every node that may have been in a view. Gives a task that fails on this host and has
+    /// succeeded on another, if there is one.
+    pub fn retire(&mut self) -> Option<u64> {
         self.changed = true;
         for serial in self.serials(|process| process.port().is_some()) {
+            self.kill(serial, Lifecycle::Retired);
+        }
+        self.history.reset()
+    }
+
+    /// Has an idle node run a task. The outcome is an [`Event::Checked`].
+    pub fn start_trial(&mut self, task: u64, loaded: Option<&Loaded>) {
+        let is_idle =
+            |(_, it): &(_, &mut Process)| matches!(it.lifecycle, Lifecycle::Listening { .. });
+        let Some(((&serial, process), loaded)) =
+            self.processes.iter_mut().find(is_idle).zip(loaded)
+        else {
+            return drop(self.events.send(Event::Checked(Finding::Unknown)));
+        };
+        process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
+        process.send(&pipe::encode(&ToNode::Trial(task)));
+        (process.lifecycle, self.trial, self.changed) =
+            (Lifecycle::OnTrial, Some((serial, self.now)), true);
+    }
+
+    /// Does nothing unless this node is on trial.
+    fn end_trial(&mut self, serial: u32, has_passed: bool) {
+        if self.trial.take_if(|(on_trial, _)| *on_trial == serial).is_some() {
+            let failed = Ailment { reason: "tasks still fail there".into(), is_slow: false };
+            let finding = if has_passed { Finding::Sound } else { Finding::Ailing(failed) };
+            let _ = self.events.send(Event::Checked(finding));
             self.kill(serial, Lifecycle::Retired);
         }
     }
@@ -312,6 +357,7 @@ impl Nodes {
 
     /// Waits for a node's last words as well as its exit, since they say what it was running.
     fn replace_if_gone(&mut self, serial: u32) -> Result<()> {
+        self.end_trial(serial, false);
         self.kill(serial, Lifecycle::Crashed);
         let is_gone = |_: &u32, process: &mut Process| process.is_closed && process.exit.is_some();
         let Some((_, dead)) = self.processes.extract_if(serial..=serial, is_gone).next() else {
@@ -371,7 +417,7 @@ impl Process {
     }
 
     fn is_alive(&self) -> bool {
-        self.lifecycle == Lifecycle::Starting || self.port().is_some()
+        matches!(self.lifecycle, Lifecycle::Starting | Lifecycle::OnTrial) || self.port().is_some()
     }
 
     fn is_working(&self) -> bool {

@@ -339,7 +339,10 @@ impl Member<'_> {
         (self.steps.under_way, self.step_in_cell) = (is_sent && is_answered, in_cell);
     }
 
-    fn obey_health(&mut self, HealthOrders { retries, standing, .. }: HealthOrders) {
+    fn obey_health(&mut self, HealthOrders { retries, examine, standing }: HealthOrders) {
+        if examine.contains(self.me.0.into()) {
+            self.node_state.tell_host(ToHost::Straggling);
+        }
         self.node_state.monitor.handle_milestone(standing.milestone);
         self.is_drained = standing.drained.contains(self.me.0.into());
         self.node_state.mapper.with_task_queue(|task_queue, _| {

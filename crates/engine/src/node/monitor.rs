@@ -153,6 +153,14 @@ impl Monitor {
         HealthReport { delays: self.delays(state, me), ..report }
     }
 
+    /// Tells the host again and again that a shuffle is taking long.
+    pub async fn complain_of_shuffle(&self) -> std::convert::Infallible {
+        loop {
+            sleep(NOTABLE).await;
+            self.host.tell(ToHost::ShuffleDelayed);
+        }
+    }
+
     /// Enforces `--task-timeout`, for ever.
     pub async fn enforce_timeout(&self) -> std::convert::Infallible {
         let Some(timeout) = self.timeout else { return std::future::pending().await };

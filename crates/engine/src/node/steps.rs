@@ -211,7 +211,11 @@ impl Steps {
         });
         let runtime = self.runtime.clone();
         let received = blocking(move || inbox::receive(from_router, &runtime));
-        let tally = mesh.exchange(bytes_per_pair, source, sink).await?;
+        let tally = tokio::select! {
+            biased;
+            tally = mesh.exchange(bytes_per_pair, source, sink) => tally?,
+            never = self.runtime.node_state.monitor.complain_of_shuffle() => match never {},
+        };
 
         let sent = sent.await.map(|parked| self.parked = parked);
         Ok(sent.and(received.await.map_err(Into::into)).map(|pieces| {

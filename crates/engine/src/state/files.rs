@@ -194,6 +194,11 @@ pub fn pack_name(epoch: Epoch, write_id: WriteId, host: HostId) -> String {
     format!("{epoch}-{write_id}-{host}.pack")
 }
 
+/// A file that a host writes to check its health, and then deletes.
+pub fn probe_path(state: &Path, epoch: Epoch, host: HostId, serial: u64) -> PathBuf {
+    state.join(format!("runs/{epoch}-{host}-{serial}.probe"))
+}
+
 /// The folder that will become the output if this phase gets that far.
 pub fn staging_name(epoch: Epoch, write_id: WriteId) -> String {
     format!("{epoch}-{write_id}.staging")
@@ -201,7 +206,7 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId) -> String {
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 2] = ["staging", WITHDRAWN];
+    const EXTENSIONS: [&str; 3] = ["probe", "staging", WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

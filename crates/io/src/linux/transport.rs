@@ -27,6 +27,16 @@ use crate::traits::{
 const BACKLOG: u32 = 65_535;
 
 impl Transport for Linux {
+    fn interface_bytes(&self) -> (u64, u64) {
+        let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+        let counts = |line: &str| {
+            let (_, counts) = line.split_once(':').filter(|(name, _)| name.trim() != "lo")?;
+            let mut counts = counts.split_whitespace().map(|count| count.parse::<u64>().ok());
+            Some((counts.next()??, counts.nth(7)??))
+        };
+        table.lines().filter_map(counts).fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
+    }
+
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>> {
         let socket = open(address)?;
         socket.bind(address)?;

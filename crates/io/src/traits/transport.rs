@@ -34,6 +34,11 @@ pub trait Transport: Sync {
         target: SocketAddr,
         patience: Duration,
     ) -> Calling<'static, Box<dyn Connection>>;
+
+    /// The bytes that this machine has received from others, and sent to them. Zero if unknown.
+    fn interface_bytes(&self) -> (u64, u64) {
+        (0, 0)
+    }
 }
 
 /// An open port, until it is dropped.

@@ -51,6 +51,8 @@ pub enum ToNode {
         /// Whether a task has succeeded here since the last of them.
         has_recovered: bool,
     },
+    /// Run this task, as a test of a host that has been excluded. The output is dropped.
+    Trial(u64),
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].
@@ -100,6 +102,12 @@ pub enum ToHost {
         /// Whether a map task was finished.
         has_mapped: bool,
     },
+    /// A shuffle is taking long, which this host's link may be the cause of.
+    ShuffleDelayed,
+    /// The leader says that this node is one of a few that hold up the rest.
+    Straggling,
+    /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
+    CannotRecord(Halt),
     /// For the host to keep.
     Failed(Failure),
     /// A call has run out of time and does not heed its cancellation, so the node must be replaced.

@@ -90,6 +90,7 @@ impl Committer {
             self.commit_log().and_then(|commit_log| commit_log.append_last(self.next, &record));
         self.node_state.tell_host(match won {
             Ok(false) => ToHost::Fenced,
+            Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),
             _ => ToHost::Ended(Ending::Halted(halt)),
         });
     }

@@ -1,0 +1,102 @@
+//! On the rig: a host with a slow link or slow storage is excluded, and returns once it is mended.
+
+use crate::harness::{Host, Job, MIB, Rig, data, ms, wait_until};
+
+const OPTIONS: &str = "--threads 1 --memory 256MiB";
+
+/// A job whose hosts are all at work, and that is held up until it is let go.
+struct Scene {
+    hosts: Vec<Host>,
+    job: Job,
+    rig: Rig,
+}
+
+impl Scene {
+    fn new(count: usize, options: &str) -> Option<Self> {
+        let rig = Rig::up(count)?;
+        let mut job = Job::paced(&data::skewed(48 * MIB), 24);
+        job.store_in(&rig.shared());
+        job.write("hold", "");
+        job.allow(0);
+        let options = format!("{OPTIONS} {options}");
+        let hosts = (0..count).map(|host| rig.start(&job, host, &options)).collect();
+        wait_until("every host is at work", || job.attempts().len() >= count);
+        Some(Self { hosts, job, rig })
+    }
+
+    /// Lets the map go, and waits for a host to be excluded.
+    #[track_caller]
+    fn await_exclusion(&self, host: usize, words: &str) {
+        self.job.allow_all();
+        wait_until("a host is excluded", || !self.job.excluded().is_empty());
+        self.job.assert_excluded(host, words);
+    }
+
+    #[track_caller]
+    fn finish(self) {
+        self.job.sh("rm hold");
+        wait_until("the output appears", || self.job.output().exists());
+        self.rig.act("heal");
+        self.job.finish(self.hosts);
+    }
+}
+
+#[test]
+fn a_host_with_a_slow_link_is_excluded_and_stays_out_until_it_is_mended() {
+    let Some(scene) = Scene::new(4, "") else { return };
+    scene.rig.act("throttle 2 2");
+    scene.await_exclusion(2, "its link is slow");
+    let epoch = scene.job.count("epoch");
+    std::thread::sleep(ms(12_000));
+    assert_eq!((scene.job.count("epoch"), scene.job.count("live_nodes")), (epoch, 3));
+
+    // A held reducer is given up at last, and the next epoch takes in whoever is ready.
+    scene.rig.act("throttle 10000 2");
+    wait_until("it is back", || scene.job.count("live_nodes") == 4);
+    assert_eq!(scene.job.excluded(), []);
+    scene.finish();
+}
+
+#[test]
+fn so_is_the_leader_and_one_host_of_two() {
+    for (count, sick) in [(4, 0), (2, 0), (2, 1)] {
+        let Some(scene) = Scene::new(count, "") else { return };
+        scene.rig.act(&format!("throttle 2 {sick}"));
+        scene.await_exclusion(sick, "is slow");
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_host_whose_writes_are_slow_or_never_return_is_excluded() {
+    for kilobytes in [100, 0] {
+        let Some(scene) = Scene::new(4, "--save-every 100ms") else { return };
+        scene.rig.act(&format!("choke {kilobytes} 1"));
+        scene.await_exclusion(1, "its storage is slow");
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_lossy_link_does_not_keep_the_job_from_finishing() {
+    let Some(scene) = Scene::new(4, "") else { return };
+    scene.rig.act("lose 5 3");
+    scene.job.allow_all();
+    let job = &scene.job;
+    wait_until("a reducer runs", || job.path("reducing").exists());
+    assert!(job.count("epoch") <= 3 && job.excluded().iter().all(|(host, _)| *host == 3));
+    scene.finish();
+}
+
+#[test]
+fn a_slow_file_server_and_slow_links_all_round_are_blamed_on_nobody() {
+    let Some(scene) = Scene::new(4, "--save-every 100ms") else { return };
+    for slow in ["throttle 60", "throttle 30 0", "throttle 30 1", "throttle 30 2", "throttle 30 3"]
+    {
+        scene.rig.act(slow);
+    }
+    scene.job.allow_all();
+    scene.job.sh("rm hold");
+    scene.job.finish(scene.hosts);
+    assert_eq!((scene.job.count("epoch"), scene.job.excluded()), (1, vec![]));
+}

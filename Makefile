@@ -6,13 +6,18 @@ DEMO_PACKAGES := bcftools
 TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix time \
 	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
+	python3-cloudpickle python3-numpy python3-pytest \
 	munge openmpi-bin slurm-wlm util-linux
 
-.PHONY: build demo test simulate lint
+.PHONY: build wheel demo test simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
 	cargo build --release --locked
+
+wheel:
+	@scripts/need-packages.sh $(BUILD_PACKAGES) $(DEMO_PACKAGES) python3-venv
+	scripts/build-wheel.sh
 
 demo:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(DEMO_PACKAGES)

@@ -6,6 +6,7 @@ mod command {
     pub mod completions;
     pub mod demo;
     pub mod index;
+    pub mod python_step;
     pub mod score;
     pub mod simulate;
     pub mod status;
@@ -36,6 +37,7 @@ enum Command {
     Index(command::index::Args),
     Score(command::score::Args),
     Bench(command::bench::Args),
+    PythonStep(command::python_step::Args),
     Completions(command::completions::Args),
 }
 
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Bench(args) => args.run(),
+        Command::PythonStep(args) => args.run(),
         Command::Completions(args) => args.run(),
     };
     outcome.unwrap_or_else(|error| {

@@ -2,7 +2,10 @@
 
 use std::{fs, process};
 
-use crate::harness::{Job, MIB, Pipeline, data, machine, wait_until};
+use crate::{
+    harness::{Job, MIB, Pipeline, data, machine, wait_until},
+    python::PYTHON,
+};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const COHORT: &str = "--patients 3 --genome-size 100000 --depth 10";
@@ -19,6 +22,22 @@ fn plain_srun_needs_no_list_of_hosts() {
     assert!(exit.stderr.contains("5 nodes on 3 hosts"), "{}", exit.stderr);
     job.assert_answer();
     job.start_under(&srun, "").wait().assert_success();
+}
+
+#[test]
+fn so_does_a_python_script_of_several_steps() {
+    const SCRIPT: &str = "import logstep
+with logstep.Job('out') as job:
+    pairs = [(n, n) for n in range(1000)]
+    for divisor in 100, 10, 2:
+        pairs = job.run(pairs, map=lambda it: [(it[0] % divisor, it[1])], reduce=lambda _, v: sum(v))
+    print(list(pairs))";
+    let Some(slurm) = Slurm::up(3, 17_900) else { return };
+    slurm.home.write("job.py", SCRIPT);
+    let (variable, python) = (slurm.variable(), PYTHON.join(" "));
+    let said = slurm.home.sh(&format!("env {variable} srun --nodes=3 --ntasks=5 {python} job.py"));
+    assert_eq!(said.lines().collect::<Vec<_>>(), ["[(0, 249500), (1, 250000)]"; 5]);
+    assert!(slurm.home.sh("logstep status out.state/step-3.state").contains("complete"));
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod listing;
 mod loading;
 mod memory;
 mod named_outputs;
+mod python;
 mod reference;
 mod resume;
 mod saved_work;

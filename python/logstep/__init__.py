@@ -1,0 +1,21 @@
+"""MapReduce in Python, on one machine or on a cluster, with the single-machine answer.
+
+    import logstep
+
+    def words(line):
+        for word in line.split():
+            yield word, 1
+
+    with logstep.Job("out", nodes=4) as job:
+        for word, count in job.run(lines, map=words, reduce=lambda word, ones: sum(ones)):
+            print(word, count)
+
+Run the script again to resume it. Under ``srun python job.py`` it runs on every host at once.
+"""
+
+from ._errors import JobFailed
+from ._job import Job
+from ._keys import Key
+from ._result import Result, read
+
+__all__ = ["Job", "JobFailed", "Key", "Result", "read"]

@@ -1,0 +1,136 @@
+"""Running the script's functions: pairs from a task, and a record from a key's values."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import sys
+import traceback
+from typing import Any, Callable, Iterable, Iterator
+
+import cloudpickle
+
+from . import _keys
+from ._payload import Reader
+
+# The items of a step's payload. Each task that comes from a sequence is one more.
+ENVIRONMENT, FUNCTIONS, SOURCE, FIRST_TASK = range(4)
+
+# A task's pairs are grouped by key, and combined, in batches of about this size.
+_BATCH_BYTES = 32 << 20
+_PAIR_BYTES = 100
+# The engine keeps a value of up to 64 KiB in memory, and sends a larger one through storage.
+_VALUE_BYTES = 60_000
+_SCALARS = frozenset({int, float, bool, type(None)})
+
+Frames = Iterator["tuple[bytes, bytes]"]
+
+
+class Failure(Exception):
+    """A function has raised an exception. The message is for the user."""
+
+    def __init__(self, call: str, argument: Any, error: BaseException) -> None:
+        frames = traceback.extract_tb(error.__traceback__)
+        own = [it for it in frames if os.path.dirname(it.filename) != os.path.dirname(__file__)]
+        lines = traceback.format_list(own) + traceback.format_exception_only(type(error), error)
+        heading = "Traceback (most recent call last):\n"
+        super().__init__(f"{call} {argument!r:.200} raised\n{heading}{''.join(lines).rstrip()}")
+
+
+class Step:
+    """One step's functions, as a worker holds them."""
+
+    def __init__(self, path: str) -> None:
+        self._payload = Reader(path)
+        folder, sys.path[:] = self._payload.load(ENVIRONMENT)
+        os.chdir(folder)
+        self._map, self._combine, self._reduce, self._shared = self._payload.load(FUNCTIONS)
+        self._source = self._payload.load(SOURCE)
+
+    def map(self, number: int) -> Frames:
+        """Yields each key of a task with some of its values, in the order that they were made."""
+        batch: dict[Any, list[Any]] = {}
+        room = _BATCH_BYTES
+        for task in self._tasks(number):
+            try:
+                pairs = (task,) if self._map is None else self._map(task, *self._shared)
+                for key, value in pairs:
+                    if key in batch:
+                        batch[key].append(value)
+                    else:
+                        batch[key] = [value]
+                    room -= _PAIR_BYTES if type(value) in _SCALARS else _size(value)
+                    if room < 0:
+                        yield from self._flush(batch)
+                        room = _BATCH_BYTES
+            except (Failure, GeneratorExit):
+                raise
+            except BaseException as error:
+                raise Failure("map of", task, error) from None
+        yield from self._flush(batch)
+
+    def reduce(self, frames: Frames) -> Frames:
+        """Yields each key's record. A frame without a key continues the one before."""
+        encoded, key, values = b"", None, []
+        for next_encoded, pickled in frames:
+            if not next_encoded:
+                values += pickle.loads(pickled)[1]
+                continue
+            if encoded:
+                yield encoded, self._record(key, values)
+            encoded, (key, values) = next_encoded, pickle.loads(pickled)
+        if encoded:
+            yield encoded, self._record(key, values)
+
+    def _tasks(self, number: int) -> Iterable[Any]:
+        if self._source is None:
+            return self._payload.load(FIRST_TASK + number, private=True)
+        return self._source._task(number)
+
+    def _flush(self, batch: dict[Any, list[Any]]) -> Frames:
+        for key, values in batch.items():
+            try:
+                encoded = _keys.encode(key)
+            except TypeError:
+                key = _keys.plain(key)
+                encoded = _keys.encode(key)
+            if self._combine is not None:
+                values = [self._call("combine", self._combine, key, values)]
+            pickled = _dumps((key, values))
+            if len(pickled) <= _VALUE_BYTES or len(values) == 1:
+                yield encoded, pickled
+                continue
+            step = max(1, len(values) * _VALUE_BYTES // (2 * len(pickled)))
+            for start in range(0, len(values), step):
+                yield encoded, _dumps((key, values[start : start + step]))
+        batch.clear()
+
+    def _record(self, key: Any, values: list[Any]) -> bytes:
+        if self._reduce is None:
+            return _dumps([(key, value) for value in values])
+        return _dumps([(key, self._call("reduce", self._reduce, key, values))])
+
+    def _call(self, name: str, function: Callable[..., Any], key: Any, values: list[Any]) -> Any:
+        try:
+            return function(key, values, *self._shared)
+        except BaseException as error:
+            raise Failure(f"{name} of the key", key, error) from None
+
+
+def _size(value: Any) -> int:
+    """Roughly. It decides where batches end, so it must not depend on how the value was built."""
+    if type(value) is tuple:
+        return sum(map(_size, value))
+    if type(value) in (str, bytes):
+        return _PAIR_BYTES + len(value)
+    if type(value) in (list, dict, set):
+        return _PAIR_BYTES * (1 + len(value))
+    return _PAIR_BYTES + getattr(value, "nbytes", 0)
+
+
+def _dumps(value: Any) -> bytes:
+    try:
+        return pickle.dumps(value, 4)
+    except (pickle.PicklingError, AttributeError):
+        # Its class is the script's own, which a worker cannot import.
+        return cloudpickle.dumps(value, 4)

@@ -1,0 +1,118 @@
+"""The processes that a script starts: its workers' dispatcher, and the engine for each step."""
+
+from __future__ import annotations
+
+import os
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import sysconfig
+import threading
+import time
+from contextlib import contextmanager
+from typing import Any, Iterator
+
+from ._errors import JobFailed
+
+# The exit status of a job that has saved its work and stopped.
+STOPPED = 75
+
+# A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
+_QUIET_SECONDS = 2
+_WORKER_DEFAULTS = {
+    # Sets of strings are then walked in one order on every host.
+    "PYTHONHASHSEED": "0",
+    # There is a worker for each core already.
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+}
+
+
+class Workers:
+    """This host's workers, until they are closed."""
+
+    def __init__(self) -> None:
+        self.address = f"logstep-workers-{secrets.token_hex(16)}"
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(f"\0{self.address}")
+            listener.listen(4096)
+            preloaded = [name for name in ["numpy"] if name in sys.modules]
+            start = (
+                f"import sys; sys.path[:] = {sys.path!r}\n"
+                "from logstep._worker import main; main(*sys.argv[1:])"
+            )
+            self._dispatcher = subprocess.Popen(
+                [sys.executable, "-c", start, str(listener.fileno()), *preloaded],
+                stdin=subprocess.PIPE,
+                pass_fds=[listener.fileno()],
+                env={**_WORKER_DEFAULTS, **os.environ},
+            )
+
+    def close(self) -> None:
+        self._dispatcher.communicate()
+
+
+def flags(options: dict[str, Any]) -> list[str]:
+    """Cluster options as the command takes them: `save_every="5m"` is `--save-every=5m`."""
+    words = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            words.append(flag)
+        elif isinstance(value, (list, tuple)):
+            words.append(f"{flag}={','.join(value)}")
+        elif value is not None and value is not False:
+            words.append(f"{flag}={value}")
+    return words
+
+
+def run_step(arguments: list[str]) -> None:
+    """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
+    command = [_program(), "python-step", *arguments]
+    started, said = time.monotonic(), []
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:
+        with _forwarding_signals(engine) as signals:
+            for line in engine.stderr or ():
+                said = [*said[-200:], line.decode(errors="replace")]
+                if line.startswith(b"logstep: warning:") or time.monotonic() > started + _QUIET_SECONDS:
+                    print(said[-1], end="", file=sys.stderr)
+            status = engine.wait()
+    if status == STOPPED or signals:
+        print("logstep: stopped; run the script again to go on", file=sys.stderr)
+        raise SystemExit(STOPPED)
+    if status != 0:
+        cause = ("\n" + "".join(said)).rpartition("\nlogstep: ")[2].strip()
+        raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
+
+
+@contextmanager
+def _forwarding_signals(engine: subprocess.Popen[bytes]) -> Iterator[list[int]]:
+    """Has the engine save and stop when the script is asked to. Yields the signals that came."""
+    signals: list[int] = []
+
+    def forward(number: int, _: Any) -> None:
+        signals.append(number)
+        # Ctrl-C may have reached the engine too, and it takes a second one to mean "quit at once".
+        engine.send_signal(signal.SIGTERM)
+
+    is_main = threading.current_thread() is threading.main_thread()
+    stops = (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1) if is_main else ()
+    previous = {stop: signal.signal(stop, forward) for stop in stops}
+    try:
+        yield signals
+    finally:
+        for stop, handler in previous.items():
+            signal.signal(stop, handler)
+
+
+def _program() -> str:
+    """The one that was installed with this module, or else the one on the PATH."""
+    beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
+    found = shutil.which("logstep", path=os.pathsep.join([*beside, os.environ.get("PATH", "")]))
+    if found is None:
+        raise JobFailed("cannot find the `logstep` program: install the wheel, or set the PATH")
+    return found

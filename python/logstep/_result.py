@@ -1,0 +1,68 @@
+"""A step's pairs, on shared storage.
+
+The folder's parts, laid end to end, are a row of records. Each is a length of four bytes, and the
+pickled list of one key's pairs. `index.json` says where the next step's tasks start.
+"""
+
+from __future__ import annotations
+
+import io
+import json
+import os
+import pickle
+from bisect import bisect_right
+from itertools import accumulate
+from typing import Any, Iterator
+
+from ._keys import Key
+
+
+class Result:
+    """The `(key, value)` pairs of a step, in key order.
+
+    They stay on storage, and are read a little at a time. Iterate over them, as often as you
+    like, or pass them to the next `Job.run` as its tasks.
+    """
+
+    def __init__(self, folder: str) -> None:
+        with open(os.path.join(folder, "index.json")) as file:
+            index = json.load(file)
+        self._folder = folder
+        self._settings: dict[str, str] = index["settings"]
+        self._part_starts: list[int] = [0, *accumulate(index["part_bytes"])]
+        self._task_starts: list[int] = [*index["task_starts"], self._part_starts[-1]]
+
+    def __iter__(self) -> Iterator[tuple[Key, Any]]:
+        for task in range(self._task_count()):
+            yield from self._task(task)
+
+    def __repr__(self) -> str:
+        return f"logstep.read({self._folder!r})"
+
+    def _task_count(self) -> int:
+        return len(self._task_starts) - 1
+
+    def _task(self, number: int) -> Iterator[tuple[Key, Any]]:
+        start, end = self._task_starts[number : number + 2]
+        while start < end:
+            part = bisect_right(self._part_starts, start) - 1
+            stop = min(end, self._part_starts[part + 1])
+            records = io.BytesIO(self._read(part, start - self._part_starts[part], stop - start))
+            while length := records.read(4):
+                yield from pickle.loads(records.read(int.from_bytes(length, "little")))
+            start = stop
+
+    def _read(self, part: int, offset: int, size: int) -> bytes:
+        digits = max(5, len(str(len(self._part_starts) - 1)))
+        path = os.path.join(self._folder, f"part-{part:0{digits}}")
+        with open(path, "rb") as file:
+            file.seek(offset)
+            data = file.read(size)
+        if len(data) < size:
+            raise OSError(f"{path} is cut short")
+        return data
+
+
+def read(output: str | os.PathLike[str]) -> Result:
+    """The pairs of a finished job's last step, from its output folder."""
+    return Result(os.path.abspath(output))

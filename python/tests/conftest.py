@@ -1,0 +1,41 @@
+"""The tests expect `logstep` on the PATH, and this package on the PYTHONPATH."""
+
+import subprocess
+import sys
+from textwrap import dedent
+
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Starts a script, as a user would, and kills it at the end of the test."""
+    scripts = []
+
+    def start(text, *arguments):
+        (tmp_path / "job.py").write_text("import logstep, os, sys, time\n" + dedent(text))
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        scripts.append(subprocess.Popen([sys.executable, "job.py", *arguments], **pipes))
+        return scripts[-1]
+
+    yield start
+    for script in scripts:
+        script.kill()
+
+
+@pytest.fixture
+def run(start):
+    """Runs a script that must end with `status`, and returns all that it printed."""
+
+    def run(text, status=0):
+        script = start(text)
+        out, errors = script.communicate(timeout=120)
+        assert script.returncode == status, errors
+        return out + errors
+
+    return run

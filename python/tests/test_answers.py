@@ -1,0 +1,92 @@
+"""The answer is that of plain Python, on any cluster."""
+
+import os
+import random
+from collections import defaultdict
+
+import logstep
+import numpy as np
+import pytest
+
+CLUSTERS = [dict(serial=True), dict(nodes=1, threads=1), dict(nodes=5, threads=2, memory="32MiB")]
+dice = random.Random(1)
+
+
+def text():
+    return "".join(dice.choices("\0a\xff\u20ac\ud800\U0001f600", k=dice.randrange(4)))
+
+
+def number():
+    return dice.choice([-1, 1]) * dice.choice([dice.randrange(300), 2 ** dice.randrange(200)])
+
+
+KEYS = {
+    "integers": number,
+    "strings": text,
+    "bytes": lambda: bytes(dice.choices([0, 1, 255], k=dice.randrange(4))),
+    "tuples": lambda: (text(), (number(),) * dice.randrange(3), number())[: dice.randrange(4)],
+}
+
+
+@pytest.mark.parametrize("kind", KEYS)
+def test_keys_sort_as_in_python_and_values_keep_the_order_of_their_tasks(kind):
+    pairs = [(KEYS[kind](), value) for value in range(5000)]
+    expected = defaultdict(list)
+    for key, value in pairs:
+        expected[key].append(value)
+    with logstep.Job("out", nodes=3, threads=1) as job:
+        assert list(job.run(pairs, reduce=lambda _, values: values)) == sorted(expected.items())
+    assert list(logstep.read("out")) == sorted(expected.items())
+
+
+def test_sums_round_alike_on_any_cluster_through_a_chain_of_combiners():
+    def spread(pair):
+        for step in (1, 7, 49):
+            yield (pair[0] * step) % 97, pair[1] / step
+
+    def add(_, values):
+        return sum(values)
+
+    answers = []
+    for index, cluster in enumerate(CLUSTERS):
+        with logstep.Job(f"out{index}", **cluster) as job:
+            pairs = job.run(range(20_000), map=lambda n: [(n, n**0.5)])
+            answers.append(list(job.run(pairs, map=spread, combine=add, reduce=add)))
+    assert len(answers[0]) == 97 and answers[0] == answers[1] == answers[2]
+
+
+def test_nothing_in_and_nothing_out():
+    with logstep.Job("out", nodes=2, threads=1) as job:
+        assert list(job.run(job.run([]))) == []
+        assert list(job.run([1, 2], map=lambda _: [], reduce=len)) == []
+
+
+def test_large_arrays_are_values_and_a_shared_one_is_mapped_not_copied():
+    def scaled(factor, shared):
+        assert not shared["table"].flags.writeable and not shared["table"].flags.owndata
+        yield np.int64(factor % 2), shared["table"] * factor
+
+    table = np.arange(500_000)
+    with logstep.Job("out", nodes=2, threads=1, memory="64MiB") as job:
+        sums = job.run(range(6), map=scaled, reduce=lambda _, it, __: sum(it), shared={"table": table})
+        (_, even), (key, odd) = sums
+    assert type(key) is int and (even == 6 * table).all() and (odd == 9 * table).all()
+
+
+def test_workers_outlive_steps():
+    with logstep.Job("out", nodes=1, threads=1) as job:
+        steps = [job.run(range(5), map=lambda _: [(os.getpid(), 0)]) for _ in range(10)]
+        assert len({worker for step in steps for worker, _ in step}) <= 3
+
+
+def test_the_scripts_own_classes_travel(run):
+    script = """
+        from dataclasses import dataclass
+        @dataclass
+        class Star:
+            mass: int
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            stars = job.run([Star(1), Star(2)], map=lambda star: [("all", star)])
+            print(list(job.run(stars, reduce=lambda _, stars: Star(sum(s.mass for s in stars)))))
+    """
+    assert run(script) == run(script) == "[('all', Star(mass=3))]\n"

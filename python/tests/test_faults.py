@@ -1,0 +1,124 @@
+"""Exceptions, crashes, stops and resumes."""
+
+import os
+import random
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+# The second step's tasks from 20 on wait for the file `go`.
+TWO_STEPS = """
+    OFFSETS = {"a", "b", "c"}
+    def helper(n):
+        return n + len(OFFSETS)
+    def first(n):
+        open("ran", "a").write(f"first {n}\\n")
+        yield n, helper(n)
+    def second(pair):
+        open("ran", "a").write(f"second {pair[0]}\\n")
+        while pair[0] >= 20 and not os.path.exists("go"):
+            time.sleep(0.01)
+        yield pair[0] % 3, pair[1]
+    cluster = dict(argument.split("=") for argument in sys.argv[1:])
+    with logstep.Job("out", nodes=2, threads=1, **cluster) as job:
+        print(list(job.run(job.run(range(40), map=first), map=second, reduce=lambda _, v: sum(v))))
+"""
+ANSWER = "[(0, 315), (1, 286), (2, 299)]\n"
+
+
+def ran():
+    return Path("ran").read_text().splitlines() if os.path.exists("ran") else []
+
+
+def await_true(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def await_waiting_task():
+    await_true(lambda: any(f"second {n}" in ran() for n in range(20, 40)))
+
+
+def processes_in_this_folder():
+    def is_here(process):
+        try:
+            return os.readlink(process / "cwd") == os.getcwd()
+        except OSError:
+            return False
+
+    return [it for it in Path("/proc").glob("[0-9]*") if is_here(it) and int(it.name) != os.getpid()]
+
+
+@pytest.mark.parametrize("stop, status", [(signal.SIGINT, 75), (signal.SIGKILL, -9)])
+def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(start, run, stop, status):
+    script = start(TWO_STEPS)
+    await_waiting_task()
+    script.send_signal(stop)
+    assert script.wait(60) == status and not os.path.exists("out")
+    await_true(lambda: not processes_in_this_folder())
+    Path("go").touch()
+    assert run(TWO_STEPS).startswith(ANSWER)
+    assert ran().count("first 7") == 1
+
+
+def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
+    hosts = "hosts=" + ",".join(f"127.{random.randrange(1, 255)}.{os.getpid() % 255}.{n}" for n in (1, 2))
+    first, second = (start(TWO_STEPS, hosts, f"host_index={index}") for index in (0, 1))
+    await_waiting_task()
+    first.kill()
+    Path("go").touch()
+    assert second.communicate(timeout=120)[0] == ANSWER
+    assert ran().count("first 7") == 1
+
+
+@pytest.mark.parametrize(
+    "old, new, named",
+    [("n + len", "n - len", "map"), ('"c"', '"d"', "map"), ("sum(v)", "max(v)", "reduce"), ("40", "41", "tasks")],
+)
+def test_a_change_is_refused_by_name_but_a_comment_is_no_change(run, old, new, named):
+    Path("go").touch()
+    run(TWO_STEPS)
+    Path("ran").unlink()
+    assert run("    # A comment.\n" + TWO_STEPS) == ANSWER and not ran()
+    assert f"its `{named}` changed" in run(TWO_STEPS.replace(old, new), status=1)
+
+
+def test_a_changed_file_among_the_tasks_is_refused(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run(["data"], map=lambda path: [(open(path).read(), 1)])
+    """
+    Path("data").write_text("old")
+    run(script)
+    Path("data").write_text("newer")
+    assert "its `tasks` changed" in run(script, status=1)
+
+
+def test_an_exception_comes_back_with_its_traceback_and_its_task(run):
+    script = """
+        def invert(n):
+            yield n, 1 / (n - 107)
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            job.run(range(100, 110), map=invert)
+    """
+    said = run(script, status=1)
+    for words in ["JobFailed", "task 7", "map of 107", "in invert", "ZeroDivisionError"]:
+        assert words in said
+    assert not os.path.exists("out")
+
+
+def test_a_worker_that_dies_costs_one_attempt(run):
+    script = """
+        def fragile(n):
+            yield 0, n
+            if n == 3 and not os.path.exists("died"):
+                open("died", "w")
+                os.kill(os.getpid(), 9)
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            print(list(job.run(range(5), map=fragile, reduce=lambda _, values: values)))
+    """
+    assert run(script).startswith("[(0, [0, 1, 2, 3, 4])]\n")

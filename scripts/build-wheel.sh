@@ -1,0 +1,34 @@
+#!/bin/bash
+# Builds one wheel with the program and the Python module, for glibc 2.17 or newer, and tries it in
+# a fresh environment. The tools come from PyPI, into target/wheel. Run it from the project's root.
+set -euo pipefail
+
+work=$PWD/target/wheel
+machine=$(uname -m)
+target=$machine-unknown-linux-gnu
+/usr/bin/python3 -m venv "$work/tools"
+"$work/tools/bin/pip" install --quiet 'ziglang==0.14.*' cargo-zigbuild hatchling wheel
+
+# zig links against an old glibc, but sees none of the system's libraries. minibwa needs zlib.
+zlib=$work/zlib
+mkdir -p "$zlib"
+cp /usr/include/{zlib,zconf}.h "$(cc -print-file-name=libz.a)" "$zlib"
+echo "INPUT($zlib/libz.a)" >"$zlib/libz.so"
+PATH=$work/tools/bin:$PATH CFLAGS=-I$zlib RUSTFLAGS="-L native=$zlib" CARGO_PROFILE_RELEASE_STRIP=true \
+  cargo zigbuild --release --locked -p logstep --target "$target.2.17" --target-dir "$work/build"
+cp "$work/build/$target/release/logstep" "$work"
+
+rm -rf target/wheels
+(cd python && "$work/tools/bin/hatchling" build --target wheel --directory ../target/wheels)
+"$work/tools/bin/wheel" tags --remove --platform-tag "manylinux2014_$machine" target/wheels/*.whl
+
+trial=$(mktemp -d)
+trap 'rm -rf "$trial"' EXIT
+/usr/bin/python3 -m venv "$trial/env"
+"$trial/env/bin/pip" install --quiet target/wheels/*.whl
+cd "$trial"
+env -i env/bin/python -c 'import logstep
+with logstep.Job("out", nodes=2) as job:
+    assert list(job.run("abca", map=lambda it: [(it, 1)], reduce=lambda _, v: sum(v)))[0] == ("a", 2)'
+env -i env/bin/logstep demo --output demo >/dev/null
+ls "$OLDPWD"/target/wheels/*.whl

@@ -106,7 +106,7 @@ def _windows(cohort):
 
 
 def _call(cohort, number, window, bams, folder):
-    script = """bcftools mpileup -Ou -a AD,DP -f "$1" -r "$2" "${@:4}" |
+    script = """bcftools mpileup -Ou -d 1000 -L 1000 -a AD,DP -f "$1" -r "$2" "${@:4}" |
         bcftools call -mv -f GQ -Ou | bcftools norm -f "$1" -Ou -o "$3" """
     tools.shell(script, cohort / "ref.fa", window, f"{number}.bcf", *bams, cwd=folder)
     return f"{number}.bcf"

@@ -1,13 +1,12 @@
-"""Real human sequence: chromosome 20, reads of real variants on it, and errors against a truth."""
+"""Real human sequence: chromosome 20, and errors on it against a truth."""
 
 import gzip
 import shutil
-import sys
-from pathlib import Path
+from functools import cache
 
-from . import score, tools
+from . import score, spike, tools
 
-HARNESS = Path(__file__).parent
+CONTIG = "20"
 REAL_SETS = "hg002_hiseq2500", "na12878_platinum"
 VARIANTS = "variants/hg001_chr20_0-30Mb.vcf.gz"
 
@@ -23,7 +22,7 @@ def add_data_option(parser):
 
 def chr20(path):
     """Writes GRCh37's chromosome 20 to `path`, with its .fai."""
-    tools.need_packages("vt-examples", "samtools", "tabix", "art-nextgen-simulation-tools")
+    tools.need_packages("vt-examples", *spike.PACKAGES)
     files = tools.run("dpkg", "-L", "vt-examples").split()
     source = next(file for file in files if file.endswith("/20.fa.gz"))
     with gzip.open(source) as text, open(path, "wb") as copy:
@@ -32,18 +31,35 @@ def chr20(path):
     return path
 
 
-def spike(reference, vcf, region, folder, *options):
-    """Makes `folder` a set of ART reads of the variants in `vcf`. The options are spike.py's."""
-    files = ["--reference", reference, "--vcf", vcf, "--region", region, "--output", folder]
-    tools.run(sys.executable, HARNESS / "spike.py", *files, *options)
-    return folder
+def errors(reference, folder, vcf, sample):
+    """How many alleles the truth in `folder` has, and how many of them `vcf` has wrong."""
+    calls = [record for record in records(vcf, sample) if record.passes]
+    outcomes = [verdict.outcome for verdict in Truth(reference, folder).judge(calls)]
+    total = len(outcomes)
+    return {"alleles": total - outcomes.count("FP"), "errors": total - outcomes.count("TP")}
 
 
-def errors(folder, vcf, sample):
-    """How many alleles of the set in `folder` there are, and how many `vcf` has wrong."""
-    table, _ = score.score(str(folder), str(vcf), sample)
-    rows = table["SNP"], table["indel"]
-    return {
-        "alleles": sum(row["TP"] + row["FN"] + row["GT"] for row in rows),
-        "errors": sum(row["FP"] + row["FN"] + row["GT"] for row in rows),
-    }
+def records(vcf, sample=None):
+    return [record for contig, record in score.read_vcf(vcf, sample) if contig == CONTIG]
+
+
+class Truth:
+    """One person's, from the truth.vcf.gz and confident.bed in `folder`."""
+
+    def __init__(self, reference, folder):
+        self.bases = _bases(reference)
+        true = (record for record in records(f"{folder}/truth.vcf.gz") if record.passes)
+        self.alleles = score.alleles_of(self.bases, true)
+        self.confident = score.read_bed(f"{folder}/confident.bed")[CONTIG]
+
+    def judge(self, calls):
+        called = score.alleles_of(self.bases, calls)
+        return score.compare(self.bases, self.alleles, called, self.confident)
+
+    def covers(self, record):
+        return any(start <= record.start < end for start, end in self.confident)
+
+
+@cache
+def _bases(reference):
+    return score.load_contig(reference, CONTIG)

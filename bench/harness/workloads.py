@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import human, tools
+from . import human, spike, tools
 from .tools import CORES
 
 SATELLITE_SHARE = 0.03
@@ -81,8 +81,8 @@ def _art(options, folder, number):
     start = 1_000_000 + number % 12 * 2_000_000
     region = f"20:{start + 1}-{start + size}"
     chr20, variants = options.work / "references" / "chr20.fa", options.data / human.VARIANTS
-    settings = "--stutter", "--sample", name, "--seed", options.seed + number
-    made = human.spike(chr20, variants, region, folder / name, *settings)
+    made, library = folder / name, spike.Library(stutter=True)
+    spike.simulate(made, name, chr20, variants, region, library, options.seed + number)
     return _sample(name, [made / "R1.fq.gz", made / "R2.fq.gz"], made)
 
 

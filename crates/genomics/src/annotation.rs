@@ -13,6 +13,8 @@ pub struct Annotations {
     pub mapping_quality: Option<f64>,
     /// `FS`: the Phred-scaled chance that their alleles divide so unevenly between the strands.
     pub strand_bias: f64,
+    /// The carriers' reads.
+    pub reads: u64,
 }
 
 /// A reason why a record is not `PASS`.
@@ -31,8 +33,8 @@ impl Filter {
 
     const LOW_QUAL: Self = Self {
         name: "LowQual",
-        description: "QUAL < 20",
-        fails: |variant, _| variant.quality.round() < 20.0,
+        description: "QUAL < 5",
+        fails: |variant, _| variant.quality.round() < 5.0,
     };
     const LOW_MQ: Self = Self {
         name: "LowMQ",
@@ -49,8 +51,8 @@ impl Filter {
     };
     const LOW_QD: Self = Self {
         name: "LowQD",
-        description: "QD < 1",
-        fails: |_, figures| figures.quality_by_depth < 1.0,
+        description: "QD < 1, where the carriers have 50 reads or more",
+        fails: |_, figures| figures.quality_by_depth < 1.0 && figures.reads >= 50,
     };
 
     pub fn rejects(&self, variant: &Variant, figures: &Annotations) -> bool {
@@ -76,6 +78,7 @@ impl Annotations {
             quality_by_depth: rounded(variant.quality / reads.max(1) as f64),
             mapping_quality: (known > 0).then(|| rounded((squares as f64 / known as f64).sqrt())),
             strand_bias: rounded(fisher_strand(strands)),
+            reads,
         }
     }
 }

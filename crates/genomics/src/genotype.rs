@@ -163,4 +163,4 @@ impl<'a> Genotyper<'a> {
 }
 
 /// Less than this many decibels, over all samples, cannot outweigh the prior against a variant.
-const WORTH_A_LOOK: u32 = 20;
+const WORTH_A_LOOK: u32 = 8;

@@ -32,3 +32,19 @@ pub fn of_repeat(Repeat { unit, tract }: Repeat, steps: usize) -> f64 {
     };
     (46.0 - relief).max(10.0) + 12.0 * libm::log10(steps.max(1) as f64)
 }
+
+/// The odds in decibels against one length of a repeat, given that another is found there too.
+pub fn from_allele(known: &Allele, allele: &Allele, reference: &[u8]) -> Option<f64> {
+    let after = reference.get(1..)?;
+    let [ours, theirs] = [allele, known].map(|allele| Repeat::of(allele, after));
+    let is_related = known.change() != 0 && allele.change() != 0 && ours == theirs;
+    is_related.then(|| {
+        let repeat =
+            Repeat { tract: ours.tract.saturating_add_signed(known.change() as isize), ..ours };
+        let steps = allele.change().abs_diff(known.change()) as usize / repeat.unit;
+        of_repeat(repeat, steps) - KNOWN_TO_VARY
+    })
+}
+
+/// A repeat that is known to vary is more mutable than most of its length, by so many decibels.
+const KNOWN_TO_VARY: f64 = 3.0;

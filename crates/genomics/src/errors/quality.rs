@@ -35,7 +35,7 @@ impl BaseCounts {
             // These mark a base as unusable, whatever its errors.
             quality @ 0..=2 => quality,
             quality => {
-                (trusted(quality) + corrections[bin(quality)]).clamp(2.0, 50.0).round() as u8
+                (trusted(quality) + corrections[bin(quality)]).clamp(2.0, 55.0).round() as u8
             }
         }))
     }

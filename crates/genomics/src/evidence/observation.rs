@@ -36,9 +36,12 @@ pub struct Observation {
 impl Locus {
     pub const CONTEXT: u64 = 300;
 
-    /// The chance that two chromosomes differ here by `allele`, before any read is seen.
+    /// The chance that two chromosomes differ here by `allele`, before any read is seen. A repeat's
+    /// length may have arisen from that of an allele which comes before it here.
     pub fn prior(&self, allele: &Allele) -> f64 {
-        chance(prior::decibels(allele, &self.reference))
+        let stronger = self.alleles.iter().take_while(|other| *other != allele);
+        let via = stronger.filter_map(|other| prior::from_allele(other, allele, &self.reference));
+        chance(via.fold(prior::decibels(allele, &self.reference), f64::min))
     }
 
     /// How many positions after its own a read must cover to tell all its alleles apart.

@@ -57,6 +57,29 @@ impl Site {
         }
         i32::from(best[0]) - i32::from(best[1])
     }
+
+    /// Some motifs make a sequencer misread a base again and again, in one direction. So where one
+    /// strand speaks against a SNP, the other's word for it counts only so far.
+    pub fn allow_for_strand_artefacts(&mut self) {
+        /// The odds against such an artefact, and the worth of a read that has the SNP, in decibels.
+        const ARTEFACT: i32 = 70;
+        const READ: i32 = 25;
+        let strands = |support: &Support| [support.forward as i32, support.reverse as i32];
+        for index in (1..self.alleles.len()).filter(|_| self.kind == Kind::Snp) {
+            let [with, reference] = [index, 0].map(|allele| strands(&self.alleles[allele].1));
+            let [forward, reverse] =
+                [0, 1].map(|strand| READ * with[strand] - 3 * reference[strand]);
+            let excess = self.evidence_for(index) - (ARTEFACT + forward.min(reverse)).max(0);
+            if forward.min(reverse) < 0 && excess > 0 {
+                let all = genotypes(self.alleles.len() + 1).zip(&mut self.likelihoods);
+                for (_, likelihood) in all.filter(|(pair, _)| pair.contains(&index)) {
+                    *likelihood = likelihood.saturating_add(excess as u16);
+                }
+                let best = self.likelihoods.iter().copied().min().unwrap_or(0);
+                self.likelihoods.iter_mut().for_each(|likelihood| *likelihood -= best);
+            }
+        }
+    }
 }
 
 impl Support {

@@ -42,12 +42,6 @@ impl Weight {
         let best = self.two_copies.max(self.one_copy + rival.one_copy);
         (best as i32 - rival.two_copies as i32) / Self::DECIBEL as i32
     }
-
-    /// The same reads, believed less by so many decibels.
-    pub fn less(self, decibels: u32) -> Self {
-        let units = (decibels * Self::DECIBEL).min(self.one_copy);
-        Self { two_copies: self.two_copies - units, one_copy: self.one_copy - units, ..self }
-    }
 }
 
 impl Add for Weight {
@@ -83,7 +77,7 @@ pub fn likelihoods(weights: &[Weight]) -> impl Iterator<Item = u16> {
 }
 
 /// No one read is believed more.
-const BEST_QUALITY: u8 = 40;
+const BEST_QUALITY: u8 = 55;
 
 static WEIGHTS: LazyLock<[[u32; 2]; BEST_QUALITY as usize + 1]> = LazyLock::new(|| {
     std::array::from_fn(|quality| {

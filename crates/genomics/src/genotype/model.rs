@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Call, Candidate, Genotypes};
 use crate::{
-    evidence::{Observation, genotypes},
+    evidence::{Locus, Observation, genotypes},
     study::{Ploidy, Study},
 };
 
@@ -23,10 +23,10 @@ pub fn call_builtin(batch: &[Candidate], study: &Study) -> Result<Vec<Option<Gen
 }
 
 /// A locus of lower quality is not written, even as filtered.
-const LEAST_QUALITY: f64 = 10.0;
+const LEAST_QUALITY: f64 = 1.0;
 
 /// Cohorts are not one village, so they have more homozygotes than Hardy and Weinberg expect.
-const INBREEDING: f64 = 0.2;
+const INBREEDING: f64 = 0.1;
 
 const ROUNDS: usize = 12;
 
@@ -48,7 +48,7 @@ fn call(candidate: &Candidate, ploidies: Vec<Ploidy>) -> Option<Genotypes> {
     if quality < LEAST_QUALITY {
         return None;
     }
-    let chooser = Chooser::new(&fit);
+    let chooser = Chooser::new(&fit, locus);
     let call = |(reads, &ploidy)| {
         Sample::new(reads, ploidy).map_or(Call::missing(ploidy), |sample| chooser.choose(&sample))
     };
@@ -68,27 +68,51 @@ impl<'a> Sample<'a> {
     }
 
     /// The frequency of each local allele, and then that of all the rest.
-    fn local_frequencies(&self, frequencies: &[f64]) -> SmallVec<[f64; 4]> {
+    fn local_frequencies(&self, frequencies: &[f64]) -> Local {
         let own = self.reads.alleles.iter().map(|&(number, _)| frequencies[number as usize]);
         let mut local: SmallVec<_> = own.collect();
         local.push((1.0 - local.iter().sum::<f64>()).max(0.0));
         local
     }
 
-    /// Each local genotype, with its prior times its likelihood.
-    fn weigh(&self, local: &[f64]) -> impl Iterator<Item = ([usize; 2], f64)> {
-        genotypes(local.len()).zip(&self.reads.likelihoods).map(|([a, b], &likelihood)| {
-            let (p, q) = (local[a], local[b]);
-            let prior = match (self.ploidy, a == b) {
-                (Ploidy::Diploid, true) => (1.0 - INBREEDING) * p * p + INBREEDING * p,
-                (Ploidy::Diploid, false) => (1.0 - INBREEDING) * 2.0 * p * q,
-                (_, true) => p,
-                (_, false) => 0.0,
+    /// Each local genotype with its prior times its likelihood, given the chance of each allele on
+    /// the `first` chromosome, and on the `second` after that.
+    fn weigh(
+        &self,
+        first: impl Fn(usize) -> f64,
+        second: impl Fn(usize, usize) -> f64,
+    ) -> impl Iterator<Item = ([usize; 2], f64)> {
+        let all = genotypes(self.reads.alleles.len() + 1).zip(&self.reads.likelihoods);
+        let ploidy = self.ploidy;
+        all.map(move |([a, b], &likelihood)| {
+            let then = match (ploidy, a == b) {
+                (Ploidy::Diploid, true) => (1.0 - INBREEDING) * second(a, b) + INBREEDING,
+                (Ploidy::Diploid, false) => (1.0 - INBREEDING) * 2.0 * second(a, b),
+                (_, same) => f64::from(same),
             };
-            ([a, b], prior * ratio(likelihood))
+            ([a, b], first(a) * then * ratio(likelihood))
         })
     }
+
+    /// The same, if the local alleles have these frequencies.
+    fn weigh_at(&self, local: &[f64]) -> impl Iterator<Item = ([usize; 2], f64)> {
+        self.weigh(|a| local[a], |_, b| local[b])
+    }
+
+    /// How many copies of each local allele it has, if they have these frequencies.
+    fn expected_copies(&self, local: &[f64]) -> Local {
+        let mut expected = Local::from_elem(0.0, local.len());
+        for (pair, weight) in self.weigh_at(local) {
+            pair.iter().for_each(|&allele| expected[allele] += weight);
+        }
+        let scale = self.ploidy.copies() as f64 / expected.iter().sum::<f64>();
+        expected.iter_mut().for_each(|copies| *copies *= scale);
+        expected
+    }
 }
+
+/// A number for each of a sample's own alleles, and then one for all the rest.
+type Local = SmallVec<[f64; 4]>;
 
 /// The frequencies of some alleles that best explain the reads.
 struct Fit<'a> {
@@ -107,10 +131,10 @@ impl<'a> Fit<'a> {
                 break;
             }
         }
-        let frequencies = fit.frequencies(0.0);
+        let frequencies = fit.frequencies();
         for sample in samples {
             let local = sample.local_frequencies(&frequencies);
-            let chance: f64 = sample.weigh(&local).map(|(_, weight)| weight).sum();
+            let chance: f64 = sample.weigh_at(&local).map(|(_, weight)| weight).sum();
             fit.decibels += 10.0 * libm::log10(chance);
         }
         fit
@@ -145,23 +169,18 @@ impl<'a> Fit<'a> {
 
     /// One round of expectation and maximisation. Returns how far the copies moved.
     fn improve(&mut self) -> f64 {
-        let frequencies = self.frequencies(0.0);
+        let frequencies = self.frequencies();
         // A sample's copies of "the rest" are shared by frequency among the alleles that it does
         // not show. They are added to every allele at the end, so here its own give theirs back.
         let (mut copies, mut shared) = (vec![0.0; frequencies.len()], 0.0);
         for sample in self.samples {
             let local = sample.local_frequencies(&frequencies);
-            let mut expected = SmallVec::<[f64; 4]>::from_elem(0.0, local.len());
-            for (pair, weight) in sample.weigh(&local) {
-                pair.iter().for_each(|&allele| expected[allele] += weight);
-            }
-            let scale = sample.ploidy.copies() as f64 / expected.iter().sum::<f64>();
+            let expected = sample.expected_copies(&local);
             let rest = local.len() - 1;
-            let share =
-                if local[rest] > 1e-12 { expected[rest] * scale / local[rest] } else { 0.0 };
+            let share = if local[rest] > 1e-12 { expected[rest] / local[rest] } else { 0.0 };
             shared += share;
             for (index, &(number, _)) in sample.reads.alleles.iter().enumerate() {
-                copies[number as usize] += expected[index] * scale - share * local[index];
+                copies[number as usize] += expected[index] - share * local[index];
             }
         }
         let mut moved = 0.0;
@@ -172,59 +191,86 @@ impl<'a> Fit<'a> {
         moved
     }
 
-    /// Each allele's frequency, had there been `extra` more copies of the reference's allele and
-    /// half as many more of each other.
-    fn frequencies(&self, extra: f64) -> Vec<f64> {
-        let padded = |&copies: &f64| if copies > 0.0 { copies + extra / 2.0 } else { 0.0 };
-        let mut copies: Vec<_> = self.copies.iter().map(padded).collect();
-        copies[0] += extra / 2.0;
-        let total: f64 = copies.iter().sum();
-        copies.iter_mut().for_each(|copies| *copies /= total);
-        copies
+    fn frequencies(&self) -> Vec<f64> {
+        let total: f64 = self.copies.iter().sum();
+        self.copies.iter().map(|copies| copies / total).collect()
     }
 }
 
 /// Gives each sample its likeliest genotype, once the frequencies are known.
-struct Chooser {
+///
+/// A sample's prior comes from the other samples alone, or its own few reads would make it sure of
+/// itself. Its two alleles are drawn from an urn that holds the others' copies, one more of the
+/// reference's, and a fraction of a copy of each alternate: the chance that it arose anew.
+struct Chooser<'a> {
+    fit: &'a Fit<'a>,
     frequencies: Vec<f64>,
-    /// The reads that a sample needs to be given each allele.
-    reads_needed: Vec<u32>,
+    /// What the urn holds of each allele, before a sample's own copies are taken out.
+    urn: Vec<f64>,
+    total: f64,
+    fresh: Vec<f64>,
+    /// The alternate allele, if there is just one.
+    sole_alternate: Option<u32>,
 }
 
-impl Chooser {
-    fn new(fit: &Fit) -> Self {
-        let mut witnesses = vec![0; fit.copies.len()];
-        for &(number, support) in fit.samples.iter().flat_map(|sample| &sample.reads.alleles) {
-            witnesses[number as usize] += u32::from(support.reads >= 2);
+impl<'a> Chooser<'a> {
+    fn new(fit: &'a Fit<'a>, locus: &Locus) -> Self {
+        let fresh = locus.alleles.iter().zip(&fit.copies);
+        let fresh =
+            fresh.map(|(allele, &copies)| if copies > 0.0 { locus.prior(allele) } else { 0.0 });
+        let fresh: Vec<_> = fresh.collect();
+        let urn: Vec<_> =
+            fit.copies.iter().zip(&fresh).map(|(copies, fresh)| copies + fresh).collect();
+        let alternates: Vec<_> = fit.alternates().collect();
+        let sole_alternate = if let [sole] = alternates[..] { Some(sole as u32) } else { None };
+        Self {
+            fit,
+            frequencies: fit.frequencies(),
+            total: urn.iter().sum(),
+            urn,
+            fresh,
+            sole_alternate,
         }
-        // However common an allele is, it takes a read. If just one sample shows it well, it may
-        // be that sample's alone, and another's lone read an error.
-        let mut reads_needed: Vec<_> = witnesses.iter().map(|&n| 1 + u32::from(n == 1)).collect();
-        reads_needed[0] = 0;
-        // Without the extra copies, a sample's own few reads would make it sure of itself.
-        Self { frequencies: fit.frequencies(1.0), reads_needed }
     }
 
     fn choose(&self, sample: &Sample) -> Call {
-        let (alleles, local) = (&sample.reads.alleles, sample.local_frequencies(&self.frequencies));
-        let reads = |index: usize| {
-            let &(number, support) = alleles.get(index).filter(|_| local[index] > 0.0)?;
-            (support.reads >= self.reads_needed[number as usize]).then_some(support.reads)
-        };
+        let alleles = &sample.reads.alleles;
+        let is_kept = |number: u32| self.fit.copies[number as usize] > 0.0;
         // Its reads show only alleles that were left out, so they don't show the reference either.
-        if (0..alleles.len()).filter_map(reads).sum::<u32>() == 0 {
+        if !alleles.iter().any(|&(number, support)| is_kept(number) && support.reads > 0) {
             return Call::missing(sample.ploidy);
         }
-        let is_seen = |(pair, _): &([usize; 2], f64)| pair.iter().all(|&a| reads(a).is_some());
-        let best = sample.weigh(&local).filter(is_seen).max_by(|a, b| a.1.total_cmp(&b.1));
-        let (best, weight) = best.unwrap_or_default();
-        let others: f64 = sample.weigh(&local).filter(|other| other.0 != best).map(|o| o.1).sum();
+        // A sample with a read or two may well have an allele that they don't show, if it is common.
+        let number = |index: usize| match alleles.get(index) {
+            Some(&(number, _)) => Some(number),
+            None => self.sole_alternate.filter(|&sole| sample.reads.local(sole) == index),
+        };
+        let urn = self.urn_without(sample);
+        let total: f64 = urn.iter().sum();
+        let weights = || {
+            sample.weigh(|a| urn[a] / total, |a, b| (urn[b] + f64::from(a == b)) / (total + 1.0))
+        };
+        let is_named = |(pair, _): &([usize; 2], f64)| pair.iter().all(|&a| number(a).is_some());
+        let (best, weight) =
+            weights().filter(is_named).max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
+        let others: f64 = weights().filter(|other| other.0 != best).map(|other| other.1).sum();
         let quality = -10.0 * libm::log10(others / (others + weight));
+        let [low, high] = best.map(|index| number(index).unwrap_or(0));
         Call {
             ploidy: sample.ploidy,
-            alleles: Some(best.map(|index| alleles[index].0)),
+            alleles: Some([low.min(high), low.max(high)]),
             quality: quality.min(Call::BEST_QUALITY.into()).round() as u8,
         }
+    }
+
+    /// The copies of each local allele that the other samples leave, and then of all the rest.
+    fn urn_without(&self, sample: &Sample) -> Local {
+        let own = sample.expected_copies(&sample.local_frequencies(&self.frequencies));
+        let numbers = sample.reads.alleles.iter().map(|&(number, _)| number as usize);
+        let rest = self.total - numbers.clone().map(|number| self.urn[number]).sum::<f64>();
+        let held =
+            numbers.map(|number| (self.urn[number], self.fresh[number])).chain([(rest, 0.0)]);
+        held.zip(own).map(|((held, fresh), own)| (held - own).max(fresh)).collect()
     }
 }
 

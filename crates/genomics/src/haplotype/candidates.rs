@@ -130,7 +130,7 @@ fn mismatch_cost(bases: &[u8], costs: &[u8], faced: &[u8]) -> u16 {
 static COSTS: std::sync::LazyLock<[[u8; 2]; 256]> = std::sync::LazyLock::new(|| {
     use crate::errors::{chance, phred};
     std::array::from_fn(|quality| {
-        let wrong = chance(quality.min(40) as f64).min(0.75);
+        let wrong = chance(quality.min(55) as f64).min(0.75);
         let cost = phred(wrong / 3.0 / (1.0 - wrong));
         [cost.round() as u8, (16.0 * wrong * cost).round() as u8]
     })

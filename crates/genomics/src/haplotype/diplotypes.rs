@@ -3,11 +3,13 @@
 use super::{
     alignment,
     candidates::{Candidates, Haplotype},
+    event::Event,
 };
 use crate::{
     errors::{Slippage, chance, phred},
     evidence::{genotype_index, genotypes},
     pile::Pile,
+    prior,
     repeat::Repeat,
 };
 
@@ -15,6 +17,7 @@ use crate::{
 pub struct Diplotypes {
     haplotypes: usize,
     likelihoods: Vec<f64>,
+    slips: Vec<Slip>,
 }
 
 impl Diplotypes {
@@ -32,28 +35,36 @@ impl Diplotypes {
             let each = tables.iter().zip(scales);
             best + phred(each.map(|(table, (_, share))| share * chance(table[pair] - best)).sum())
         };
-        Self { haplotypes: fits.len(), likelihoods: (0..tables[0].len()).map(mix).collect() }
+        Self { haplotypes: fits.len(), likelihoods: (0..tables[0].len()).map(mix).collect(), slips }
     }
 
     /// Each pair of haplotypes, with its Phred-scaled likelihood times its prior.
-    pub fn posteriors<'a>(
-        &'a self,
-        haplotypes: &'a [Haplotype],
-    ) -> impl Iterator<Item = ([usize; 2], f64)> + 'a {
-        genotypes(self.haplotypes).map(|pair| {
-            let [a, b] = pair.map(|index| &haplotypes[index]);
-            // A variant is half as often on both chromosomes as on one.
-            let second = b.events.iter().zip(&b.priors);
-            let second = second
-                .map(|(event, &prior)| if a.events.contains(event) { SECOND_COPY } else { prior });
-            let prior = a.priors.iter().sum::<f64>() + second.sum::<f64>();
-            (pair, self.likelihoods[genotype_index(pair)] + prior)
-        })
+    pub fn posteriors(&self, haplotypes: &[Haplotype]) -> Vec<([usize; 2], f64)> {
+        let alone = |index: usize| haplotypes[index].priors.iter().sum::<f64>();
+        let prior = |[a, b]: [usize; 2]| {
+            let second = haplotypes[b].events.iter().zip(&haplotypes[b].priors);
+            let is_shared = |event| haplotypes[a].events.contains(event);
+            let second =
+                second.map(|(event, &odds)| if is_shared(event) { SECOND_COPY } else { odds });
+            alone(a) + second.sum::<f64>()
+        };
+        let mut priors: Vec<f64> = genotypes(self.haplotypes).map(prior).collect();
+        // In a tangled repeat, two haplotypes that are one slip apart may share none of their events.
+        for &Slip { from, to, prior, .. } in &self.slips {
+            let sites = |index: usize| haplotypes[index].events.iter().map(Event::site);
+            if from != 0 && to != 0 && !sites(from).eq(sites(to)) {
+                let pair = &mut priors[genotype_index([from, to])];
+                *pair = pair.min(alone(from) + prior + SECOND_COPY * sites(from).len() as f64);
+            }
+        }
+        let each =
+            priors.iter().zip(&self.likelihoods).map(|(prior, likelihood)| prior + likelihood);
+        genotypes(self.haplotypes).zip(each).collect()
     }
 
     /// The likeliest pair.
     pub fn best(&self, haplotypes: &[Haplotype]) -> [usize; 2] {
-        let best = self.posteriors(haplotypes).min_by(|a, b| a.1.total_cmp(&b.1));
+        let best = self.posteriors(haplotypes).into_iter().min_by(|a, b| a.1.total_cmp(&b.1));
         best.map_or([0, 0], |(pair, _)| pair)
     }
 }
@@ -62,10 +73,10 @@ impl Diplotypes {
 pub const SECOND_COPY: f64 = 3.0;
 
 /// Multiples of the fitted rate of slips, and the share of repeats that has each.
-const SCALES: [(f64, f64); 3] = [(0.4, 0.25), (1.0, 0.6), (3.0, 0.15)];
+const SCALES: [(f64, f64); 3] = [(0.5, 0.2), (1.0, 0.7), (2.5, 0.1)];
 
 /// No one read is believed more, in decibels.
-const MOST_BELIEF: u32 = 40;
+const MOST_BELIEF: u32 = 50;
 
 /// A read whose errors cost this many decibels more than expected probably belongs elsewhere.
 const OUTLIER: u32 = 80;
@@ -75,6 +86,8 @@ struct Slip {
     from: usize,
     to: usize,
     chance: f64,
+    /// The odds in decibels against the same change in an ancestor.
+    prior: f64,
 }
 
 /// For each haplotype, the likelihood of each read as a copy of it, over that of the read's best.
@@ -104,7 +117,8 @@ fn slips(haplotypes: &[Haplotype], slippage: &Slippage) -> Vec<Slip> {
             let (original, copy) = (&haplotypes[from].bases, &haplotypes[to].bases);
             let repeat = Repeat::of_gap(gap, &original[start..]);
             let chance = slippage.chance(repeat, copy.len() as i32 - original.len() as i32);
-            slips.push(Slip { from, to, chance });
+            let prior = prior::of_repeat(repeat, gap.len() / repeat.unit);
+            slips.push(Slip { from, to, chance, prior });
         }
     }
     slips

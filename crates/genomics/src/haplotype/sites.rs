@@ -15,7 +15,7 @@ use crate::{
 
 /// Each site at which a haplotype differs from the reference and the reads leave it a chance.
 pub fn sites(candidates: &Candidates, diplotypes: &Diplotypes, pile: &Pile) -> Vec<(i32, Site)> {
-    let posteriors: Vec<_> = diplotypes.posteriors(&candidates.haplotypes).collect();
+    let posteriors = diplotypes.posteriors(&candidates.haplotypes);
     let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.events);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
@@ -100,13 +100,15 @@ impl<'a> Locus<'a> {
         };
         let likelihoods = genotypes(kept.len() + 1).map(likelihood);
         let best = likelihoods.clone().fold(f64::MAX, f64::min);
-        Some(Site {
+        let mut site = Site {
             offset: self.position as u32,
             kind: self.kind,
             alleles: kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect(),
             depth,
             likelihoods: likelihoods.map(|it| (it - best).round() as u16).collect(),
-        })
+        };
+        site.allow_for_strand_artefacts();
+        Some(site)
     }
 
     /// The reads that show each allele, and the number that show one or cover the site.

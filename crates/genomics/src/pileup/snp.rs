@@ -81,32 +81,21 @@ impl Column<'_> {
 
 /// Weighs the reads at `position` one by one.
 pub fn weigh(pile: &Pile, position: i32, calibration: &Calibration) -> Site {
-    // For each strand, the four bases and then the reference.
-    let mut strands = [[Weight::default(); 5]; 2];
-    let mut supports = [Support::default(); 5];
+    // The four bases and then the reference.
+    let mut alleles = [(Support::default(), Weight::default()); 5];
     for (_, read) in pile.over(position..position + 1) {
         let Some((allele, quality)) = shown(pile, read, position) else { continue };
-        let (quality, reverse) = (calibration.quality(quality), read.is_reverse_at(position));
-        strands[usize::from(reverse)][allele] += Weight::of(1, quality.min(read.mapping_quality));
-        supports[allele].add_read(reverse, read.mapping_quality);
+        let (support, weight) = &mut alleles[allele];
+        support.add_read(read.is_reverse_at(position), read.mapping_quality);
+        *weight += Weight::of(1, calibration.quality(quality).min(read.mapping_quality));
     }
-    let both = |allele: usize| strands[0][allele] + strands[1][allele];
-    let bases = BASES.into_iter().enumerate().map(|(allele, base)| {
-        let [forward, reverse] = strands.map(|strand| strand[allele].advantage_over(strand[4]));
-        let excess = match forward.min(reverse) {
-            weaker @ ..0 => both(allele).advantage_over(both(4)) - (weaker + STRAND_ARTEFACT),
-            _ => 0,
-        };
-        (Allele::Base(base), supports[allele], both(allele).less(excess.max(0) as u32))
-    });
-    let seen = bases.filter(|(_, support, _)| support.reads > 0);
-    let alleles = [(Allele::Reference, supports[4], both(4))].into_iter().chain(seen);
-    Site::from_weights(position as u32, Kind::Snp, alleles)
+    let seen = BASES.map(Allele::Base).into_iter().zip(alleles).filter(|(_, (it, _))| it.reads > 0);
+    let all = [(Allele::Reference, alleles[4])].into_iter().chain(seen);
+    let all = all.map(|(allele, (support, weight))| (allele, support, weight));
+    let mut site = Site::from_weights(position as u32, Kind::Snp, all);
+    site.allow_for_strand_artefacts();
+    site
 }
-
-/// Some motifs make a sequencer err again and again, in one direction. So where one strand speaks
-/// against an allele, the other's word is worth at most this many decibels.
-const STRAND_ARTEFACT: i32 = 70;
 
 /// The code of a read's base at `position`, or 4 for the reference's, and its reported quality.
 fn shown(pile: &Pile, read: &Read, position: i32) -> Option<(usize, u8)> {

@@ -42,7 +42,9 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
 const MARGIN: i32 = 14;
 
 fn seed(span: Range<i32>, longest_gap: i32) -> Window {
-    Window { span: span.start - MARGIN..span.end + MARGIN, longest_gap, ..Window::default() }
+    // A long gap may have a rival that differs from it only as far away as it is long.
+    let margin = MARGIN + longest_gap.min(30);
+    Window { span: span.start - margin..span.end + margin, longest_gap, ..Window::default() }
 }
 
 /// One indel may come as several gaps in different reads, so gaps that touch are judged together.

@@ -88,7 +88,7 @@ impl<'a> Record<'a> {
             write!(fields.0, "{}{frequency}", if index == 0 { ";AF=" } else { "," })?;
         }
         let depth: u64 = observations.iter().map(|reads| u64::from(reads.depth)).sum();
-        let Annotations { quality_by_depth, mapping_quality, strand_bias } = self.annotations;
+        let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
         write!(fields.0, ";AN={total};DP={depth};FS={strand_bias}")?;
         mapping_quality.map_or(Ok(()), |quality| write!(fields.0, ";MQ={quality}"))?;
         write!(fields.0, ";QD={quality_by_depth}")

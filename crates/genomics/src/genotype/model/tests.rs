@@ -55,16 +55,17 @@ fn one_carrier_in_a_thousand_is_found() {
 }
 
 #[test]
-fn a_lone_read_counts_only_for_an_allele_that_others_share() {
-    assert_eq!(genotypes(&[[3, 1], [0, 9], [9, 0]]).unwrap()[0], "0/0");
+fn a_lone_read_among_few_counts_for_an_allele_that_others_have() {
     assert_eq!(genotypes(&[[3, 1], [0, 9], [5, 5]]).unwrap()[0], "0/1");
+    assert_eq!(genotypes(&[[15, 1], [0, 9], [5, 5]]).unwrap()[0], "0/0");
+    assert_eq!(genotypes(&[[3, 1], [9, 0], [9, 0]]), None);
 }
 
 #[test]
-fn nobody_is_given_a_common_allele_without_a_read() {
+fn a_few_reads_of_the_reference_outweigh_even_the_commonest_allele() {
     let mut samples = vec![[0, 30]; 50];
-    samples[0] = [1, 0];
-    assert_eq!(genotypes(&samples).unwrap()[0], "0/0");
+    (samples[0], samples[1]) = ([1, 0], [5, 0]);
+    assert_eq!(genotypes(&samples).unwrap()[..2], ["0/1", "0/0"]);
 }
 
 #[test]

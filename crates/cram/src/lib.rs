@@ -14,6 +14,6 @@ mod record;
 
 pub use encoder::Encoder;
 pub use htslib::StoredRead;
-pub use reader::{Bookmark, Reader, Reference};
 pub use joiner::Joiner;
+pub use reader::{Bookmark, Reader, Reference};
 pub use record::{Position, Record, flags};

@@ -11,7 +11,9 @@ pub mod flags {
     pub const MATE_REVERSE: u16 = 0x20;
     pub const FIRST_OF_PAIR: u16 = 0x40;
     pub const SECOND_OF_PAIR: u16 = 0x80;
+    pub const SECONDARY: u16 = 0x100;
     pub const DUPLICATE: u16 = 0x400;
+    pub const SUPPLEMENTARY: u16 = 0x800;
 }
 
 /// One read.

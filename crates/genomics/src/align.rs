@@ -18,7 +18,7 @@ use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::{crew::Crew, router::Router};
-use crate::fastq::{Batch, Reader};
+use crate::fastq::{Batch, Reads};
 
 /// The report's counter for each [`Method`](logstep_align::Method).
 const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];
@@ -33,7 +33,12 @@ pub struct Task<'a> {
 }
 
 impl<'a> Task<'a> {
-    pub fn new(index: &'a Index, reader: Reader<'a>, router: Router<'a>, cx: &'a Context) -> Self {
+    pub fn new(
+        index: &'a Index,
+        reader: &'a mut dyn Reads,
+        router: Router<'a>,
+        cx: &'a Context,
+    ) -> Self {
         let intake = Mutex::new(Intake { reader: Some(reader), batches: 0 });
         let outlet = Mutex::new(Outlet {
             router,
@@ -101,7 +106,7 @@ impl<'a> Task<'a> {
 
 struct Intake<'a> {
     /// Nothing after a failure.
-    reader: Option<Reader<'a>>,
+    reader: Option<&'a mut dyn Reads>,
     batches: u64,
 }
 

@@ -22,13 +22,13 @@ use self::{joint::Joint, weigher::Weigher};
 use crate::{
     Options,
     align::{self, Crew, Router},
-    bcftools,
+    bam, bcftools,
     cram::{Bin, Cram},
-    fastq::Reader,
+    fastq::{Reader, Reads},
     grid::Regions,
     index::Dictionary,
     pileup,
-    sheet::{self, Folders, Lane, RowSet},
+    sheet::{self, Folders, Format, Lane, RowSet},
     slice::Slice,
     study::Study,
 };
@@ -80,15 +80,16 @@ impl Campaign {
         cx.shared_dir().join(self.reference.file_name().map_or(Path::new(""), Path::new))
     }
 
+    fn dictionary(&self, cx: &Context) -> Result<&Dictionary> {
+        if let Some(dictionary) = self.dictionary.get() {
+            return Ok(dictionary);
+        }
+        let dictionary = Dictionary::load(&self.index_prefix(cx))?;
+        Ok(self.dictionary.get_or_init(|| dictionary))
+    }
+
     fn cram(&self, sample: u32, cx: &Context) -> Result<Cram<'_>> {
-        let dictionary = match self.dictionary.get() {
-            Some(dictionary) => dictionary,
-            None => {
-                let dictionary = Dictionary::load(&self.index_prefix(cx))?;
-                self.dictionary.get_or_init(|| dictionary)
-            }
-        };
-        Cram::new(self.index(cx)?.genome(), dictionary, self.study(cx)?, sample)
+        Cram::new(self.index(cx)?.genome(), self.dictionary(cx)?, self.study(cx)?, sample)
     }
 
     /// The plan's study, decoded on first use.
@@ -128,12 +129,22 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (lane, slice) = Lane::of_task(task, self.options.task_size, cx)?;
-        let reader = Reader::open_slice(self.folders.root(), &lane.files, slice, cx)?;
-        let (index, paired) = (self.index(cx)?, lane.files.len() == 2);
-        let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
-        let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
-        let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-        align::Task::new(index, reader, router, cx).run(&self.crew)
+        let (index, folder) = (self.index(cx)?, self.folders.root());
+        let mut align = |reads: &mut dyn Reads, paired| {
+            let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
+            let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
+            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            align::Task::new(index, reads, router, cx).run(&self.crew)
+        };
+        match (lane.format, &lane.files[..]) {
+            (Format::Bam, &[(ref path, stamp)]) => {
+                let reference = bam::Reference::new(index.genome(), self.dictionary(cx)?);
+                bam::Task { path: folder.join(path), stamp, slice, reference, cx }.run(align)
+            }
+            (_, files) => {
+                align(&mut Reader::open_slice(folder, files, slice, cx)?, files.len() == 2)
+            }
+        }
     }
 
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
@@ -166,6 +177,9 @@ impl Job for Campaign {
         let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
         Some(match slice {
             Slice { count: 1, .. } => format!("a lane of {sample}"),
+            Slice { index, count, .. } if index >= count => {
+                format!("mates far apart in a lane of {sample}")
+            }
             Slice { index, count, .. } => {
                 format!("slice {} of {count} in a lane of {sample}", index + 1)
             }

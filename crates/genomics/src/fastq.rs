@@ -3,7 +3,7 @@
 mod buffer;
 mod dialect;
 mod slices;
-mod source;
+pub(crate) mod source;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +21,12 @@ use crate::slice::Slice;
 
 /// The longest read that the callers take.
 pub const LONGEST_READ: usize = 30_000;
+
+/// Where a task's reads come from.
+pub(crate) trait Reads: Send {
+    /// Replaces `batch` with the next reads. It is left empty at the end.
+    fn fill(&mut self, batch: &mut Batch) -> Result<()>;
+}
 
 /// Reads one file of single reads, or two of mates.
 pub struct Reader<'a> {
@@ -75,9 +81,8 @@ impl<'a> Reader<'a> {
 
     /// Replaces `batch` with the next reads. It is left empty at the end.
     pub fn fill(&mut self, batch: &mut Batch) -> Result<()> {
-        batch.text.clear();
-        batch.reads.clear();
-        while batch.reads.len() < BATCH_READS && batch.text.len() < BATCH_BYTES {
+        batch.clear();
+        while !batch.is_full() {
             let Some((first, others)) = self.files.split_first_mut() else { break };
             let more = first.next(batch)?;
             if let Some(second) = others.first_mut() {
@@ -116,6 +121,12 @@ impl<'a> Reader<'a> {
     }
 }
 
+impl Reads for Reader<'_> {
+    fn fill(&mut self, batch: &mut Batch) -> Result<()> {
+        Reader::fill(self, batch)
+    }
+}
+
 impl Batch {
     /// The number of reads.
     pub fn len(&self) -> usize {
@@ -142,7 +153,16 @@ impl Batch {
         &self.text[*name..bases.start - 1]
     }
 
-    fn push(&mut self, [title, bases, plus, qualities]: [&[u8]; 4]) -> Result<()> {
+    pub(crate) fn clear(&mut self) {
+        self.text.clear();
+        self.reads.clear();
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.reads.len() >= BATCH_READS || self.text.len() >= BATCH_BYTES
+    }
+
+    pub(crate) fn push(&mut self, [title, bases, plus, qualities]: [&[u8]; 4]) -> Result<()> {
         let title = title.strip_prefix(b"@").context("it does not start with `@`")?;
         ensure!(plus.starts_with(b"+"), "its third line does not start with `+`");
         let (length, scores) = (bases.len(), qualities.len());

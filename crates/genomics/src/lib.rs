@@ -4,7 +4,7 @@
 //!
 //! | Step | Takes | Gives | Modules |
 //! | --- | --- | --- | --- |
-//! | map | a lane, or a slice of one | reads, by sample and region | `fastq`, `align`, `read` |
+//! | map | a lane, or a slice of one | reads, by sample and region | `fastq` or `bam`, `align`, `read` |
 //! | chain | a sample's region | evidence, by window | `sieve`, `pileup` or `bcftools`, `evidence` |
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
 //! | | all windows of a sample | its files and its figures | `archive`, `vcf`, `qc` |
@@ -15,6 +15,7 @@ mod align;
 mod allele;
 mod annotation;
 mod archive;
+mod bam;
 mod bcftools;
 mod campaign;
 mod coverage;

@@ -1,5 +1,6 @@
 //! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
 
+mod file_columns;
 mod lane;
 mod pattern;
 mod phenotype;
@@ -18,8 +19,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use self::{lane::Lane, pattern::Folders, phenotype::Sex, row_set::RowSet};
-use self::{pattern::Glob, phenotype::Phenotypes};
+use self::{file_columns::FileColumns, pattern::Glob, phenotype::Phenotypes};
+pub use self::{
+    lane::{Format, Lane},
+    pattern::Folders,
+    phenotype::Sex,
+    row_set::RowSet,
+};
 
 /// What a sheet says. Its files have not been looked for: see [`Sheet::row_sets`].
 #[derive(Debug)]
@@ -43,6 +49,7 @@ pub struct Row {
     pub sample: u32,
     /// Its `lane`, which names its read group.
     pub lane: String,
+    format: Format,
     files: Vec<Cell>,
 }
 
@@ -125,7 +132,8 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
         })?;
         anyhow::Ok((column, heading))
     };
-    let columns = [column("patient")?, column("sample")?, column("fastq_1")?, column("fastq_2")?];
+    let columns = [column("patient")?, column("sample")?];
+    let file_columns = FileColumns::new(column)?;
 
     let (mut samples, mut rows) = (Vec::new(), Vec::new());
     let mut phenotypes = Phenotypes::new(&header);
@@ -139,11 +147,12 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
         }
         let (fields, expected) = (record.len(), header.len());
         ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
-        let [patient, sample, first, second] = columns.map(|(column, heading)| Cell {
+        let cell = |(column, heading)| Cell {
             text: record.get(column).unwrap_or_default().to_owned(),
             place: Place::new(line, column, heading),
-        });
-        for cell in [&patient, &sample, &first] {
+        };
+        let [patient, sample] = columns.map(cell);
+        for cell in [&patient, &sample] {
             ensure!(!cell.text.is_empty(), "{}: it is empty", cell.place);
         }
         let printable = !sample.text.contains(char::is_control);
@@ -162,9 +171,14 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
             owner.text
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
-        let files = [first, second].into_iter().filter(|cell| !cell.text.is_empty()).collect();
+        let (format, files) = file_columns.read(cell)?;
         let lane = column("lane").ok().and_then(|(column, _)| record.get(column));
-        rows.push(Row { sample: *number, lane: lane.unwrap_or_default().to_owned(), files });
+        rows.push(Row {
+            sample: *number,
+            lane: lane.unwrap_or_default().to_owned(),
+            format,
+            files,
+        });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
     Ok((samples, phenotypes.into_sexes(), rows))

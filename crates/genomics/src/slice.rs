@@ -20,16 +20,15 @@ impl Slice {
     /// A lane that is a single task.
     pub const WHOLE: Self = Self { index: 0, count: 1, bytes: u64::MAX };
 
-    /// The slices of a lane whose first file has `file_bytes`. Unless their `size` is given, there
+    /// The first slice of a lane whose first file has `file_bytes`. Unless a `size` is given, there
     /// are about 256, of 4 to 64 MiB, and a file of up to 8 MiB is left whole.
-    pub fn all(file_bytes: u64, size: Option<NonZeroU64>) -> impl ExactSizeIterator<Item = Self> {
+    pub fn first(file_bytes: u64, size: Option<NonZeroU64>) -> Self {
         let bytes = match size {
             Some(size) => size.get(),
             None if file_bytes <= 8 << 20 => u64::MAX,
             None => (file_bytes / 256).clamp(4 << 20, 64 << 20),
         };
-        let count = file_bytes.div_ceil(bytes).max(1);
-        (0..count as usize).map(move |index| Self { index: index as u64, count, bytes })
+        Self { index: 0, count: file_bytes.div_ceil(bytes).max(1), bytes }
     }
 
     /// Whether it runs to the end of the lane.

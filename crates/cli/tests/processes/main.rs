@@ -9,6 +9,7 @@
 mod answers;
 mod bad_input;
 mod bad_tasks;
+mod bam_input;
 mod bench;
 mod call;
 mod cells;

@@ -72,7 +72,10 @@ impl Handle {
             has_end
         };
         ensure!(has_end != 0, "it is truncated: its end-of-file marker is missing");
-        ensure!(has_end > 0 && !handle.header.is_null() && !record.is_null(), "its header is corrupt");
+        ensure!(
+            has_end > 0 && !handle.header.is_null() && !record.is_null(),
+            "its header is corrupt"
+        );
         Ok(handle)
     }
 
@@ -144,14 +147,21 @@ impl Handle {
         let name = take(core.l_qname.into()).split(|&byte| byte == 0).next().unwrap_or_default();
         let (_cigar, length) = (take(4 * core.n_cigar as usize), core.l_qseq as usize);
         let (packed_bases, qualities) = (take(length.div_ceil(2)), take(length));
-        StoredRead { name, read_group: read_group.to_bytes(), flags: core.flag, packed_bases, qualities }
+        StoredRead {
+            name,
+            read_group: read_group.to_bytes(),
+            flags: core.flag,
+            packed_bases,
+            qualities,
+        }
     }
 
     /// The contig and the bases that the latest read is aligned to, if it is.
     pub fn place(&self) -> Option<(usize, Range<u64>)> {
         // SAFETY: The record is allocated, and one without data has no CIGAR to look at.
         let (core, end) = unsafe { ((*self.record).core, sys::bam_endpos(self.record)) };
-        let contig = usize::try_from(core.tid).ok().filter(|_| core.flag & crate::flags::UNMAPPED == 0)?;
+        let contig =
+            usize::try_from(core.tid).ok().filter(|_| core.flag & crate::flags::UNMAPPED == 0)?;
         Some((contig, core.pos.max(0) as u64..end.max(0) as u64))
     }
 
@@ -159,7 +169,8 @@ impl Handle {
     pub fn container(&mut self, offset: u64) -> Result<Container> {
         let mut head = Container::default();
         // SAFETY: The file is an open CRAM, and the head has the layout of C's.
-        let is_sound = self.is_cram && unsafe { logstep_cram_container(self.file, offset as i64, &mut head) } == 0;
+        let is_sound = self.is_cram
+            && unsafe { logstep_cram_container(self.file, offset as i64, &mut head) } == 0;
         ensure!(is_sound, CORRUPT);
         Ok(head)
     }
@@ -225,7 +236,8 @@ impl Handle {
 
     fn set(&mut self, option: sys::hts_fmt_option, value: c_int) -> Result<()> {
         // SAFETY: The file is open, and both options that come here take an integer.
-        ensure!(unsafe { sys::hts_set_opt(self.file, option, value) } == 0, "htslib lacks an option");
+        let status = unsafe { sys::hts_set_opt(self.file, option, value) };
+        ensure!(status == 0, "htslib lacks an option");
         Ok(())
     }
 }
@@ -235,7 +247,11 @@ impl Drop for Handle {
         // SAFETY: All three came from htslib, which accepts null for the last two, and nothing points
         // to them now.
         unsafe {
-            if self.is_cram { logstep_cram_close(self.file) } else { sys::hts_close(self.file) };
+            if self.is_cram {
+                logstep_cram_close(self.file)
+            } else {
+                sys::hts_close(self.file)
+            };
             sys::bam_destroy1(self.record);
             sys::sam_hdr_destroy(self.header);
         }

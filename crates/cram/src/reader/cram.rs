@@ -100,7 +100,8 @@ impl<'a> Cram<'a> {
     }
 
     fn fill(&mut self, contig: usize, span: Range<u64>) -> Option<String> {
-        let (Some(number), Some(letters)) = (self.contigs.get(contig), self.decoder.letters(contig))
+        let (Some(number), Some(letters)) =
+            (self.contigs.get(contig), self.decoder.letters(contig))
         else {
             return Some("a read is on a contig that the header does not list".to_owned());
         };

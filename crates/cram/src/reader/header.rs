@@ -21,7 +21,8 @@ pub fn contigs(header: &str) -> Result<Vec<Contig<'_>>> {
 
 /// The different samples of the read groups.
 pub fn samples(header: &str) -> Vec<String> {
-    let mut samples: Vec<_> = lines(header, "@RG\t").filter_map(|line| field(line, "SM:")).collect();
+    let mut samples: Vec<_> =
+        lines(header, "@RG\t").filter_map(|line| field(line, "SM:")).collect();
     samples.sort_unstable();
     samples.dedup();
     samples.into_iter().map(str::to_owned).collect()

@@ -9,7 +9,6 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -85,7 +84,7 @@ struct Skim<'f, 'a> {
 impl<'a> Skim<'_, 'a> {
     /// Gives the slice's text, and the numbers of its records.
     fn first_file(&mut self) -> Result<(Text<'a>, Range<u64>)> {
-        self.prefetch(self.slice.range())?;
+        source::prefetch(self.file, self.slice.range(), self.cx)?;
         let (position, mut start) = self.wait()?;
         for index in position..self.slice.index {
             let end = End::Offset(Slice { index, ..self.slice }.range().end);
@@ -101,19 +100,6 @@ impl<'a> Skim<'_, 'a> {
             start = self.advance(&start, end, self.slice.index, &mut Keeper::new(0))?;
         }
         self.read(start, End::Records(records.end))
-    }
-
-    /// Brings bytes into the kernel's cache, so that the tasks after this one need not wait for that.
-    fn prefetch(&self, bytes: Range<u64>) -> io::Result<()> {
-        let mut buffer = vec![0; 256 << 10];
-        for offset in (bytes.start..bytes.end.min(self.size)).step_by(buffer.len()) {
-            if self.cx.is_cancelled() {
-                break;
-            }
-            let length = (bytes.end - offset).min(buffer.len() as u64);
-            self.file.read_at(&mut buffer[..length as usize], offset)?;
-        }
-        Ok(())
     }
 
     fn wait(&mut self) -> Result<(u64, Start)> {

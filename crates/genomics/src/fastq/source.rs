@@ -2,8 +2,10 @@
 
 use std::{
     fs::File,
-    io::{Cursor, Read},
+    io::{self, Cursor, Read},
     num::NonZero,
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -83,6 +85,18 @@ pub fn open(path: &Path, stamp: FileStamp) -> Result<File> {
     let file = File::open(path).with_context(|| unreadable(path))?;
     stamp.check(&file, path)?;
     Ok(file)
+}
+
+/// Brings bytes into the kernel's cache, so that later tasks need not wait while this one reads them.
+pub fn prefetch(file: &File, bytes: Range<u64>, cx: &Context) -> io::Result<()> {
+    let mut buffer = vec![0; 256 << 10];
+    for offset in bytes.clone().step_by(buffer.len()) {
+        let length = (bytes.end - offset).min(buffer.len() as u64) as usize;
+        if cx.is_cancelled() || file.read_at(&mut buffer[..length], offset)? == 0 {
+            break;
+        }
+    }
+    Ok(())
 }
 
 pub fn unreadable(path: &Path) -> String {

@@ -27,7 +27,10 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
         anyhow::Ok((lines.concat(), node.take_read_bytes() as usize))
     };
     let size = files[0].1.bytes;
-    let slices = |count| Slice::all(size, NonZeroU64::new(size / count + 1)).collect::<Vec<_>>();
+    let slices = |count| {
+        let first = Slice::first(size, NonZeroU64::new(size / count + 1));
+        (0..first.count).map(|index| Slice { index, ..first }).collect::<Vec<_>>()
+    };
     let (whole, read_bytes) = read_all(&[Slice::WHOLE], 32 << 20).inspect_err(|error| {
         assert!(read_all(&slices(2), 32 << 20).is_err(), "slices overlook that {error:#}");
     })?;

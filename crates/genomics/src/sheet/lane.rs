@@ -2,40 +2,54 @@
 
 use std::{num::NonZeroU64, path::PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use logstep_api::{Context, FileStamp, Item, TaskId};
 
-use crate::slice::Slice;
+use serde::{Deserialize, Serialize};
 
-/// One file of single reads, or two of mates.
+use crate::{bam, slice::Slice};
+
+/// The files of one read group.
 #[derive(Clone, Debug)]
 pub struct Lane {
     /// Its place in [`Sheet::samples`](super::Sheet::samples).
     pub sample: u32,
     /// The `lane` of its row, which names its read group.
     pub name: String,
+    /// What its files are.
+    pub format: Format,
     /// Relative paths start from the sheet's folder.
     pub files: Vec<(PathBuf, FileStamp)>,
 }
 
+/// How a lane's reads are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// In one FASTQ file of single reads, or two of mates.
+    Fastq,
+    /// In one BAM or CRAM file.
+    Bam,
+}
+
 impl Lane {
-    /// The lane that a task reads, and which slice of it.
+    /// The lane that a task reads, and which slice of it. See `bam::Task` for indexes past the last.
     pub fn of_task(task: TaskId, size: Option<NonZeroU64>, cx: &Context) -> Result<(Self, Slice)> {
         let (item, index) = cx.item_of(task)?;
-        let (sample, name) = postcard::from_bytes(&item.data)?;
-        let lane = Self { sample, name, files: item.files };
-        let slice = lane.slices(size).nth(index as usize).context("the lane has no such slice")?;
+        let (sample, name, format) = postcard::from_bytes(&item.data)?;
+        let lane = Self { sample, name, format, files: item.files };
+        let slice = Slice { index, ..lane.first_slice(size) };
         Ok((lane, slice))
     }
 
-    /// A task for each of its slices, of `size` if that is given.
+    /// A task for each of its slices, of `size` if that is given, and any that pair strays.
     pub fn into_item(self, size: Option<NonZeroU64>) -> Result<Item> {
-        let tasks = self.slices(size).len() as u64;
-        let data = postcard::to_stdvec(&(self.sample, &self.name))?;
+        let slices = self.first_slice(size).count;
+        let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
+        let data = postcard::to_stdvec(&(self.sample, &self.name, self.format))?;
         Ok(Item { files: self.files, tasks, is_sequence: tasks > 1, data })
     }
 
-    fn slices(&self, size: Option<NonZeroU64>) -> impl ExactSizeIterator<Item = Slice> + use<> {
-        Slice::all(self.files.first().map_or(0, |(_, stamp)| stamp.bytes), size)
+    fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {
+        Slice::first(self.files.first().map_or(0, |(_, stamp)| stamp.bytes), size)
     }
 }

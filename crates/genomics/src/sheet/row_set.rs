@@ -82,7 +82,7 @@ impl RowSet {
         let mut stamps = stamps::of_all(&files, folders.root(), self.few_files)?.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
-            Lane { sample: row.sample, name: row.lane.clone(), files }
+            Lane { sample: row.sample, name: row.lane.clone(), format: row.format, files }
         };
         Ok(found.into_iter().map(lane).collect())
     }

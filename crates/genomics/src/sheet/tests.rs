@@ -62,6 +62,21 @@ fn a_pattern_stands_for_a_lane_for_each_match() {
 }
 
 #[test]
+fn a_row_names_fastq_files_or_a_bam_or_a_cram() {
+    let sheet = Sheet::parse(b"patient,sample,cram,bam\np,S,a,\np,S,,b\n", Path::new("")).unwrap();
+    assert!(sheet.rows.iter().all(|row| row.format == Format::Bam && row.files.len() == 1));
+    for (row, error) in [
+        ("a,,b", "column 5 (bam): the row has a file under fastq_1 already"),
+        (",a,b", "column 4 (fastq_2): the row has a file under bam already"),
+        ("a.bam,,", "belongs in a column `bam`"),
+    ] {
+        let text = format!("patient,sample,fastq_1,fastq_2,bam\np,S,{row}");
+        let found = Sheet::parse(text.as_bytes(), Path::new("")).unwrap_err().to_string();
+        assert!(found.contains(error), "{found}");
+    }
+}
+
+#[test]
 fn each_mistake_is_refused_with_its_line_and_column() {
     let cases = [
         ("p,S,1,a_1,gone", "line 2, column 5 (fastq_2): cannot read"),

@@ -1,0 +1,99 @@
+//! BAM and CRAM files as input: every read comes back, with its mate, whatever their order.
+
+use crate::harness::{Job, machine};
+
+/// Each read with its number in its pair, as `samtools fastq` gives them.
+const READS: &str = "samtools fastq -N --reference $REF - 2>/dev/null | paste - - - - | sort";
+
+/// A patient whose reads bwa has aligned into `all.bam`, with supplementary records, single reads
+/// and reads that have lost their mates. The job reads `in`, and its answer is its CRAM's reads.
+fn campaign() -> Job {
+    let job = Job::new().answered_by("REF=../ref.fa sh ../reads <samples/s.cram");
+    job.write("reads", READS);
+    job.sh("logstep simulate --output sim --patients 1 --genome-size 200k --depth 15 &&
+        cp sim/ref.fa . && logstep index ref.fa && bwa index ref.fa && samtools faidx ref.fa &&
+        for m in 1 2; do gzip -dc sim/reads/*/*_R$m.fq.gz >$m.fq; done");
+    job.sh(r#"
+        head -n 400 1.fq | awk 'NR % 4 == 1 { $0 = "@single" NR } NR % 4 == 2 { s = $0
+            $0 = substr(s, 1, 75) substr(last s, 1, 75); last = s } 1' >single.fq
+        { bwa mem ref.fa 1.fq 2.fq | awk 'NR < 99 || NR % 500'; bwa mem ref.fa single.fq | grep -v ^@; } |
+            samtools view -b -o all.bam
+        test $(samtools view -c -f 2048 all.bam) -gt 0
+        printf 'patient,sample,lane,bam\np,s,1,in\n' >sheet.csv
+        # A read without its mate comes back as a single one.
+        samtools view -h -F 2304 all.bam | samtools sort -n -O sam | awk -v OFS='\t' '
+            function put() { if (held != "") { $0 = held; $2 = int($2 / 16) % 2 * 16 + 4; print } }
+            /^@/ { print; next }
+            { line = $0; name = $1 }
+            name == held_name { print held; print line; held = ""; next }
+            { put(); held = line; held_name = name }
+            END { put() }' | REF=ref.fa sh reads >expected"#);
+    job.args(["logstep", "call", "--reference", "ref.fa", "--samples", "sheet.csv", "--cram"])
+}
+
+const SHUFFLED: &str = "{ samtools view -H all.bam; samtools view all.bam | shuf; }";
+
+#[test]
+fn every_read_comes_back_with_its_mate_from_any_order_and_format() {
+    let _turn = machine::take_turn(8);
+    let mut job = campaign().args(["--task-size", "1GiB"]);
+    for make in [
+        "cat all.bam".to_owned(),
+        "samtools sort all.bam".to_owned(),
+        format!("{SHUFFLED} | samtools view -b"),
+        "samtools sort all.bam | samtools view -C -T ref.fa --output-fmt-option seqs_per_slice=1000".to_owned(),
+        format!("{SHUFFLED} | samtools view -T ref.fa -O cram,version=3.1,multi_seq_per_slice=1"),
+    ] {
+        job.sh(&format!("{make} >in"));
+        job.set("--task-size", "1GiB");
+        job.check("--nodes 1 --threads 4 --memory 32MiB");
+
+        job.set("--task-size", "100KiB");
+        job.run("--serial").assert_success();
+        job.sh("mv out serial");
+        job.finish(job.start_hosts(&[1, 2], "--threads 1 --memory 32MiB"));
+        job.sh("cmp serial/cohort.vcf.gz out/cohort.vcf.gz && rm -r serial");
+        job.reset();
+    }
+}
+
+#[test]
+fn strays_that_are_lost_or_damaged_are_found_again() {
+    let _turn = machine::take_turn(8);
+    let job = campaign().args(["--task-size", "20KiB"]);
+    job.sh(&format!("{SHUFFLED} | samtools view -b >in"));
+    let host = job.start("--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(2);
+    host.kill();
+    job.sh("cd out.state/scratch/strays/* && rm 0 && truncate -s -20 1 &&
+            printf x | dd of=2 bs=1 seek=300 conv=notrunc");
+    job.finish([job.start("--nodes 3 --threads 1")]);
+}
+
+#[test]
+fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
+    let _turn = machine::take_turn(8);
+    let job = campaign().args(["--task-size", "500KiB"]);
+    job.sh("samtools sort all.bam | samtools view -C -T ref.fa >all.cram
+            sed '100y/ACGT/CGTA/' ref.fa >other.fa");
+    let spoil = "printf xyz | dd of=in bs=1 seek=300000 conv=notrunc";
+    for (make, why) in [
+        ("head -c -28 all.bam >in".to_owned(), "truncated"),
+        ("head -c -38 all.cram >in".to_owned(), "truncated"),
+        (format!("cp all.bam in; {spoil}"), "corrupt"),
+        (format!("cp all.cram in; {spoil}"), "corrupt"),
+        ("gzip <1.fq >in".to_owned(), "neither BAM nor CRAM"),
+        (
+            "samtools view -T other.fa -O cram,multi_seq_per_slice=1 all.bam >in".to_owned(),
+            "another reference",
+        ),
+        ("samtools cat all.bam all.bam | samtools sort >in".to_owned(), "two primary records"),
+    ] {
+        job.sh(&make);
+        job.run("--serial").assert_refused(&["in", why]);
+        job.assert_no_output();
+    }
+    // Such a CRAM needs no reference.
+    job.sh("samtools view -T other.fa -O cram,no_ref all.bam >in");
+    job.check("--serial");
+}

@@ -1,0 +1,188 @@
+//! A lane that is a BAM or CRAM file: its reads, in any order, paired again in bounded memory.
+//!
+//! The file is cut into slices, like a large FASTQ file. Each slice's task sorts its reads by name,
+//! and aligns the pairs that it holds whole: in a file sorted by name or by position, nearly all.
+//! The *strays*, whose mates are in other slices, go to a scratch file, divided by a hash of the
+//! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
+//! aligned alone.
+
+mod blocks;
+mod reference;
+mod sorter;
+mod strays;
+mod templates;
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use logstep_api::{Context, Cursor, FileStamp, Handover, SequenceId};
+use logstep_cram::{Bookmark, Reader, flags};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub use self::reference::Reference;
+use self::{
+    sorter::{Sorted, Sorter},
+    strays::StrayFiles,
+    templates::{Entry, Kind, Templates},
+};
+use crate::{
+    fastq::{Reads, source},
+    slice::Slice,
+};
+
+/// Raise it with any change to cursors or to the files of strays, so that old ones are ignored.
+const VERSION: u32 = 1;
+
+/// One task of a BAM or CRAM lane.
+pub struct Task<'a> {
+    pub path: PathBuf,
+    pub stamp: FileStamp,
+    /// An index past the last slice stands for a share of the strays.
+    pub slice: Slice,
+    pub reference: Reference<'a>,
+    pub cx: &'a Context,
+}
+
+/// The tasks' two sequences.
+#[derive(Clone, Copy, serde::Serialize)]
+enum Sequence {
+    /// A cursor holds the bookmark at which its slice starts.
+    Starts,
+    /// A cursor is empty, and says that the strays of the slice before have been written.
+    Strays,
+}
+
+/// How many tasks pair the strays of a lane of so many slices.
+pub fn stray_tasks(slices: u64) -> u64 {
+    if slices == 1 { 0 } else { slices.div_ceil(8).min(64) }
+}
+
+impl Task<'_> {
+    /// Gives `align` the task's pairs, and then its single reads if there are any.
+    pub fn run(&self, mut align: impl FnMut(&mut dyn Reads, bool) -> Result<()>) -> Result<()> {
+        let sorted = match self.slice.index.checked_sub(self.slice.count) {
+            None => self.sort_slice(self.slice)?,
+            Some(share) => self.sort_strays(share)?,
+        };
+        let passes_on_strays = self.slice.count > 1 && self.slice.index < self.slice.count;
+        let singles: &[_] =
+            if passes_on_strays { &[Kind::Single] } else { &[Kind::Single, Kind::Stray] };
+        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &self.path)?;
+        align(&mut pairs, true)?;
+        if singles.iter().any(|&kind| pairs.has_seen(kind)) {
+            align(&mut Templates::new(&sorted, singles, &self.path)?, false)?;
+        }
+        Ok(())
+    }
+
+    /// Sorts a slice's reads, and writes its strays.
+    fn sort_slice(&self, slice: Slice) -> Result<Sorted> {
+        let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
+        let mut handovers = match slice.count {
+            1 => None,
+            _ => Some((join(Sequence::Starts)?, join(Sequence::Strays)?)),
+        };
+        let file = source::open(&self.path, self.stamp)?;
+        let sorted =
+            self.read_slice(&file, slice, handovers.as_mut().map(|(starts, _)| &mut **starts));
+        self.stamp.check(&file, &self.path)?;
+        let sorted = sorted.with_context(|| source::unreadable(&self.path))?;
+
+        if let Some((_, written)) = &mut handovers {
+            let strays = Templates::new(&sorted, &[Kind::Stray], &self.path)?;
+            self.stray_files()?.write(slice.index, strays)?;
+            written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
+        }
+        Ok(sorted)
+    }
+
+    fn read_slice(
+        &self,
+        file: &fs::File,
+        slice: Slice,
+        starts: Option<&mut (dyn Handover + 'static)>,
+    ) -> Result<Sorted> {
+        let mut reader = Reader::open(|| source::open(&self.path, self.stamp), &self.reference)?;
+        let samples = reader.samples();
+        ensure!(
+            samples.len() < 2,
+            "its read groups are of several samples ({}): divide it with `samtools split`",
+            samples.join(", ")
+        );
+        let bytes = slice.range().start..slice.range().end.min(self.stamp.bytes);
+        self.cx.count_read(bytes.end - bytes.start);
+        let mut start = reader.first();
+        if let Some(starts) = starts {
+            source::prefetch(file, bytes, self.cx)?;
+            start = find_start(&mut reader, slice, starts, self.cx)?;
+        }
+
+        let (mut sorter, mut entry, mut serial) = (self.sorter(), Vec::new(), slice.index << 32);
+        reader.read(start, slice.range().end, |read| {
+            ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+            if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) != 0 {
+                return Ok(());
+            }
+            serial += 1;
+            Entry::encode(read, serial, &mut entry)?;
+            sorter.push(&entry)
+        })?;
+        sorter.finish()
+    }
+
+    /// Sorts one share of the strays of all slices.
+    fn sort_strays(&self, share: u64) -> Result<Sorted> {
+        let (files, mut sorter) = (self.stray_files()?, self.sorter());
+        for index in 0..self.slice.count {
+            ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+            let mut progress = 0;
+            let mut copy = || files.copy(index, share, &mut progress, &mut sorter, self.cx);
+            if copy()?.is_ok() {
+                continue;
+            }
+            // The slice's task may still be at work. If not, its file has been lost.
+            self.cx.handover(self.id(Sequence::Strays)?, index + 1).wait(self.cx)?;
+            files.refresh();
+            if copy()?.is_err() {
+                self.sort_slice(Slice { index, ..self.slice })?;
+                copy()??;
+            }
+        }
+        sorter.finish()
+    }
+
+    /// A task may have two at once.
+    fn sorter(&self) -> Sorter {
+        Sorter::new(self.cx.scratch_bytes() / 3, self.cx.scratch_dir())
+    }
+
+    fn stray_files(&self) -> Result<StrayFiles> {
+        let shares = stray_tasks(self.slice.count);
+        Ok(StrayFiles::new(self.cx.scratch_dir(), self.id(Sequence::Strays)?, shares))
+    }
+
+    fn id(&self, sequence: Sequence) -> Result<SequenceId> {
+        let identity = (VERSION, sequence, &self.path, self.stamp, self.slice.bytes);
+        Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
+    }
+}
+
+/// Finds where a slice starts, and publishes where it ends.
+fn find_start(
+    reader: &mut Reader,
+    slice: Slice,
+    starts: &mut dyn Handover,
+    cx: &Context,
+) -> Result<Bookmark> {
+    let Cursor { position, state } = starts.wait(cx)?;
+    let mut next =
+        if position == 0 { reader.first() } else { Bookmark(postcard::from_bytes(&state)?) };
+    let mut start = next;
+    for index in position..=slice.index {
+        ensure!(!cx.is_cancelled(), "the task was cancelled");
+        start = next;
+        next = reader.skim(start, Slice { index, ..slice }.range().end)?;
+        starts.publish(&Cursor::new(index + 1, postcard::to_stdvec(&next.0)?)?);
+    }
+    Ok(start)
+}

@@ -1,0 +1,172 @@
+//! Sorts byte strings in bounded memory, with runs in nameless files on shared storage.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    fs::{self, File},
+    mem,
+    ops::Range,
+    path::{Path, PathBuf},
+    slice,
+};
+
+use anyhow::{Context, Result};
+
+use super::blocks::{self, BLOCK_BYTES, Place};
+
+/// So many runs of one size are merged into one, which bounds the buffers of the last merge.
+const FAN_IN: usize = 16;
+
+pub struct Sorter {
+    sorted: Sorted,
+    limit_bytes: usize,
+    folder: PathBuf,
+}
+
+/// Entries that can be read in order any number of times.
+#[derive(Default)]
+pub struct Sorted {
+    bytes: Vec<u8>,
+    /// Each entry's first bytes, which decide most comparisons, and its range.
+    index: Vec<(u64, Range<u32>)>,
+    /// Each run, and how often its entries have been merged.
+    runs: Vec<(File, u32)>,
+}
+
+/// One pass over [`Sorted`] entries.
+pub struct Merge<'a> {
+    bytes: &'a [u8],
+    index: slice::Iter<'a, (u64, Range<u32>)>,
+    runs: Vec<blocks::Reader<'a>>,
+    /// The next entry of each run that has one.
+    heads: BinaryHeap<Reverse<(Vec<u8>, usize)>>,
+}
+
+impl Sorter {
+    /// Holds about `limit_bytes`, and spills into `folder`.
+    pub fn new(limit_bytes: usize, folder: &Path) -> Self {
+        let limit_bytes = limit_bytes.clamp(4 * BLOCK_BYTES, 1 << 30);
+        Self { sorted: Sorted::default(), limit_bytes, folder: folder.to_owned() }
+    }
+
+    pub fn push(&mut self, entry: &[u8]) -> Result<()> {
+        let Sorted { bytes, index, .. } = &mut self.sorted;
+        let prefix = entry.first_chunk().copied().map_or(0, u64::from_be_bytes);
+        index.push((prefix, bytes.len() as u32..(bytes.len() + entry.len()) as u32));
+        bytes.extend_from_slice(entry);
+        if bytes.len() + size_of_val(&index[..]) < self.limit_bytes { Ok(()) } else { self.spill() }
+    }
+
+    /// Entries are then either all in memory, or all in runs.
+    pub fn finish(mut self) -> Result<Sorted> {
+        if self.sorted.runs.is_empty() {
+            self.sort();
+            return Ok(self.sorted);
+        }
+        self.spill()?;
+        Ok(Sorted { runs: self.sorted.runs, ..Sorted::default() })
+    }
+
+    fn sort(&mut self) {
+        let Sorted { bytes, index, .. } = &mut self.sorted;
+        index.sort_unstable_by(|(a, left), (b, right)| {
+            a.cmp(b).then_with(|| entry(bytes, left).cmp(entry(bytes, right)))
+        });
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        self.sort();
+        let Sorted { bytes, index, runs } = &mut self.sorted;
+        runs.push((write_run(Merge::new(bytes, index, &[])?, &self.folder)?, 0));
+        bytes.clear();
+        index.clear();
+        while let Some(first) = runs.len().checked_sub(FAN_IN)
+            && runs[first].1 == runs[runs.len() - 1].1
+        {
+            let merged = runs.split_off(first);
+            runs.push((write_run(Merge::new(&[], &[], &merged)?, &self.folder)?, merged[0].1 + 1));
+        }
+        Ok(())
+    }
+}
+
+impl Sorted {
+    pub fn merge(&self) -> Result<Merge<'_>> {
+        Merge::new(&self.bytes, &self.index, &self.runs)
+    }
+}
+
+impl<'a> Merge<'a> {
+    fn new(
+        bytes: &'a [u8],
+        index: &'a [(u64, Range<u32>)],
+        runs: &'a [(File, u32)],
+    ) -> Result<Self> {
+        let reader =
+            |(file, _): &'a (File, _)| blocks::Reader::new(Place { file, offset: 0, seed: 0 });
+        let (mut runs, mut heads) =
+            (runs.iter().map(reader).collect::<Vec<_>>(), BinaryHeap::new());
+        for (number, run) in runs.iter_mut().enumerate() {
+            heads.extend(run.next()?.map(|entry| Reverse((entry.to_vec(), number))));
+        }
+        Ok(Self { bytes, index: index.iter(), runs, heads })
+    }
+
+    /// Replaces `out` with the next entry, and says whether there was one.
+    pub fn next(&mut self, out: &mut Vec<u8>) -> Result<bool> {
+        if let Some((_, range)) = self.index.next() {
+            entry(self.bytes, range).clone_into(out);
+            return Ok(true);
+        }
+        let Some(mut head) = self.heads.peek_mut() else { return Ok(false) };
+        let Reverse((least, run)) = &mut *head;
+        mem::swap(least, out);
+        match self.runs[*run].next()? {
+            Some(entry) => entry.clone_into(least),
+            None => drop(PeekMut::pop(head)),
+        }
+        Ok(true)
+    }
+}
+
+fn entry<'a>(bytes: &'a [u8], range: &Range<u32>) -> &'a [u8] {
+    &bytes[range.start as usize..range.end as usize]
+}
+
+fn write_run(mut entries: Merge, folder: &Path) -> Result<File> {
+    let mut write = || {
+        let _ = fs::create_dir(folder);
+        let (file, mut entry) = (tempfile::tempfile_in(folder)?, Vec::new());
+        let mut writer = blocks::Writer::new(Place { file: &file, offset: 0, seed: 0 });
+        while entries.next(&mut entry)? {
+            writer.push(&entry)?;
+        }
+        writer.finish().map(|_| file)
+    };
+    write().with_context(|| format!("cannot write in {}", folder.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_come_out_in_order_from_few_runs_however_little_memory_there_is() {
+        let (folder, mut dice) = (tempfile::TempDir::new().unwrap(), fastrand::Rng::with_seed(1));
+        let mut random = |_| (0..dice.usize(8..600)).map(|_| dice.u8(..2)).collect();
+        let mut entries: Vec<Vec<u8>> = (0..20_000).map(&mut random).collect();
+        let sort = |limit_bytes| {
+            let mut sorter = Sorter::new(limit_bytes, folder.path());
+            entries.iter().for_each(|entry| sorter.push(entry).unwrap());
+            sorter.finish().unwrap()
+        };
+        let all = [sort(0), sort(1 << 30)];
+        assert!((2..2 * FAN_IN).contains(&all[0].runs.len()) && all[1].runs.is_empty());
+        entries.sort();
+        for sorted in &all {
+            let (mut merge, mut entry) = (sorted.merge().unwrap(), Vec::new());
+            assert!(entries.iter().all(|it| merge.next(&mut entry).unwrap() && entry == *it));
+            assert!(!merge.next(&mut entry).unwrap());
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Reads as sortable entries, and the pairs that they form once they are sorted.
+
+use std::{mem, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use logstep_cram::{StoredRead, flags};
+use memchr::memchr;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::sorter::{Merge, Sorted};
+use crate::fastq::{Batch, LONGEST_READ, Reads};
+
+/// A read, decoded from bytes that sort mates together, and pairs in a random order. So the first
+/// few are a fair sample of the insert sizes, which those of a file sorted by position are not.
+///
+/// The bytes are a hash of the read group and the name, those two, the read's place in the file, its
+/// number in its pair, its bases and its qualities.
+pub struct Entry<'a> {
+    pub hash: u64,
+    /// What mates have in common.
+    key: &'a [u8],
+    /// `@` and the name.
+    title: &'a [u8],
+    /// 1 or 2, or 0 if it is not one of a pair.
+    number: u8,
+    letters: &'a [u8],
+}
+
+/// What the reads of one name turn out to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Pair,
+    Single,
+    /// One of a pair, whose mate is not among these reads.
+    Stray,
+}
+
+/// One pass over sorted entries, which gives those of some kinds.
+pub struct Templates<'a> {
+    merge: Merge<'a>,
+    wanted: &'a [Kind],
+    path: &'a Path,
+    /// The latest read, and its mate if it is a pair's.
+    current: [Vec<u8>; 2],
+    /// The entry after those. It is empty at the end.
+    next: Vec<u8>,
+    seen: [bool; 3],
+}
+
+impl<'a> Entry<'a> {
+    /// Replaces `bytes` with the entry of the file's read number `serial`.
+    pub fn encode(read: StoredRead, serial: u64, bytes: &mut Vec<u8>) -> Result<()> {
+        const PAIR_FLAGS: u16 = flags::PAIRED | flags::FIRST_OF_PAIR | flags::SECOND_OF_PAIR;
+        let number = match (read.flags & PAIR_FLAGS) ^ flags::PAIRED {
+            flags::FIRST_OF_PAIR => 1,
+            flags::SECOND_OF_PAIR => 2,
+            _ => 0,
+        };
+        // Some tools keep FASTQ's suffixes.
+        let name = read.name.strip_suffix(&[b'/', b'0' + number]).unwrap_or(read.name);
+        bytes.clear();
+        bytes.extend(xxh3_64_with_seed(name, xxh3_64(read.read_group)).to_be_bytes());
+        for part in [read.read_group, b"\0@", name, b"\0", &serial.to_be_bytes(), &[number]] {
+            bytes.extend_from_slice(part);
+        }
+        let start = bytes.len();
+        read.append_as_sequenced(bytes)?;
+        let (name, length) = (name.escape_ascii(), (bytes.len() - start) / 2);
+        ensure!(
+            length <= LONGEST_READ,
+            "`{name}` has {length} bases, and the limit is {LONGEST_READ}"
+        );
+        Ok(())
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+        let decode = || {
+            let (hash, rest) = bytes.split_first_chunk()?;
+            let title = &rest[memchr(0, rest)? + 1..];
+            let (title, rest) = title.split_at(memchr(0, title)?);
+            let key = &bytes[..bytes.len() - rest.len()];
+            let (&[.., number], letters) = rest.split_first_chunk::<10>()?;
+            Some(Self { hash: u64::from_be_bytes(*hash), key, title, number, letters })
+        };
+        decode().context("a sorted read is damaged")
+    }
+}
+
+impl<'a> Templates<'a> {
+    /// The `wanted` kinds among reads that came from the file at `path`.
+    pub fn new(sorted: &'a Sorted, wanted: &'a [Kind], path: &'a Path) -> Result<Self> {
+        let (mut merge, mut next) = (sorted.merge()?, Vec::new());
+        merge.next(&mut next)?;
+        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 3] })
+    }
+
+    /// Whether it has given or skipped any of this kind.
+    pub fn has_seen(&self, kind: Kind) -> bool {
+        self.seen[kind as usize]
+    }
+
+    /// The entries of the next pair, first mate first, or of the next lone read.
+    pub fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
+        while !self.next.is_empty() {
+            self.take(0)?;
+            let kind = self.classify()?;
+            self.seen[kind as usize] = true;
+            if kind == Kind::Pair {
+                self.take(1)?;
+                if Entry::decode(&self.current[0])?.number == 2 {
+                    self.current.swap(0, 1);
+                }
+            }
+            if self.wanted.contains(&kind) {
+                return Ok(Some(&self.current[..1 + usize::from(kind == Kind::Pair)]));
+            }
+        }
+        Ok(None)
+    }
+
+    fn take(&mut self, slot: usize) -> Result<()> {
+        mem::swap(&mut self.current[slot], &mut self.next);
+        if !self.merge.next(&mut self.next)? {
+            self.next.clear();
+        }
+        Ok(())
+    }
+
+    fn classify(&self) -> Result<Kind> {
+        let read = Entry::decode(&self.current[0])?;
+        let next = Entry::decode(&self.next).ok().filter(|next| next.key == read.key);
+        match (read.number, next.map_or(0, |next| next.number)) {
+            (0, _) => Ok(Kind::Single),
+            (_, 0) => Ok(Kind::Stray),
+            (number, its_number) => {
+                ensure!(
+                    number != its_number,
+                    "{} has two primary records for mate {number} of `{}`, so its reads cannot be paired",
+                    self.path.display(),
+                    read.title[1..].escape_ascii()
+                );
+                Ok(Kind::Pair)
+            }
+        }
+    }
+}
+
+impl Reads for Templates<'_> {
+    fn fill(&mut self, batch: &mut Batch) -> Result<()> {
+        let path = self.path;
+        batch.clear();
+        while !batch.is_full()
+            && let Some(entries) = self.next()?
+        {
+            for entry in entries {
+                let Entry { title, letters, .. } = Entry::decode(entry)?;
+                let (bases, qualities) = letters.split_at(letters.len() / 2);
+                batch.push([title, bases, b"+", qualities]).with_context(|| {
+                    format!(
+                        "{}: the read `{}` is malformed",
+                        path.display(),
+                        title[1..].escape_ascii()
+                    )
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,47 @@
+//! The columns that name a row's files: `fastq_1` and `fastq_2`, or `bam`, or `cram`.
+
+use anyhow::{Result, bail, ensure};
+
+use super::{Cell, Format};
+
+/// A column's place, and its heading.
+type Column = (usize, &'static str);
+
+pub(super) struct FileColumns {
+    /// Those of `fastq_1`, `bam` and `cram` that the sheet has. There is at least one.
+    firsts: Vec<Column>,
+    second: Option<Column>,
+}
+
+impl FileColumns {
+    pub(super) fn new(column: impl Fn(&'static str) -> Result<Column>) -> Result<Self> {
+        let mut firsts: Vec<_> = ["bam", "cram"].into_iter().flat_map(&column).collect();
+        if !firsts.is_empty() && column("fastq_1").is_err() && column("fastq_2").is_err() {
+            return Ok(Self { firsts, second: None });
+        }
+        firsts.insert(0, column("fastq_1")?);
+        Ok(Self { firsts, second: Some(column("fastq_2")?) })
+    }
+
+    /// The files of the row whose cells `cell` gives.
+    pub(super) fn read(&self, cell: impl Fn(Column) -> Cell) -> Result<(Format, Vec<Cell>)> {
+        let filled = |&column: &Column| Some(cell(column)).filter(|cell| !cell.text.is_empty());
+        let mut files: Vec<_> = self.firsts.iter().filter_map(filled).collect();
+        let Some(first) = files.first() else {
+            bail!("{}: it is empty", cell(self.firsts[0]).place)
+        };
+        let heading = first.place.heading.clone();
+        let format = if heading == "fastq_1" { Format::Fastq } else { Format::Bam };
+        let second = self.second.as_ref().and_then(filled);
+        if let Some(extra) = files.get(1).or(second.as_ref().filter(|_| format == Format::Bam)) {
+            bail!("{}: the row has a file under {heading} already: empty one of them", extra.place);
+        }
+        files.extend(second);
+        for Cell { text, place } in &files {
+            let is_misplaced =
+                format == Format::Fastq && (text.ends_with(".bam") || text.ends_with(".cram"));
+            ensure!(!is_misplaced, "{place}: {text} belongs in a column `bam` or `cram`");
+        }
+        Ok((format, files))
+    }
+}

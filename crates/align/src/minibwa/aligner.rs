@@ -53,7 +53,26 @@ impl<'a> Aligner<'a> {
         }
     }
 
+    /// The usual least scores are more than a read of 36 bases can have with two mismatches, or with
+    /// one in its middle. The reads that would be lost are those that show variants.
+    fn options_for(&self, short_reads: bool) -> sys::mb_opt_t {
+        match short_reads {
+            true => sys::mb_opt_t { min_chain_score: 19, min_dp_max: 20, ..self.options },
+            false => self.options,
+        }
+    }
+
     fn map(&mut self, reads: &[Query]) -> Vec<Hits> {
+        let (short, long): (Vec<_>, Vec<_>) = reads.iter().partition(|read| is_short(read));
+        let mut hits = [(long, false), (short, true)]
+            .map(|(reads, short)| self.map_with(&self.options_for(short), &reads).into_iter());
+        reads.iter().filter_map(|read| hits[usize::from(is_short(read))].next()).collect()
+    }
+
+    fn map_with(&mut self, options: &sys::mb_opt_t, reads: &[Query]) -> Vec<Hits> {
+        if reads.is_empty() {
+            return Vec::new();
+        }
         let mut names: Vec<_> = reads.iter().map(|read| read.name.as_ptr()).collect();
         let mut bases: Vec<_> = reads.iter().map(|read| read.bases.as_ptr().cast()).collect();
         let lengths: Vec<_> = reads.iter().map(length).collect();
@@ -62,7 +81,7 @@ impl<'a> Aligner<'a> {
         // It returns an array of `counts[i]` hits for each read, all for the caller to free.
         unsafe {
             let all = sys::mb_map_batch(
-                &self.options,
+                options,
                 self.index.as_ptr(),
                 reads.len() as i32,
                 lengths.as_ptr(),
@@ -166,11 +185,12 @@ impl<'a> Aligner<'a> {
         let other = ffi::PairStatistics { failed: 1, ..Default::default() };
         let mut counts = hits.each_ref().map(|hits| hits.count);
         let mut arrays = hits.each_ref().map(|hits| hits.first);
+        let options = self.options_for(reads.iter().any(|read| is_short(read)));
         // SAFETY: Each array has one entry a mate, or one for each of the four orientations.
         unsafe {
             ffi::mb_pair(
                 self.pool(),
-                &self.options,
+                &options,
                 self.index.raw().sequence,
                 counts.as_mut_ptr(),
                 arrays.as_mut_ptr(),
@@ -196,6 +216,10 @@ impl Drop for Aligner<'_> {
         // SAFETY: The buffers came from `mb_tbuf_init`, and are freed once.
         unsafe { sys::mb_tbuf_destroy(self.buffers) }
     }
+}
+
+fn is_short(read: &Query) -> bool {
+    read.bases.len() < 60
 }
 
 fn length(read: &Query) -> i32 {

@@ -6,12 +6,18 @@
 //! output, and anyone may finish the job.
 
 pub mod assembly;
+pub mod delegation;
 mod inspection;
 pub mod named;
 mod publish;
 pub mod writer;
 
-use std::{io::Write, path::PathBuf, time::SystemTime};
+use std::{
+    collections::{BTreeSet, HashMap},
+    io::Write,
+    path::PathBuf,
+    time::SystemTime,
+};
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
@@ -25,10 +31,12 @@ use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
 };
-pub use publish::{Fate, finish_for_leader, is_withdrawn, locate, publish};
+pub use publish::{
+    Fate, finish_for_leader, is_withdrawn, locate, publish, publish_if, remove_work,
+};
 use writer::ContentWriter;
 
-use crate::panics;
+use crate::{panics, parallel};
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {
@@ -39,11 +47,12 @@ pub struct Staged {
     /// What the job finds doubtful.
     pub warnings: Vec<String>,
     dates: Dates,
-    has_links: bool,
+    /// The name that each linked file was written under, by its name in the folder.
+    first_names: HashMap<String, String>,
     /// The staging folder, and those below it.
     folders: Vec<PathBuf>,
-    /// The job's own files, and a joined one.
-    unchecked: Vec<String>,
+    /// The job's own files, and those that are joined from parts.
+    unchecked: BTreeSet<String>,
 }
 
 /// What [`stage`] works on.
@@ -59,8 +68,8 @@ impl Staged {
     /// Dates the files that no node has checked, now that all are written.
     pub fn date_the_rest(&self, folder: &Folder) {
         // One that cannot be opened is for the last check to find.
-        let files = self.unchecked.iter().filter_map(|name| folder.open(name).ok());
-        files.for_each(|file| file.set_date(self.dates.unchecked));
+        let date = |name: &&String| folder.open(name).map(|it| it.set_date(self.dates.unchecked));
+        parallel::map(&Vec::from_iter(&self.unchecked), date);
     }
 
     /// Makes the names of all its files durable.
@@ -72,7 +81,7 @@ impl Staged {
 
     /// The date of the files that nodes have checked, if there can be any.
     pub fn checked(&self) -> Option<SystemTime> {
-        self.has_links.then_some(self.dates.checked)
+        (!self.first_names.is_empty()).then_some(self.dates.checked)
     }
 
     /// How much of these files the last check will read.
@@ -125,7 +134,11 @@ pub fn stage(
     let files: Vec<_> = finish.files.into_iter().map(extra).collect::<Result<_>>()?;
     let mut unchecked: Vec<_> = files.iter().map(|content| content.file.clone()).collect();
     let mut assembly = match layout {
-        Layout::Parts => assembly::links(contents, dates.checked),
+        Layout::Parts => {
+            let ops = assembly::part_files(contents, dates.checked, assembly::MOST_PART_FILES);
+            unchecked.extend(ops.iter().filter_map(assembly::copied_name).map(str::to_owned));
+            ops
+        }
         Layout::Joined(name) => {
             unchecked.push(name.clone());
             let pack = pack()?;
@@ -138,18 +151,19 @@ pub fn stage(
         Some(AssemblyOp::Link { part: content, name: name?, date: dates.checked })
     };
     assembly.extend(named.into_iter().filter_map(link));
-    let linked: Vec<_> = assembly.iter().filter_map(assembly::linked_name).collect();
-    let has_links = !linked.is_empty();
-    named::check_distinct(linked.into_iter().chain(unchecked.iter().map(String::as_str)))?;
+    let linked = assembly.iter().filter_map(assembly::link_names);
+    let names = linked.clone().map(|(name, _)| name);
+    named::check_distinct(names.chain(unchecked.iter().map(String::as_str)))?;
+    let first_names = linked.map(|(name, first)| (name.to_owned(), first.to_owned())).collect();
     Ok((
         Staged {
             files,
             tables: finish.tables,
             warnings: finish.warnings,
             dates,
-            has_links,
+            first_names,
             folders,
-            unchecked,
+            unchecked: unchecked.into_iter().collect(),
         },
         assembly,
     ))

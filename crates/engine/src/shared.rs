@@ -90,6 +90,11 @@ impl Drop for SharedFiles {
     }
 }
 
+/// The folders of links that do not belong to `launch`.
+pub(crate) fn left_by_other_launches(state: &Path, launch: u64) -> Vec<PathBuf> {
+    files::list(&state.join("hosts"), |name| !name.ends_with(&format!("-{launch:016x}")))
+}
+
 /// Removes the links of all hosts but the `living`, which remove their own. Call it only once the
 /// output is sealed: until then, a host that has been left out may come back and need them.
 pub(crate) fn sweep(state: &Path, living: &[Host]) {

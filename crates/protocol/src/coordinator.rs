@@ -52,7 +52,7 @@ use crate::{
     ledger::Ledger,
     manifest::ManifestId,
     message::{
-        orders::{AssemblyOp, Command, Orders, Step, WriteId},
+        orders::{AssemblyOp, Command, Orders, PublishOp, Step, WriteId},
         progress::Progress,
         record::Halt,
         report::{Answer, Damage, Demand, Report, Resumable, add_resumable},
@@ -94,6 +94,10 @@ pub struct Coordinator {
     cells_wait: bool,
     /// Waves of earlier epochs, until all their nodes have been heard from.
     resumable: BTreeMap<ManifestId, Resumable>,
+    /// The answers of the nodes that have done their share in publishing.
+    publishing: Option<Answer>,
+    /// While it is, nothing may be added to the log.
+    is_sealed: bool,
     changes: VecDeque<Change>,
     effect: Option<Effect>,
     awaiting_outcome: bool,
@@ -139,6 +143,11 @@ pub enum Effect {
         /// Where the job stands.
         progress: Progress,
     },
+    /// Go on publishing the output, now that the nodes are through with their share.
+    Publish {
+        /// Whether they did all of it, and found nothing amiss.
+        is_done: bool,
+    },
     /// Append the record that ends the launch.
     Halt(Halt),
 }
@@ -152,6 +161,8 @@ pub enum Outcome {
     Damaged(Vec<Damage>),
     /// The folder is ready for these operations.
     Staged(Vec<AssemblyOp>),
+    /// The output is sealed, and the nodes are to help publish it.
+    Delegated(Vec<PublishOp>),
     /// The sealed folder of this name was damaged in this way, and is not to be the output.
     Withdrawn(String, String),
 }
@@ -190,6 +201,8 @@ impl Coordinator {
             cells: CellWaves::default(),
             cells_wait: false,
             resumable: BTreeMap::new(),
+            publishing: None,
+            is_sealed: false,
             changes: VecDeque::new(),
             effect: None,
             awaiting_outcome: false,
@@ -308,7 +321,7 @@ impl Coordinator {
         if self.awaiting_outcome {
             return None;
         }
-        let effect = match self.changes.pop_front() {
+        let effect = match self.changes.pop_front_if(|_| !self.is_sealed) {
             Some(change) => Effect::Commit { change, progress: self.progress() },
             None => match self.effect.take()? {
                 // A save that was under way may have been committed since the seal was decided.
@@ -357,7 +370,12 @@ impl Coordinator {
                 self.work = Activity::Assembling(Box::default());
             }
             (Outcome::Staged(_) | Outcome::Damaged(_), _) => {}
+            (Outcome::Delegated(ops), _) => {
+                self.commands.push(Command::Step(Step::Publish(self.members.spread(ops))));
+                (self.publishing, self.is_sealed) = (Some(Answer::default()), true);
+            }
             (Outcome::Withdrawn(folder, problem), _) => {
+                self.is_sealed = false;
                 self.work = Activity::Nothing;
                 self.repairs += 1;
                 if self.repairs > MAX_REPAIRS {
@@ -618,6 +636,15 @@ impl Coordinator {
     }
 
     fn handle_step(&mut self, answer: Answer, now: Duration) {
+        if let Some(answers) = &mut self.publishing {
+            answers.add(answer, 0);
+            // A node that never answers ends the epoch, and then any host can publish.
+            if answers.nodes >= self.members.nodes() {
+                let is_done = !answers.has_left_work;
+                (self.publishing, self.effect) = (None, Some(Effect::Publish { is_done }));
+            }
+            return;
+        }
         if answer.failure.is_some() && !matches!(self.work, Activity::Over) {
             self.work = Activity::AwaitingEpoch;
         }

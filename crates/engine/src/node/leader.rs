@@ -2,6 +2,7 @@
 
 mod committer;
 mod latency_probe;
+mod publication;
 
 use std::{future::pending, mem, sync::Arc, time::Duration};
 

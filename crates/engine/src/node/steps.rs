@@ -10,7 +10,7 @@ use logstep_protocol::{
     manifest::{Manifest, ManifestId, Scan},
     message::{
         health::Work,
-        orders::{AssemblyOp, Step, WriteId},
+        orders::{AssemblyOp, PublishOp, Step, WriteId},
         record::EpochRecord,
         report::{Answer, Damage, Resumable},
         splitters::Splitters,
@@ -36,7 +36,11 @@ use super::{
     runtime::JobRuntime,
     saved_pieces::Share,
 };
-use crate::{output::assembly, parallel, state::files};
+use crate::{
+    output::{assembly, delegation},
+    parallel,
+    state::files,
+};
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
 pub struct Order {
@@ -124,6 +128,7 @@ impl Steps {
                     continue;
                 }
                 Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
+                Step::Publish(ops) => Ok(self.publish(ops).await),
                 Step::Verify(damage) => Ok(self.verify(damage).await),
             };
             let answer = answer.unwrap_or_else(|error| failed(&runtime.node_state, [error]));
@@ -322,6 +327,13 @@ impl Steps {
         Ok(Answer { assembled, ..failed(&self.runtime.node_state, errors) })
     }
 
+    async fn publish(&mut self, ops: Vec<(Rank, PublishOp)>) -> Answer {
+        let folders = self.runtime.folders.clone();
+        let run = move || ops.iter().try_for_each(|(_, op)| delegation::run(op, &folders));
+        let has_left_work = blocking(run).await.is_err();
+        Answer { has_left_work, ..Answer::using(RangeSet::default()) }
+    }
+
     async fn verify(&mut self, reported: Vec<(Rank, Damage)>) -> Answer {
         let node_state = self.runtime.node_state.clone();
         blocking(move || {
@@ -352,7 +364,7 @@ fn work_of(step: &Step) -> Work {
     match step {
         Step::Shuffle { .. } => Work::Shuffle,
         Step::Reduce { .. } | Step::Resume { .. } => Work::Store,
-        Step::Assemble { .. } => Work::Assemble,
+        Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
         _ => Work::Plan,
     }
 }

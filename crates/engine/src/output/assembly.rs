@@ -18,16 +18,31 @@ pub const STRIPE_BYTES: u64 = 64 << 20;
 
 const BATCH_BYTES: u64 = 4 << 20;
 
-/// A name in the output for each part.
-pub fn links(parts: Vec<Content>, date: SystemTime) -> Vec<AssemblyOp> {
-    let digits = parts.len().to_string().len().max(5);
-    let link = |(at, part)| AssemblyOp::Link { part, name: format!("part-{at:0digits$}"), date };
-    parts.into_iter().enumerate().map(link).collect()
+/// File systems and `cat part-*` both cope badly with a folder of more.
+pub const MOST_PART_FILES: usize = 10_000;
+
+/// A file in the output for each part. If that would be over `most` files, some are joined from
+/// consecutive parts instead.
+pub fn part_files(parts: Vec<Content>, date: SystemTime, most: usize) -> Vec<AssemblyOp> {
+    let count = parts.len().min(most);
+    let file = |at: usize| {
+        let name = format!("part-{at:05}");
+        match &parts[at * parts.len() / count..(at + 1) * parts.len() / count] {
+            [part] => vec![AssemblyOp::Link { part: part.clone(), name, date }],
+            several => copies(&name, several, 1, STRIPE_BYTES),
+        }
+    };
+    (0..count).flat_map(file).collect()
 }
 
-/// The name that an operation gives a saved file, if it is a link.
-pub fn linked_name(op: &AssemblyOp) -> Option<&str> {
-    if let AssemblyOp::Link { name, .. } = op { Some(name) } else { None }
+/// The name that an operation gives a saved file, and the one that it has, if it is a link.
+pub fn link_names(op: &AssemblyOp) -> Option<(&str, &str)> {
+    if let AssemblyOp::Link { name, part, .. } = op { Some((name, &part.file)) } else { None }
+}
+
+/// The file that an operation writes in, if it is a copy.
+pub fn copied_name(op: &AssemblyOp) -> Option<&str> {
+    if let AssemblyOp::Copy { name, .. } = op { Some(name) } else { None }
 }
 
 /// At most one stretch of the joined file for each node.
@@ -86,7 +101,7 @@ pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Conten
             let file = staging.write_from(name, offset)?;
             let mut writer = ContentWriter::new(&file, 1 << 20);
             for sources in batches(&sources) {
-                for ((_, _, wanted), bytes) in sources.iter().zip(read(sources, &folders.runs)?) {
+                for ((_, _, wanted), bytes) in sources.iter().zip(read(sources, folders)?) {
                     writer.push(
                         bytes
                             .get(wanted.start as usize..wanted.end as usize)
@@ -109,10 +124,10 @@ pub fn verify(content: &Content, file: &Reader) -> Result<(), Error> {
 type Source = (String, Extent, Range<u64>);
 
 /// The parts of a host's nodes follow each other, and their file is opened once for all of them.
-fn read(sources: &[Source], folder: &Folder) -> Result<Vec<Vec<u8>>, Error> {
+fn read(sources: &[Source], folders: &Folders) -> Result<Vec<Vec<u8>>, Error> {
     let files: Vec<_> = sources.chunk_by(|(file, ..), (next, ..)| file == next).collect();
     let read = |sources: &&[Source]| {
-        let file = folder.open(&sources[0].0)?;
+        let file = folders.of(&sources[0].0).open(&sources[0].0)?;
         sources.iter().map(|(_, extent, _)| file.read(*extent)).collect::<Result<Vec<_>, _>>()
     };
     let read: Result<Vec<_>, _> = parallel::map(&files, read).into_iter().collect();

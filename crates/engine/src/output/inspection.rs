@@ -6,13 +6,13 @@
 //! late, so there a small output is read whatever its dates say.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     path::Path,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use logstep_io::{fs, thread};
-use logstep_protocol::message::saved::Content;
+use logstep_protocol::message::{orders::SealedFile, saved::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::is_local,
@@ -50,26 +50,44 @@ impl Dates {
     }
 }
 
-/// Makes sure that a folder holds `contents`. A file that bears the date `checked` need not be read.
-pub fn inspect(
-    contents: &[Content],
-    folder: &Folder,
+/// The date `checked`, if files that bear it need not be read again. It may wait for dates to move.
+pub fn trusted(
     checked: Option<SystemTime>,
-) -> Result<(), Error> {
+    contents: &[Content],
+    folder: &Path,
+) -> Option<SystemTime> {
     let is_small =
         contents.len() <= FEW.0 && contents.iter().map(Content::bytes).sum::<u64>() <= FEW.1;
-    let checked = match checked {
-        _ if is_local(folder.path()) => checked,
+    match checked {
+        _ if is_local(folder) => checked,
         _ if is_small => None,
         _ => checked.inspect(|_| thread::sleep(DATE_LAG)),
-    };
+    }
+}
 
+/// Gives each content the size of its whole file, and no first name.
+pub fn sealed_files(contents: &[Content]) -> Vec<SealedFile> {
     let mut sizes: HashMap<&str, u64> = HashMap::new();
     for Content { file, extents } in contents {
         let size = sizes.entry(file).or_default();
         *size = extents.last().map_or(0, |last| last.end()).max(*size);
     }
-    let sizes: Vec<_> = sizes.into_iter().collect();
+    let sealed = |content: &Content| SealedFile {
+        size: sizes[&*content.file],
+        content: content.clone(),
+        first_name: None,
+    };
+    contents.iter().map(sealed).collect()
+}
+
+/// Makes sure that a folder holds `files`. One that bears the date `checked` need not be read.
+pub fn inspect(
+    files: &[SealedFile],
+    folder: &Folder,
+    checked: Option<SystemTime>,
+) -> Result<(), Error> {
+    let sizes: BTreeSet<_> = files.iter().map(|it| (it.content.file.as_str(), it.size)).collect();
+    let sizes = Vec::from_iter(sizes);
     let look = |&(name, size): &(&str, u64)| match folder.open(name)?.size_and_date()? {
         (found, date) if found == size => Ok((name.to_owned(), date)),
         _ => Err(folder.damaged(name, Flaw::SizeIsNot(size))),
@@ -83,7 +101,7 @@ pub fn inspect(
         let is_unread = |Content { file, .. }: &&Content| {
             sound.get(file).copied().or(checked) != dates.get(file).copied()
         };
-        unread = contents.iter().filter(is_unread).collect();
+        unread = files.iter().map(|file| &file.content).filter(is_unread).collect();
         if unread.is_empty() {
             break;
         }
@@ -112,7 +130,9 @@ mod tests {
         let (folder, path) = (Folder::new(dir.path(), traffic.clone()), dir.path().join("part"));
         let checked = Dates::before(dir.path()).unwrap().checked;
         let contents = [Content { file: "part".into(), extents: vec![Extent::of(b"sound", 0)] }];
-        let inspect = || (inspect(&contents, &folder, Some(checked)), traffic.read.load(Relaxed));
+        let inspect = || {
+            (inspect(&sealed_files(&contents), &folder, Some(checked)), traffic.read.load(Relaxed))
+        };
 
         fs::write(&path, "sound").unwrap();
         folder.open("part").unwrap().set_date(checked);

@@ -18,7 +18,7 @@ use logstep_store::{
     storage::{is_local, refresh, sync_dir},
 };
 
-use super::{inspection::inspect, named};
+use super::{inspection, named};
 use crate::{
     launch, report,
     state::{
@@ -43,17 +43,40 @@ pub enum Fate {
     Withdrawn(String),
 }
 
-/// Writes the report, checks a sealed folder, puts it in place, and deletes the work behind it.
-/// `checked` is the date of the files that need not be read again.
+/// Writes the report, checks a sealed folder, and puts it in place. `checked` is the date of the
+/// files that need not be read again.
 pub fn publish(
     state: &Path,
     commit_log: &CommitLog,
     sealed: &Sealed,
     checked: Option<SystemTime>,
 ) -> Result<Fate> {
+    let Sealed { staging, files, .. } = sealed;
+    publish_if(state, sealed, |folder| {
+        // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
+        let parts = cleanup::parts_in(parent(staging));
+        fs::read_dir(staging).with_context(|| unreadable(staging))?;
+        // No second name may lead to the output's bytes after their last check.
+        files::delete_all(&parts);
+        report::write(state, commit_log, sealed);
+        launch::check_output_is_free(&sealed.output)?;
+        let checked = inspection::trusted(checked, files, staging);
+        Ok(inspection::inspect(&inspection::sealed_files(files), folder, checked)?)
+    })
+}
+
+/// Puts a sealed folder in place if it passes `check`, and withdraws it if that finds damage.
+pub fn publish_if(
+    state: &Path,
+    sealed: &Sealed,
+    check: impl FnOnce(&Folder) -> Result<()>,
+) -> Result<Fate> {
     let Sealed { staging, output, .. } = sealed;
-    let folders = Folders::new(state, parent(staging), Arc::default());
-    if let Err(error) = put_in_place(state, commit_log, sealed, checked) {
+    let (folders, folder) = (
+        Folders::new(state, parent(staging), Arc::default()),
+        Folder::new(staging, Arc::default()),
+    );
+    if let Err(error) = check(&folder).and_then(|()| put_in_place(sealed, &folder)) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
@@ -70,8 +93,13 @@ pub fn publish(
     sync_dir(parent(output))
         .with_context(|| format!("cannot sync {}", parent(output).display()))?;
     cleanup::remove_scratch(state);
-    cleanup::remove_all(&folders);
     Ok(Fate::Published)
+}
+
+/// Deletes the work behind an output that is in place.
+pub fn remove_work(state: &Path, sealed: &Sealed) {
+    cleanup::remove_scratch(state);
+    cleanup::remove_all(&Folders::new(state, parent(&sealed.staging), Arc::default()));
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
@@ -79,7 +107,11 @@ pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) 
     if is_in_place(sealed) && !fs::exists(state.join("runs")) {
         return Ok(Fate::Published);
     }
-    publish(state, commit_log, sealed, None)
+    let fate = publish(state, commit_log, sealed, None)?;
+    if fate == Fate::Published {
+        remove_work(state, sealed);
+    }
+    Ok(fate)
 }
 
 /// Whether a seal is void. The emptied folder says so until the job is complete.
@@ -92,27 +124,16 @@ pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
     (exists(staging), exists(output) || is_listed(output))
 }
 
-fn put_in_place(
-    state: &Path,
-    commit_log: &CommitLog,
-    sealed: &Sealed,
-    checked: Option<SystemTime>,
-) -> Result<()> {
+/// Makes sure that the folder has just the names that it should, and renames it.
+fn put_in_place(sealed: &Sealed, folder: &Folder) -> Result<()> {
     let Sealed { staging, output, files, .. } = sealed;
-    // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
-    let parts = cleanup::parts_in(parent(staging));
-    let unreadable = || format!("cannot read {}", staging.display());
-    fs::read_dir(staging).with_context(unreadable)?;
-    // No second name may lead to the output's bytes after their last check.
-    files::delete_all(&parts);
-    report::write(state, commit_log, sealed);
     launch::check_output_is_free(output)?;
-    let folder = Folder::new(staging, Arc::default());
-    inspect(files, &folder, checked)?;
     let mut names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
     let subfolders = named::subfolders(names.iter().copied());
     for below in subfolders.iter().copied().chain([Path::new("")]) {
-        for entry in fs::read_dir(staging.join(below)).with_context(unreadable)?.flatten() {
+        for entry in
+            fs::read_dir(staging.join(below)).with_context(|| unreadable(staging))?.flatten()
+        {
             let name = below.join(entry.file_name());
             let belongs = names.remove(&*name.to_string_lossy()) || subfolders.contains(&*name);
             ensure!(belongs, "{} is no part of the output: remove it", entry.path().display());
@@ -174,6 +195,10 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
         );
     }
     Ok(true)
+}
+
+fn unreadable(folder: &Path) -> String {
+    format!("cannot read {}", folder.display())
 }
 
 fn withdrawn(sealed: &Sealed) -> PathBuf {

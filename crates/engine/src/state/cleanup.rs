@@ -66,10 +66,15 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
     });
 }
 
+/// The folders of all phases and hosts below `root`.
+pub fn writers_folders(root: &Path) -> Vec<PathBuf> {
+    let epochs = list(root, |name| epoch_of(name).is_some() && !name.contains('.'));
+    epochs.iter().flat_map(|epoch| list(epoch, |_| true)).collect()
+}
+
 /// Every part that lies in the folder `out` under its first name.
 pub fn parts_in(out: &Path) -> Vec<PathBuf> {
-    let epochs = list(out, |name| epoch_of(name).is_some() && !name.contains('.'));
-    let hosts: Vec<_> = epochs.iter().flat_map(|epoch| list(epoch, is_host)).collect();
+    let hosts = writers_folders(out);
     parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part"))).concat()
 }
 

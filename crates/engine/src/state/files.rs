@@ -82,14 +82,19 @@ impl Folders {
         })
     }
 
+    /// The folder for a file's kind.
+    pub fn of(&self, name: &str) -> &Folder {
+        match name.rsplit_once('.') {
+            Some((_, "part")) => &self.out,
+            Some((_, "manifest")) => &self.manifests,
+            Some((_, "listing")) => &self.listings,
+            _ => &self.runs,
+        }
+    }
+
     /// Where a file of any kind lies.
     pub fn path_of(&self, name: &str) -> PathBuf {
-        match name.rsplit_once('.') {
-            Some((_, "part")) => self.out.path_of(name),
-            Some((_, "manifest")) => self.manifests.path_of(name),
-            Some((_, "listing")) => self.listings.path_of(name),
-            _ => self.runs.path_of(name),
-        }
+        self.of(name).path_of(name)
     }
 
     /// The folder of one phase's packs.

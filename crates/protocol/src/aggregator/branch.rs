@@ -160,6 +160,7 @@ impl Branch {
             },
             Step::Reduce { .. } | Step::Resume { .. } | Step::Abandon => step.clone(),
             Step::Verify(damage) => Step::Verify(addressed(&ranks, damage)),
+            Step::Publish(ops) => Step::Publish(addressed(&ranks, ops)),
             Step::Assemble { write_id, assembly } => {
                 Step::Assemble { write_id: *write_id, assembly: addressed(&ranks, assembly) }
             }

@@ -5,6 +5,7 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
+    path::PathBuf,
     time::{Duration, SystemTime},
 };
 
@@ -183,6 +184,8 @@ pub enum Step {
     },
     /// Let go of a wave that will not be finished. This is not answered.
     Abandon,
+    /// Help to publish a sealed output. The answer says only whether all went well.
+    Publish(Vec<(Rank, PublishOp)>),
     /// Fill the folder that will become the output.
     Assemble {
         /// Names the folder.
@@ -227,6 +230,33 @@ pub enum AssemblyOp {
         /// What goes there: a file, an extent of it, and the bytes wanted from that.
         sources: Vec<(String, Extent, Range<u64>)>,
     },
+}
+
+/// One node's share in publishing a large output, once it is sealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PublishOp {
+    /// Make the last check of some files.
+    Inspect {
+        /// The name of the folder that they lie in.
+        staging: String,
+        /// The files, or stretches of them.
+        files: Vec<SealedFile>,
+        /// A file with this date was checked as it was linked, and need not be read again.
+        checked: Option<SystemTime>,
+    },
+    /// Delete a folder of work, now that the output is in place.
+    Remove(PathBuf),
+}
+
+/// Bytes that a sealed folder is to hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealedFile {
+    /// The bytes, and their file.
+    pub content: Content,
+    /// The size of the whole file.
+    pub size: u64,
+    /// The name that it was written under, if it is a link. That is deleted before the check.
+    pub first_name: Option<String>,
 }
 
 impl Pace {

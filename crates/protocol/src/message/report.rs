@@ -154,6 +154,8 @@ pub struct Answer {
     pub parts: Vec<SavedPart>,
     /// What they put in the output folder.
     pub assembled: Vec<Content>,
+    /// Whether any has left some of its share in publishing to the leader.
+    pub has_left_work: bool,
     /// Files that they found damaged. The answer is then worthless.
     pub damaged: Vec<Damage>,
     /// Files that they were asked to verify and found sound, each with the host that did.
@@ -282,6 +284,7 @@ impl Answer {
         self.saved_runs.append(other.saved_runs);
         self.parts.extend(other.parts);
         self.assembled.extend(other.assembled);
+        self.has_left_work |= other.has_left_work;
         self.damaged.extend(other.damaged);
         self.sound.extend(other.sound);
         self.failure = self.failure.take().or(other.failure);

@@ -1,6 +1,6 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use logstep_collective::view::View;
@@ -20,6 +20,7 @@ use logstep_protocol::{
 
 use logstep_store::run;
 
+use super::publication::{Asked, Next, Publication};
 use crate::{
     host::unix_ms,
     launch::{plans, resume},
@@ -44,13 +45,25 @@ pub struct Committer {
     /// Missing until the log has been read.
     phases: Option<PhaseWriter>,
     staged: Option<(WriteId, Staged)>,
+    publication: Option<Publication>,
+    /// The links to shared files that earlier launches left, as of when the log was read.
+    stale_links: Vec<PathBuf>,
     /// Since the last record.
     usage: Usage,
 }
 
 impl Committer {
     pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
-        Self { node_state, opening, next, phases: None, staged: None, usage: Usage::default() }
+        Self {
+            node_state,
+            opening,
+            next,
+            phases: None,
+            staged: None,
+            publication: None,
+            stale_links: Vec::new(),
+            usage: Usage::default(),
+        }
     }
 
     pub fn view(&self) -> &View {
@@ -75,6 +88,7 @@ impl Committer {
             Effect::Commit { change, progress } => self.commit(change, progress),
             Effect::PrepareOutput { write_id } => self.stage(write_id).map(Some),
             Effect::Seal { files, progress } => self.seal(files, progress),
+            Effect::Publish { is_done } => self.publish(is_done),
             Effect::Halt(halt) => {
                 self.halt(halt);
                 Ok(None)
@@ -109,6 +123,7 @@ impl Committer {
         let logged = logged.unwrap_or_else(|| Ledger::new(launch, shape.clone()));
         let mut ledger = logged.clone();
         if ledger.launch() != launch {
+            self.stale_links = shared::left_by_other_launches(state, launch);
             // This launch was checked before its first epoch, but the last may have saved since.
             let planned = plans::read_dependencies(state, launch)?;
             ledger = resume::check(state, ledger, &planned)?.resumed_by(launch, shape.clone());
@@ -131,8 +146,13 @@ impl Committer {
         if !self.append(&record)? {
             return Ok(None);
         }
-        if !released.is_empty() {
-            drop(blocking(move || cleanup::release(&released, &folders)));
+        // They were listed before this record won its place, so none is a later launch's.
+        let stale_links = std::mem::take(&mut self.stale_links);
+        if !released.is_empty() || !stale_links.is_empty() {
+            drop(blocking(move || {
+                cleanup::release(&released, &folders);
+                files::delete_all(&stale_links);
+            }));
         }
         Ok(Some(Outcome::Committed(ledger)))
     }
@@ -161,9 +181,8 @@ impl Committer {
     }
 
     fn seal(&mut self, mut files: Vec<Content>, progress: Progress) -> Result<Option<Outcome>> {
-        let (write_id, staged) = self.staged.take().context("nothing has been staged")?;
-        let (runtime, commit_log) = (self.runtime()?, self.commit_log()?);
-        let checked = staged.checked();
+        let (write_id, mut staged) = self.staged.take().context("nothing has been staged")?;
+        let runtime = self.runtime()?;
         let name = files::staging_name(self.view().epoch, write_id);
         let folder = runtime.folders.out.child(&name);
         staged.date_the_rest(&folder);
@@ -181,17 +200,33 @@ impl Committer {
             files,
             progress,
             usage,
-            tables: staged.tables,
-            warnings: staged.warnings,
+            tables: std::mem::take(&mut staged.tables),
+            warnings: std::mem::take(&mut staged.warnings),
             unix_ms: unix_ms(),
         };
         if !self.append(&Record::Sealed(sealed.clone()))? {
             return Ok(None);
         }
+        let manifests = self.phases.iter().flat_map(|phases| phases.ledger().all_manifests());
+        let work_files = manifests.map(|manifest| manifest.pieces).sum();
+        let (nodes, asked) = (self.view().node_count(), Asked::Nothing);
+        self.publication = Some(Publication { name, sealed, staged, nodes, work_files, asked });
+        self.publish(false)
+    }
+
+    fn publish(&mut self, is_done: bool) -> Result<Option<Outcome>> {
+        let mut publication = self.publication.take().context("nothing has been sealed")?;
+        let (runtime, commit_log) = (self.runtime()?, self.commit_log()?);
         let state = &self.node_state.spec.state;
-        let ending = match output::publish(state, &commit_log, &sealed, checked) {
-            Ok(Fate::Published) => Ending::Complete,
-            Ok(Fate::Withdrawn(problem)) => return Ok(Some(Outcome::Withdrawn(name, problem))),
+        let ending = match publication.advance(is_done, state, &commit_log, &runtime.folders) {
+            Ok(Next::Delegate(ops)) => {
+                self.publication = Some(publication);
+                return Ok(Some(Outcome::Delegated(ops)));
+            }
+            Ok(Next::Done(Fate::Published)) => Ending::Complete,
+            Ok(Next::Done(Fate::Withdrawn(problem))) => {
+                return Ok(Some(Outcome::Withdrawn(publication.name, problem)));
+            }
             // Nothing may follow a seal that stands, not even word of a failure.
             Err(error) => Ending::Halted(Halt::Failed(self.node_state.describe(&error))),
         };

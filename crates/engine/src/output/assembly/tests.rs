@@ -66,16 +66,26 @@ fn a_damaged_part_gets_into_no_output() {
         vec![part]
     });
     assert!(is_damage(bench.run(copies("joined", &to_copy, 1, STRIPE_BYTES).remove(0))));
-    assert!(is_damage(bench.run(links(to_link.clone(), UNIX_EPOCH).remove(0))));
+    assert!(is_damage(bench.run(part_files(to_link.clone(), UNIX_EPOCH, 1).remove(0))));
     fs::write(out.path_of("part"), b"sound and more").unwrap();
-    assert!(is_damage(bench.run(links(to_link, UNIX_EPOCH).remove(0))));
+    assert!(is_damage(bench.run(part_files(to_link, UNIX_EPOCH, 1).remove(0))));
 }
 
 #[test]
 fn part_names_sort_in_key_order_however_many_there_are() {
     let parts = vec![Content { file: String::new(), extents: vec![] }; 100_001];
-    let names = links(parts, UNIX_EPOCH)
+    let names = part_files(parts, UNIX_EPOCH, MOST_PART_FILES)
         .into_iter()
         .map(|(AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. })| name);
     assert!(names.is_sorted());
+}
+
+#[test]
+fn too_many_parts_are_joined_into_fewer_files_in_order() {
+    let bench = Bench::new();
+    let part = |at: u8| write(&bench.folders.out, &format!("1-host.0-{at}.part"), &[at]);
+    let ops = part_files((0..7).map(part).collect(), UNIX_EPOCH, 4);
+    let read = |op| fs::read(bench.staging.path().join(bench.run(op).unwrap().file)).unwrap();
+    let files: Vec<_> = ops.into_iter().map(read).collect();
+    assert_eq!(files, [vec![0], vec![1, 2], vec![3, 4], vec![5, 6]]);
 }

@@ -1,0 +1,77 @@
+//! The leader's way from the seal to the end of the job, with the nodes' help where that pays.
+
+use std::path::Path;
+
+use anyhow::Result;
+use logstep_protocol::message::{orders::PublishOp, record::Sealed};
+
+use crate::{
+    output::{self, Fate, Staged, delegation},
+    report,
+    state::{commit_log::CommitLog, files::Folders},
+};
+
+/// An output whose seal is in the log.
+pub struct Publication {
+    /// Of its staging folder.
+    pub name: String,
+    pub sealed: Sealed,
+    pub staged: Staged,
+    pub nodes: usize,
+    /// About how many files the work behind it lies in.
+    pub work_files: u64,
+    pub asked: Asked,
+}
+
+/// What the nodes were last asked to do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asked {
+    Nothing,
+    ToInspect,
+    ToRemove,
+}
+
+/// What is next.
+pub enum Next {
+    Delegate(Vec<PublishOp>),
+    Done(Fate),
+}
+
+impl Publication {
+    /// Goes as far as it can without the nodes. `is_done` is whether they did what they were asked.
+    pub fn advance(
+        &mut self,
+        is_done: bool,
+        state: &Path,
+        commit_log: &CommitLog,
+        folders: &Folders,
+    ) -> Result<Next> {
+        let Self { name, sealed, staged, nodes, .. } = &*self;
+        if self.asked == Asked::Nothing {
+            let ops = delegation::inspections(sealed, name, staged, *nodes);
+            if !ops.is_empty() {
+                report::write(state, commit_log, sealed);
+                self.asked = Asked::ToInspect;
+                return Ok(Next::Delegate(ops));
+            }
+        }
+        if self.asked != Asked::ToRemove {
+            let fate = match self.asked == Asked::ToInspect && is_done {
+                true => output::publish_if(state, sealed, |folder| {
+                    Ok(delegation::conclude_inspection(sealed, staged, folder)?)
+                })?,
+                false => output::publish(state, commit_log, sealed, staged.checked())?,
+            };
+            if fate != Fate::Published {
+                return Ok(Next::Done(fate));
+            }
+            let ops = delegation::removals(folders, self.work_files, *nodes);
+            if !ops.is_empty() {
+                self.asked = Asked::ToRemove;
+                return Ok(Next::Delegate(ops));
+            }
+        }
+        output::remove_work(state, sealed);
+        Ok(Next::Done(Fate::Published))
+    }
+}

@@ -5,6 +5,7 @@
 
 pub mod attempts;
 pub mod reference;
+mod sources;
 mod spec;
 
 use std::{io::Write, path::PathBuf};
@@ -12,8 +13,8 @@ use std::{io::Write, path::PathBuf};
 use anyhow::{Context as _, Result};
 use attempts::Call;
 use logstep_api::{
-    Context, Emit, FileStamp, Finish, Input, Job, Pairs, Part, Plan, Setting, Stage, TaskId,
-    Values, WrittenPart,
+    self as api, Context, Emit, FileStamp, Finish, Input, Job, Pairs, Part, Plan, Setting, Source,
+    Stage, TaskId, Values, WrittenPart,
 };
 use logstep_io::fs::File;
 pub use spec::Spec;
@@ -29,15 +30,25 @@ impl Job for Spec {
     fn plan(&self) -> Result<Plan> {
         let input =
             |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
+        let tasks = match self.lister {
+            Some(_) => Plan::of_sources(sources::all(self)?),
+            None => Plan {
+                groups: self.groups.clone(),
+                inputs: self.input_files().map(input).collect::<Result<_>>()?,
+                ..Plan::new(self.tasks)
+            },
+        };
         Ok(Plan {
-            groups: self.groups.clone(),
             stages: self.stages,
             combine: self.combines,
-            inputs: self.input_files().map(input).collect::<Result<_>>()?,
             shared: self.shared_files(),
             layout: self.layout.clone(),
-            ..Plan::new(self.tasks)
+            ..tasks
         })
+    }
+
+    fn list(&self, source: &Source, add: &mut dyn FnMut(api::Item) -> Result<()>) -> Result<()> {
+        sources::list(self, source, add)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -47,7 +58,8 @@ impl Job for Spec {
             .collect()
     }
 
-    fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+    fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        let task = sources::number_of(self, task, cx)?;
         let attempt = attempts::begin(task);
         attempts::work(Call::Map(task), self.time_of(task), cx)?;
         let (path, offset) = self.input_of(task);

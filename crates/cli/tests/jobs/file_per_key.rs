@@ -12,6 +12,8 @@ struct FilePerKey {
     /// With KEY for the key
     #[arg(long, default_value = "keys/KEY/tasks")]
     name: String,
+    #[arg(long, default_value_t = 20)]
+    keys: u8,
     #[arg(long)]
     forget_to_finish: bool,
     #[command(flatten)]
@@ -28,7 +30,7 @@ impl Job for FilePerKey {
     }
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
-        out.emit(&[task as u8 % 20], format!("{task}\n").as_bytes())
+        out.emit(&[task as u8 % self.keys], format!("{task}\n").as_bytes())
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

@@ -47,3 +47,11 @@ fn a_name_used_twice_or_outside_the_output_is_refused() {
         }
     }
 }
+
+#[test]
+fn the_nodes_publish_an_output_of_many_files_and_leave_no_work_behind() {
+    let job = Job::new().args(["file_per_key", "--keys", "100"]);
+    job.start_hosts(&[2, 3], "--threads 2").into_iter().for_each(|it| it.wait().assert_success());
+    job.sh("seq 0 99 >all; for key in $(cat all); do cat out/keys/$key/tasks; done | cmp - all");
+    assert_eq!(job.sh("find out -type f -links +1; find out.state -name '*.part'"), "");
+}

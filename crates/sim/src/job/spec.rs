@@ -34,13 +34,23 @@ pub struct Spec {
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
     pub has_large_pairs: bool,
-    has_named_outputs: bool,
+    /// Who finds the tasks, unless the plan has them.
+    pub lister: Option<Lister>,
+    /// One key in so many has a file of its own.
+    named_outputs: Option<u64>,
     pairs_a_task: u64,
     keys: u64,
     /// The share of all pairs that have key 1, in percent.
     hot_percent: u64,
     /// The usual size of a value.
     value_bytes: usize,
+}
+
+/// Who lists a job's sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lister {
+    Host,
+    Nodes,
 }
 
 /// What a value says. Its digest never depends on the attempt.
@@ -76,7 +86,8 @@ impl Spec {
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
-            has_named_outputs: chance::one_in(4),
+            lister: chance::among([None, None, Some(Lister::Host), Some(Lister::Nodes)]),
+            named_outputs: chance::among([None, None, None, None, Some(16), Some(1)]),
             pairs_a_task: chance::among([1, 4, 12]),
             keys: chance::among([2, 10, 100]),
             hot_percent: chance::among([0, 0, 60]),
@@ -132,7 +143,7 @@ impl Spec {
 
     pub(super) fn named_output(&self, key: u64, items: &[Item]) -> Option<(String, String)> {
         let file = || (format!("keys/{key}"), format!("{:016x}\n", fold(key, items)));
-        (self.has_named_outputs && key % 16 == 1).then(file)
+        self.named_outputs.is_some_and(|every| key % every == 1 % every).then(file)
     }
 
     /// Keys sort as their numbers do. In some jobs the lowest few are long.

@@ -72,7 +72,9 @@ impl Genome {
         for (four, &byte) in bases.as_chunks_mut().0.iter_mut().zip(packed) {
             *four = UNPACKED[usize::from(byte)];
         }
-        bases.drain(..start % 4);
+        if start % 4 > 0 {
+            bases.drain(..start % 4);
+        }
         bases.truncate(end - start);
 
         let runs = self.packed_unknown_runs();
@@ -85,7 +87,7 @@ impl Genome {
 
     /// Prefetches a read's length of bases from `position` on.
     #[inline]
-    pub(crate) fn prefetch(&self, position: u64) {
+    pub fn prefetch(&self, position: u64) {
         let at = self.bases.start + position as usize / 4;
         prefetch(&self.file, at);
         prefetch(&self.file, at + 40);

@@ -49,17 +49,16 @@ pub struct Written {
 
 impl Aligned<'_> {
     /// Its bases and qualities as the genome runs.
+    #[inline(always)]
     fn orient(&self, bases: &mut Vec<u8>, qualities: &mut Vec<u8>) {
         bases.clear();
         qualities.clear();
         if self.hit.reverse {
             // Swaps A with T and C with G, so no other letter can turn into one of them.
             let complement =
-                |base: &u8| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
-            bases.extend(self.read.bases.iter().map(complement));
-            qualities.extend_from_slice(self.read.qualities);
-            reverse(bases);
-            reverse(qualities);
+                |base: u8| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
+            reverse_into(self.read.bases, complement, bases);
+            reverse_into(self.read.qualities, |quality| quality, qualities);
         } else {
             bases.extend_from_slice(self.read.bases);
             qualities.extend_from_slice(self.read.qualities);
@@ -104,16 +103,24 @@ fn mean_quality(qualities: &[u8]) -> u8 {
     ((sum / qualities.len().max(1) as u32) as u8).saturating_sub(b'!')
 }
 
-/// Eight bytes at a time, since baseline x86-64 has no byte shuffle to do it with.
-fn reverse(bytes: &mut [u8]) {
-    let mut rest = bytes;
-    while let Some((front, others)) = rest.split_first_chunk_mut::<8>()
-        && let Some((_, back)) = others.split_last_chunk_mut::<8>()
-    {
-        let (first, last) = (u64::from_le_bytes(*front), u64::from_le_bytes(*back));
-        (*front, *back) = (last.to_be_bytes(), first.to_be_bytes());
-        let inner = 8..rest.len() - 8;
-        rest = &mut rest[inner];
+/// Fills `out` with `text` backwards, a vector at a time.
+#[inline(always)]
+fn reverse_into(text: &[u8], turn: impl Fn(u8) -> u8, out: &mut Vec<u8>) {
+    const LANES: usize = 32;
+    let Some(head) = text.first_chunk::<LANES>() else {
+        return out.extend(text.iter().rev().map(|&byte| turn(byte)));
+    };
+    let turned = |chunk: &[u8; LANES]| {
+        let mut turned = [0; LANES];
+        for (lane, turned) in turned.iter_mut().enumerate() {
+            *turned = turn(chunk[LANES - 1 - lane]);
+        }
+        turned
+    };
+    for chunk in text.as_rchunks().1.iter().rev() {
+        out.extend_from_slice(&turned(chunk));
     }
-    rest.reverse();
+    // The last vector overlaps the one before it.
+    out.truncate(text.len() - LANES);
+    out.extend_from_slice(&turned(head));
 }

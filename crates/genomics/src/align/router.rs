@@ -1,7 +1,7 @@
 //! Turns aligned reads into the pairs of the first shuffle.
 
 use anyhow::Result;
-use logstep_align::{Alignments, Genome};
+use logstep_align::{Alignments, Genome, Simd};
 use logstep_api::{Context, Emit};
 
 use crate::{
@@ -16,12 +16,17 @@ use crate::{
 pub struct Router<'a> {
     paired: bool,
     caller: Caller,
+    genome: &'a Genome,
+    simd: Simd,
     fragment: Fragment,
     packer: Packer<'a>,
     cram: Option<cram::Emitter<'a>>,
     tally: Tally,
     outlet: Outlet<'a>,
 }
+
+/// The reference under a read is asked for this many reads before it is needed.
+const AHEAD: usize = 8;
 
 /// Sends a value to each region that needs it.
 struct Outlet<'a> {
@@ -41,7 +46,17 @@ impl<'a> Router<'a> {
     ) -> Self {
         let outlet = Outlet { sample, regions: caller.regions(), value: Vec::new(), out };
         let (fragment, tally) = Default::default();
-        Self { paired, caller, fragment, packer: Packer::new(genome), cram: None, tally, outlet }
+        Self {
+            paired,
+            caller,
+            genome,
+            simd: Simd::detect(),
+            fragment,
+            packer: Packer::new(genome),
+            cram: None,
+            tally,
+            outlet,
+        }
     }
 
     /// Also emits every read whole, if there is an emitter for `--cram`.
@@ -57,6 +72,14 @@ impl<'a> Router<'a> {
         if let Some(cram) = &self.cram {
             cram.emit(batch, hits, self.paired, self.outlet.out)?;
         }
+        self.simd.run(
+            #[inline(always)]
+            || self.emit_reads(batch, hits),
+        )
+    }
+
+    #[inline(always)]
+    fn emit_reads(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
@@ -64,7 +87,8 @@ impl<'a> Router<'a> {
                 Caller::Builtin => self.emit_packed([first.as_ref(), second.as_ref()])?,
                 Caller::Bcftools => {
                     for read in [first, second].iter().flatten() {
-                        self.outlet.emit(|value| plain::write(read, value).map(Some))?;
+                        let written = plain::write(read, &mut self.outlet.value)?;
+                        self.outlet.emit(Some(written))?;
                     }
                 }
             }
@@ -82,12 +106,18 @@ impl<'a> Router<'a> {
     }
 
     /// Counts a read, and gives it if it is aligned.
+    #[inline(always)]
     fn take<'b>(
         &mut self,
         batch: &'b Batch,
         hits: &'b Alignments,
         index: usize,
     ) -> Option<Aligned<'b>> {
+        if index + AHEAD < batch.len()
+            && let Some(later) = hits.get(index + AHEAD)
+        {
+            self.genome.prefetch(later.start);
+        }
         let read = batch.get(index);
         self.tally.reads += 1;
         self.tally.bases += read.bases.len() as u64;
@@ -97,27 +127,31 @@ impl<'a> Router<'a> {
         Some(Aligned { read, hit, mate, number: self.paired.then_some(index % 2) })
     }
 
+    #[inline(always)]
     fn emit_packed(&mut self, reads: [Option<&Aligned>; 2]) -> Result<()> {
         let segments = match reads {
             [Some(first), Some(second)] => self.fragment.pair([first, second]),
             [Some(read), None] | [None, Some(read)] => [Some(self.fragment.single(read)), None],
             [None, None] => return Ok(()),
         };
-        segments.into_iter().flatten().try_for_each(|(segment, envelope)| {
-            self.outlet.emit(|value| self.packer.pack(segment, envelope, value))
-        })
+        for (segment, envelope) in segments.into_iter().flatten() {
+            let written = self.packer.pack(segment, envelope, &mut self.outlet.value)?;
+            self.outlet.emit(written)?;
+        }
+        Ok(())
     }
 }
 
 impl Outlet<'_> {
-    fn emit(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<Option<Written>>) -> Result<()> {
-        self.value.clear();
-        let Some(Written { span, mean_quality }) = write(&mut self.value)? else { return Ok(()) };
+    /// Sends the value, if one has been written, and clears it.
+    fn emit(&mut self, written: Option<Written>) -> Result<()> {
+        let Some(Written { span, mean_quality }) = written else { return Ok(()) };
         for region in self.regions.needing(&span) {
             let key = ReadKey::Region { sample: self.sample, region }.encode();
             let order = self.regions.order(region, span.start, mean_quality);
             self.out.emit_ordered(&key, order, &self.value)?;
         }
+        self.value.clear();
         Ok(())
     }
 }

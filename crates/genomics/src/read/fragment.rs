@@ -12,7 +12,8 @@ pub struct Fragment {
 
 impl Fragment {
     /// The segment of a read that has no mate aligned.
-    pub fn single(&mut self, read: &Aligned) -> (&Segment, Envelope) {
+    #[inline(always)]
+    pub fn single(&mut self, read: &Aligned) -> (&mut Segment, Envelope) {
         let segment = &mut self.reads[0];
         segment.load(read);
         let length = segment.bases.len();
@@ -23,7 +24,8 @@ impl Fragment {
     }
 
     /// The segments of two mates: one if they could be merged.
-    pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&Segment, Envelope)>; 2] {
+    #[inline(always)]
+    pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&mut Segment, Envelope)>; 2] {
         let first_is_forward = !reads[0].hit.reverse;
         let [left, right] = if first_is_forward { reads } else { [reads[1], reads[0]] };
         let [forward, reverse] = &mut self.reads;
@@ -37,7 +39,7 @@ impl Fragment {
             {
                 let mapping_quality = a.quality.max(b.quality);
                 let envelope = Envelope { mapping_quality, reads: 2, ..envelope(left) };
-                return [Some((&self.merged, envelope)), None];
+                return [Some((&mut self.merged, envelope)), None];
             }
             mates::separate(forward, reverse);
         }

@@ -9,6 +9,7 @@ use super::segment::{Block, Segment};
 /// Makes `merged` the molecule of two overlapping mates, and says whether that could be done.
 ///
 /// In the overlap, the strand of the pair's first read is the one that counts.
+#[inline(always)]
 pub fn merge(mates: [&Segment; 2], first_is_forward: bool, merged: &mut Segment) -> bool {
     let [forward, reverse] = mates;
     let Some(joint) = Joint::best(forward, reverse) else { return false };
@@ -71,6 +72,7 @@ struct Joint {
 }
 
 impl Joint {
+    #[inline(always)]
     fn best(forward: &Segment, reverse: &Segment) -> Option<Self> {
         let mut best: Option<(u32, Self)> = None;
         for (i, left) in forward.blocks.iter().enumerate() {
@@ -102,6 +104,7 @@ impl Joint {
     }
 
     /// The weight of the mates' disagreements in decibels, if errors of the sequencer can explain it.
+    #[inline(always)]
     fn discord(&self, forward: &Segment, reverse: &Segment) -> Option<u32> {
         let (ours, theirs) = self.overlap(forward, reverse);
         let length = ours.len();
@@ -110,7 +113,11 @@ impl Joint {
         let weight = |((a, b), (p, q)): ((&u8, &u8), (&u8, &u8))| {
             u32::from(if a == b { 0 } else { (*p).min(*q).saturating_sub(b'!' + 2) })
         };
-        let discord: u32 = bases.zip(qualities).map(weight).sum();
+        // A `sum` would not be inlined, and so not be compiled for the caller's instructions.
+        let mut discord = 0;
+        for lane in bases.zip(qualities) {
+            discord += weight(lane);
+        }
         (length >= LEAST_OVERLAP && discord as usize <= 10 + length / 2).then_some(discord)
     }
 }

@@ -74,10 +74,12 @@ impl<'a> Packer<'a> {
         Self { genome, reference: Vec::new(), lists: Default::default() }
     }
 
-    /// Appends `read` to `out`, unless none of it is aligned. The envelope's length is filled in.
+    /// Appends `read` to `out`, unless none of it is aligned. The envelope's length is filled in,
+    /// and the segment is of no use afterwards.
+    #[inline(always)]
     pub fn pack(
         &mut self,
-        read: &Segment,
+        read: &mut Segment,
         envelope: Envelope,
         out: &mut Vec<u8>,
     ) -> Result<Option<Written>> {
@@ -87,18 +89,25 @@ impl<'a> Packer<'a> {
         let drawn = (u64::from(sum.wrapping_mul(0x9e37_79b9)) * read.qualities.len() as u64) >> 32;
 
         self.lists.iter_mut().for_each(Vec::clear);
-        self.list_gaps(read, span.start)?;
+        if read.blocks.len() > 1 || read.blocks[0].length < read.bases.len() {
+            self.list_gaps(read, span.start)?;
+        }
+        let probe = read.qualities[drawn as usize].saturating_sub(b'!');
+        // The padding is never looked at, but it lets every comparison be of a whole vector.
+        read.bases.extend_from_slice(&[0; LANES]);
+        read.qualities.extend_from_slice(&[0; LANES]);
         self.list_marks(read, span.clone(), quality);
         let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
         let head = Head {
             quality,
-            probe: read.qualities[drawn as usize].saturating_sub(b'!'),
+            probe,
             turn: turn.wrapping_add(1),
             gap_bytes: self.lists[0].len(),
             mismatch_bytes: self.lists[1].len(),
         };
-        append(&(Envelope { length: (span.end - span.start) as u16, ..envelope }, head), out)?;
-        self.lists.iter().for_each(|list| out.extend_from_slice(list));
+        let envelope = Envelope { length: (span.end - span.start) as u16, ..envelope };
+        out.extend_from_slice(postcard::to_slice(&(envelope, head), &mut [0; 48])?);
+        self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
         Ok(Some(Written { span, mean_quality: quality }))
     }
 
@@ -128,24 +137,39 @@ impl<'a> Packer<'a> {
     }
 
     /// Lists the bases that differ from the reference or are poor.
+    #[inline(always)]
     fn list_marks(&mut self, read: &Segment, span: Range<u64>, mean_quality: u8) {
-        self.genome.fetch(span.clone(), &mut self.reference);
+        // From a whole byte of the packed genome on, which spares moving the bases.
+        let origin = span.start & !3;
+        self.genome.fetch(origin..span.end, &mut self.reference);
+        self.reference.extend_from_slice(&[0; LANES]);
         let poor_below = b'!' + POOR_QUALITY.min(mean_quality.saturating_sub(6));
-        let mut last = [0; 2];
+        let [_, mismatches, poor_matches] = &mut self.lists;
+        let mut lists = [MarkList::new(mismatches), MarkList::new(poor_matches)];
         for block in &read.blocks {
-            let offset = (block.start - span.start) as usize;
-            let reference = &self.reference[offset..][..block.length];
-            let (bases, qualities) = (&read.bases[block.bases()], &read.qualities[block.bases()]);
-            each_notable([bases, reference, qualities], poor_below, |index| {
-                let call = match (bases[index], reference[index]) {
-                    (_, b'N') => return,
-                    (base, _) if allele::is_base(base) => Call::of_text(base, qualities[index]),
-                    (_, reference) => Call::of_text(reference, b'!'),
-                };
-                let list = usize::from(call.base() == reference[index]);
-                push_mark(&mut self.lists[1 + list], offset + index - last[list], call);
-                last[list] = offset + index;
-            });
+            for done in (0..block.length).step_by(LANES) {
+                let position = block.start + done as u64;
+                let reference = lanes(&self.reference, (position - origin) as usize);
+                let bases = lanes(&read.bases, block.first + done);
+                let qualities = lanes(&read.qualities, block.first + done);
+                let known = (u64::MAX >> LANES.saturating_sub(block.length - done))
+                    & mask(|i| reference[i] != b'N');
+                let mut wrong = known & mask(|i| bases[i] != reference[i]);
+                let mut poor = known & !wrong & mask(|i| qualities[i] < poor_below);
+
+                let offset = (position - span.start) as usize;
+                while let Some(i) = pop_lowest(&mut wrong) {
+                    match allele::is_base(bases[i]) {
+                        true => lists[0].push(offset + i, Call::of_text(bases[i], qualities[i])),
+                        false => poor |= 1 << i,
+                    }
+                }
+                while let Some(i) = pop_lowest(&mut poor) {
+                    let quality = if bases[i] == reference[i] { qualities[i] } else { b'!' };
+                    lists[1]
+                        .push(offset + i, Call::new(reference[i], quality.saturating_sub(b'!')));
+                }
+            }
         }
     }
 }
@@ -209,7 +233,10 @@ impl Call {
 
     /// From the letters of a FASTQ file. An unknown base has a quality of 0.
     fn of_text(base: u8, quality: u8) -> Self {
-        let quality = if allele::is_base(base) { quality.saturating_sub(b'!') } else { 0 };
+        Self::new(base, if allele::is_base(base) { quality.saturating_sub(b'!') } else { 0 })
+    }
+
+    fn new(base: u8, quality: u8) -> Self {
         Self(quality.min(Self::BEST_QUALITY) << 2 | allele::code(base))
     }
 
@@ -223,37 +250,56 @@ impl Call {
 }
 
 /// Below this, a matching base is too likely an error to pass for its read's mean.
-const POOR_QUALITY: u8 = 18;
+const POOR_QUALITY: u8 = 15;
 
 const LEGIBLE_QUALITY: u8 = 8;
 const LONGEST_CLIP: usize = 250;
 
 const CUT_SHORT: &str = "a read is cut short";
 
-/// Calls `found` with each index at which the bases differ or the quality is low, in order.
-fn each_notable(texts: [&[u8]; 3], poor_below: u8, mut found: impl FnMut(usize)) {
-    const STEP: usize = 16;
-    let [bases, reference, qualities] = texts.map(|text| text.as_chunks::<STEP>().0);
-    for (step, ((bases, reference), qualities)) in
-        bases.iter().zip(reference).zip(qualities).enumerate()
-    {
-        // Written so that it compiles to a few vector instructions.
-        let flag = |i: usize| u8::from((bases[i] != reference[i]) | (qualities[i] < poor_below));
-        let mut flags = u128::from_le_bytes(std::array::from_fn(flag));
-        while flags != 0 {
-            found(step * STEP + flags.trailing_zeros() as usize / 8);
-            flags &= flags - 1;
-        }
-    }
-    let [all, reference, qualities] = texts;
-    let rest = bases.len() * STEP..all.len();
-    rest.filter(|&i| (all[i] != reference[i]) | (qualities[i] < poor_below)).for_each(found);
+/// The bases that are compared at once.
+const LANES: usize = 64;
+
+/// Writes what [`Marks`] reads.
+struct MarkList<'a> {
+    bytes: &'a mut Vec<u8>,
+    offset: usize,
 }
 
-fn push_mark(marks: &mut Vec<u8>, mut step: usize, call: Call) {
-    while step >= u8::MAX.into() {
-        marks.push(u8::MAX);
-        step -= usize::from(u8::MAX);
+impl<'a> MarkList<'a> {
+    fn new(bytes: &'a mut Vec<u8>) -> Self {
+        Self { bytes, offset: 0 }
     }
-    marks.extend_from_slice(&[step as u8, call.0]);
+
+    #[inline(always)]
+    fn push(&mut self, offset: usize, call: Call) {
+        let mut step = offset - std::mem::replace(&mut self.offset, offset);
+        while step >= u8::MAX.into() {
+            self.bytes.push(u8::MAX);
+            step -= usize::from(u8::MAX);
+        }
+        self.bytes.extend_from_slice(&[step as u8, call.0]);
+    }
+}
+
+#[inline(always)]
+fn lanes(text: &[u8], first: usize) -> &[u8; LANES] {
+    text[first..].first_chunk().expect("the text is padded")
+}
+
+/// A bit for each lane. It compiles to a few vector instructions.
+#[inline(always)]
+fn mask(test: impl Fn(usize) -> bool) -> u64 {
+    let mut mask = 0;
+    for lane in 0..LANES {
+        mask |= u64::from(test(lane)) << lane;
+    }
+    mask
+}
+
+#[inline(always)]
+fn pop_lowest(mask: &mut u64) -> Option<usize> {
+    let lane = std::num::NonZero::new(*mask)?.trailing_zeros() as usize;
+    *mask &= *mask - 1;
+    Some(lane)
 }

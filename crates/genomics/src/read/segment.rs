@@ -30,6 +30,7 @@ pub struct Block {
 
 impl Segment {
     /// Becomes `read`.
+    #[inline(always)]
     pub fn load(&mut self, read: &Aligned) {
         read.orient(&mut self.bases, &mut self.qualities);
         self.turn = if read.hit.reverse { 0 } else { u64::MAX };

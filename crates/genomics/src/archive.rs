@@ -2,13 +2,15 @@
 //!
 //! It has a file for each sample, and a manifest that says what they were made from.
 
+mod catalogue;
 mod chunk;
 mod file;
 mod manifest;
 
 pub use self::{
+    catalogue::{Archived, Catalogue},
     chunk::Chunk,
-    file::{Receipt, Writer},
+    file::{Receipt, Writer, read},
     manifest::Manifest,
 };
 

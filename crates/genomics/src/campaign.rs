@@ -4,6 +4,7 @@ mod joint;
 mod plan;
 mod relay;
 mod weigher;
+mod work;
 
 use std::{
     fmt,
@@ -18,17 +19,22 @@ use logstep_api::{
     Values, WrittenPart,
 };
 
-use self::{joint::Joint, weigher::Weigher};
+use self::{
+    joint::Joint,
+    weigher::Weigher,
+    work::{Rows, Work},
+};
 use crate::{
     Options,
     align::{self, Crew, Router},
     bam, bcftools,
     cram::{Bin, Cram},
     fastq::{Reader, Reads},
-    grid::Regions,
+    grid::{ReadKey, Regions},
     index::Dictionary,
     pileup,
-    sheet::{self, Folders, Format, Lane, RowSet},
+    qc::Tally,
+    sheet::{self, Folders, Format, Lane, Stamps},
     slice::Slice,
     study::Study,
 };
@@ -101,6 +107,36 @@ impl Campaign {
         Ok(self.study.get_or_init(|| study))
     }
 
+    fn align(
+        &self,
+        task: TaskId,
+        lane: &Lane,
+        slice: Slice,
+        out: &mut dyn Emit,
+        cx: &Context,
+    ) -> Result<()> {
+        if slice.index == 0 {
+            let tally = Tally { files: Stamps::of(lane), ..Tally::default() };
+            out.emit(&ReadKey::Tally { sample: lane.sample }.encode(), &tally.encode()?)?;
+        }
+        let (index, folder) = (self.index(cx)?, self.folders.root());
+        let mut align = |reads: &mut dyn Reads, paired| {
+            let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
+            let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
+            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            align::Task::new(index, reads, router, cx).run(&self.crew)
+        };
+        match (lane.format, &lane.files[..]) {
+            (Format::Bam, &[(ref path, stamp)]) => {
+                let reference = bam::Reference::new(index.genome(), self.dictionary(cx)?);
+                bam::Task { path: folder.join(path), stamp, slice, reference, cx }.run(align)
+            }
+            (_, files) => {
+                align(&mut Reader::open_slice(folder, files, slice, cx)?, files.len() == 2)
+            }
+        }
+    }
+
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
         Ok(Joint { genome, study, options: &self.options })
@@ -118,9 +154,9 @@ impl Job for Campaign {
     }
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
-        let rows: RowSet = postcard::from_bytes(&source.data)?;
-        let lanes = rows.lanes(&self.folders).with_context(|| self.sheet.display().to_string())?;
-        lanes.into_iter().try_for_each(|lane| add(lane.into_item(self.options.task_size)?))
+        let rows: Rows = postcard::from_bytes(&source.data)?;
+        let items = rows.list(&self.folders, self.options.task_size);
+        items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
@@ -128,21 +164,10 @@ impl Job for Campaign {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (lane, slice) = Lane::of_task(task, self.options.task_size, cx)?;
-        let (index, folder) = (self.index(cx)?, self.folders.root());
-        let mut align = |reads: &mut dyn Reads, paired| {
-            let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
-            let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
-            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-            align::Task::new(index, reads, router, cx).run(&self.crew)
-        };
-        match (lane.format, &lane.files[..]) {
-            (Format::Bam, &[(ref path, stamp)]) => {
-                let reference = bam::Reference::new(index.genome(), self.dictionary(cx)?);
-                bam::Task { path: folder.join(path), stamp, slice, reference, cx }.run(align)
-            }
-            (_, files) => {
-                align(&mut Reader::open_slice(folder, files, slice, cx)?, files.len() == 2)
+        match Work::of(task, self.options.task_size, cx)? {
+            Work::Lane(lane, slice) => self.align(task, &lane, slice, out, cx),
+            Work::Archived { sample, archived, stamp } => {
+                relay::reload(sample, &archived, stamp, self.options.cram, out, cx)
             }
         }
     }
@@ -173,7 +198,10 @@ impl Job for Campaign {
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let (lane, slice) = Lane::of_task(task, self.options.task_size, cx).ok()?;
+        let (lane, slice) = match Work::of(task, self.options.task_size, cx).ok()? {
+            Work::Lane(lane, slice) => (lane, slice),
+            Work::Archived { archived, .. } => return Some(archived.path().display().to_string()),
+        };
         let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
         Some(match slice {
             Slice { count: 1, .. } => format!("a lane of {sample}"),
@@ -205,5 +233,6 @@ impl fmt::Display for Caller {
     }
 }
 
-/// Raise it with any change to the reads or evidence that are saved, so that old work is refused.
-const VERSION: u32 = 5;
+/// Raise it with any change to what a sample's reads turn into, or to how that is saved, so that old
+/// work is neither resumed nor reused.
+const VERSION: u32 = 6;

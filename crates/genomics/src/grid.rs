@@ -26,8 +26,22 @@ pub struct Regions {
 /// A key of the first shuffle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadKey {
-    Region { sample: u32, region: u32 },
-    Tally { sample: u32 },
+    Region {
+        sample: u32,
+        region: u32,
+    },
+    /// A chunk of evidence from an earlier output, by its place in its file.
+    Archived {
+        sample: u32,
+        chunk: u32,
+    },
+    /// The earlier output that has the sample's CRAM file.
+    ArchivedCram {
+        sample: u32,
+    },
+    Tally {
+        sample: u32,
+    },
 }
 
 /// Groups windows into blocks, which are the keys of the second shuffle.
@@ -119,13 +133,18 @@ impl Blocks {
 
 impl ReadKey {
     pub fn sample(self) -> u32 {
-        let (Self::Region { sample, .. } | Self::Tally { sample }) = self;
+        let (Self::Region { sample, .. }
+        | Self::Archived { sample, .. }
+        | Self::ArchivedCram { sample }
+        | Self::Tally { sample }) = self;
         sample
     }
 
     pub fn encode(self) -> [u8; 8] {
         match self {
             Self::Region { sample, region } => join(sample, region),
+            Self::Archived { sample, chunk } => join(sample, ARCHIVED + chunk),
+            Self::ArchivedCram { sample } => join(sample, ARCHIVED_CRAM),
             Self::Tally { sample } => join(sample, TALLY),
         }
     }
@@ -133,6 +152,8 @@ impl ReadKey {
     pub fn decode(key: &[u8]) -> Result<Self> {
         Ok(match split(key)? {
             (sample, TALLY) => Self::Tally { sample },
+            (sample, ARCHIVED_CRAM) => Self::ArchivedCram { sample },
+            (sample, number @ ARCHIVED..) => Self::Archived { sample, chunk: number - ARCHIVED },
             (sample, region) => Self::Region { sample, region },
         })
     }
@@ -166,7 +187,9 @@ pub fn window_start(window: u32) -> u64 {
     u64::from(window) * WINDOW as u64
 }
 
-/// No genome has this many windows.
+/// No genome has this many regions.
+const ARCHIVED: u32 = 1 << 31;
+const ARCHIVED_CRAM: u32 = TALLY - 1;
 const TALLY: u32 = u32::MAX;
 
 fn join(high: u32, low: u32) -> [u8; 8] {

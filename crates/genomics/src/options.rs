@@ -38,20 +38,30 @@ pub struct Options {
     /// Also write each sample's gVCF, in GATK's conventions, to samples/NAME.g.vcf.gz
     #[arg(long)]
     pub gvcf: bool,
+
+    /// Take each sample that has the same files from the evidence of this earlier output, even if
+    /// the files are gone. The sheet still lists the whole cohort. May be given more than once
+    #[arg(long, value_name = "OLD_OUT")]
+    pub reuse: Vec<PathBuf>,
 }
 
 impl Options {
     /// The options that must stay the same for a job to resume.
     pub(crate) fn settings(&self) -> Vec<Setting> {
-        vec![
+        let outputs = [
+            Setting::new("--cram", self.cram),
+            Setting::new("--gvcf", self.gvcf).for_last_reduce(),
+        ];
+        self.evidence_settings().into_iter().chain(outputs).collect()
+    }
+
+    /// Those of them that decide a sample's evidence.
+    pub(crate) fn evidence_settings(&self) -> [Setting; 3] {
+        let task_size = self.task_size.map_or("(none)".into(), |size| size.to_string());
+        [
             Setting::new("--caller", self.caller),
             Setting::new("--keep-duplicates", self.keep_duplicates),
-            Setting::new("--cram", self.cram),
-            Setting::new(
-                "--task-size",
-                self.task_size.map_or("(none)".into(), |size| size.to_string()),
-            ),
-            Setting::new("--gvcf", self.gvcf).for_last_reduce(),
+            Setting::new("--task-size", task_size),
         ]
     }
 }

@@ -2,6 +2,7 @@
 
 mod file_columns;
 mod lane;
+mod origin;
 mod pattern;
 mod phenotype;
 mod row_set;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::{file_columns::FileColumns, pattern::Glob, phenotype::Phenotypes};
 pub use self::{
     lane::{Format, Lane},
+    origin::{Paths, Stamps},
     pattern::Folders,
     phenotype::Sex,
     row_set::RowSet,

@@ -18,7 +18,7 @@ pub use self::{
 };
 use crate::{
     Options,
-    sheet::{Sex, Sheet},
+    sheet::{Paths, Sex, Sheet},
 };
 
 /// The planner makes it, and every node gets it with the plan.
@@ -41,6 +41,7 @@ pub struct Sample {
     pub name: String,
     pub patient: String,
     pub sex: Sex,
+    pub paths: Paths,
     /// The names of its lanes, ascending. Only `--cram` needs them.
     pub lanes: Vec<String>,
 }
@@ -56,14 +57,14 @@ impl Study {
         let (karyotype, doubt) = Karyotype::new(genome, par.as_deref());
         warnings.extend(doubt.filter(|_| sheet.sexes.contains(&Sex::Male)));
 
-        let columns = sheet.samples.iter().zip(&sheet.patients).zip(&sheet.sexes);
-        let sample = |((name, patient), &sex): ((&String, &String), _)| Sample {
-            name: name.clone(),
-            patient: patient.clone(),
-            sex,
+        let sample = |(index, paths): (usize, Paths)| Sample {
+            name: sheet.samples[index].clone(),
+            patient: sheet.patients[index].clone(),
+            sex: sheet.sexes[index],
+            paths,
             lanes: Vec::new(),
         };
-        let samples = columns.map(sample).collect();
+        let samples = sheet.paths().into_iter().enumerate().map(sample).collect();
         Ok((Self { samples, karyotype, targets, provenance: Provenance::new() }, warnings))
     }
 

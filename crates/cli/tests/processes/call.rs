@@ -86,6 +86,31 @@ fn bcftools_and_tabix_read_a_vcf_of_many_parts_without_a_word() {
 }
 
 #[test]
+fn gvcfs_cover_the_genome_agree_with_the_cohort_and_have_one_set_of_bytes() {
+    if have("bcftools", "/usr/bin/bcftools") {
+        let (job, data) = campaign(COHORT);
+        let job = job.args(["--gvcf"]);
+        job.run("--serial").assert_success();
+        job.sh("mv out/samples gvcfs");
+        job.reset();
+        job.finish([job.start("--nodes 5 --threads 1 --memory 32MiB")]);
+        let complaints = job.sh(&format!(
+            r#"set -e; exec 2>&1; gvcf=out/samples/P0002.g.vcf.gz
+             diff -r gvcfs out/samples
+             bcftools convert --gvcf2vcf -f '{}/ref.fa' $gvcf | bcftools query -f '%CHROM %POS %REF\n' |
+                 awk '{{ for (n = 0; n < length($3); n++) seen[$1, $2 + n] }} END {{ exit length(seen) != 300000 }}'
+             carried() {{ bcftools query -s P0002 -i 'GT="alt" & GQ>30' -f '%CHROM:%POS\n' $1 | sort; }}
+             carried out/cohort.vcf.gz >joint; carried $gvcf >alone
+             test $(comm -12 joint alone | wc -l) -gt $(($(wc -l <joint) * 9 / 10))
+             bcftools view -H -t chr2:20000-21000 --targets-overlap record $gvcf >scanned
+             bcftools view -H -r chr2:20000-21000 $gvcf | cmp - scanned"#,
+            data.path().display()
+        ));
+        assert_eq!(complaints, "");
+    }
+}
+
+#[test]
 fn a_mended_file_resumes_with_the_work_that_did_not_depend_on_it() {
     let (mut job, data) = campaign(COHORT);
     let row = |n| format!("p{n},P000{n},1,reads/P000{n}/*_R1.fq.gz,reads/P000{n}/*_R2.fq.gz\n");

@@ -27,6 +27,7 @@ mod named_outputs;
 mod python;
 mod reference;
 mod resume;
+mod reuse;
 mod saved_work;
 mod scale;
 mod schedules;

@@ -1,38 +1,82 @@
 //! `evidence/manifest.json`: whose evidence an output holds, and what it was made with.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{FOLDER, Receipt};
-use crate::study::{Provenance, Study};
+use crate::{
+    sheet::Paths,
+    study::{Provenance, Study},
+};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     made_with: Provenance,
-    samples: Vec<Entry>,
+    pub(super) samples: Vec<Entry>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Entry {
-    sample: String,
+pub(super) struct Entry {
+    pub sample: String,
+    pub paths: Paths,
+    pub has_cram: bool,
     #[serde(flatten)]
-    receipt: Receipt,
+    pub receipt: Receipt,
 }
 
 const NAME: &str = "manifest.json";
 
 impl Manifest {
     /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts.
-    pub fn write(study: &Study, mut receipts: BTreeMap<u32, Receipt>) -> Result<(String, Vec<u8>)> {
+    pub fn write(
+        study: &Study,
+        mut receipts: BTreeMap<u32, Receipt>,
+        has_cram: bool,
+    ) -> Result<(String, Vec<u8>)> {
         let mut samples = Vec::new();
         for (number, sample) in (0..).zip(&study.samples) {
             let receipt = receipts.remove(&number);
             let receipt = receipt.with_context(|| format!("{} has no evidence", sample.name))?;
-            samples.push(Entry { sample: sample.name.clone(), receipt });
+            samples.push(Entry {
+                sample: sample.name.clone(),
+                paths: sample.paths,
+                has_cram,
+                receipt,
+            });
         }
         let manifest = Self { made_with: study.provenance.clone(), samples };
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
+    }
+
+    /// Reads that of an earlier output, which must have been made with `provenance`.
+    pub(super) fn read(output: &Path, provenance: &Provenance) -> Result<Self> {
+        /// What every version's manifest has.
+        #[derive(Deserialize)]
+        struct Head {
+            made_with: Provenance,
+        }
+        let path = output.join(FOLDER).join(NAME);
+        let text = fs::read(&path).with_context(|| {
+            format!(
+                "it is no output of `logstep call` with evidence: cannot read {}",
+                path.display()
+            )
+        })?;
+        let damaged = || format!("{} is damaged", path.display());
+        let Head { made_with } = serde_json::from_slice(&text).with_context(damaged)?;
+        let difference = |(name, now): (&String, &String)| {
+            let then = made_with.get(name).map_or("unknown", String::as_str);
+            (then != now).then(|| format!("{name} was {then}, and is now {now}"))
+        };
+        let differences: Vec<_> = provenance.iter().filter_map(difference).collect();
+        ensure!(
+            differences.is_empty(),
+            "its evidence would not give the answer of a run from scratch: {}. Make them agree, or \
+             call these samples from their reads",
+            differences.join("; ")
+        );
+        serde_json::from_slice(&text).with_context(damaged)
     }
 }

@@ -88,7 +88,7 @@ impl Joint<'_> {
             files: vec![
                 all.tiles.index(Campaign::VCF, self.genome)?,
                 ("qc.tsv".into(), report.tsv.into_bytes()),
-                Manifest::write(self.study, all.receipts)?,
+                Manifest::write(self.study, all.receipts, self.options.cram)?,
             ],
             tables: report.tables,
             warnings: report.warnings,

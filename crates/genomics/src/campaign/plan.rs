@@ -7,11 +7,13 @@ use logstep_align::Genome;
 use logstep_api::{Input, Layout, Plan, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, Campaign};
+use super::{Caller, Campaign, VERSION, work::Rows};
 use crate::{
-    Options, bcftools, cram, index,
-    sheet::{RowSet, Sheet},
-    study::Study,
+    Options,
+    archive::Catalogue,
+    bcftools, cram, index,
+    sheet::Sheet,
+    study::{Provenance, Study},
 };
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
@@ -28,28 +30,11 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         settings.push(cram::plan(&sheet, &mut study)?);
     }
 
+    let mut inputs = evidence_inputs(reference, &manifest, options.caller)?;
+    study.provenance = provenance(&inputs, &study, options)?;
     let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
     let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
-    let genome = format!("{} bases ({})", manifest.bases, manifest.digest);
-    let mut inputs = vec![Input::of_all_tasks("the reference", genome)];
-    inputs
-        .push(Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?));
-    if options.caller == Caller::Bcftools {
-        inputs.push(Input::of_all_tasks("bcftools", bcftools::version()?));
-    }
-    study.provenance = inputs.iter().map(|it| (it.name.clone(), it.version.clone())).collect();
-    study.provenance.extend([
-        ("the evidence's version".into(), super::VERSION.to_string()),
-        ("--caller".into(), options.caller.to_string()),
-        ("--keep-duplicates".into(), options.keep_duplicates.to_string()),
-        ("--targets".into(), study.describe_targets()?),
-    ]);
     inputs.push(Input::of_all_tasks("the sheet's list of samples", roster));
-    let source = |rows: RowSet| {
-        let name =
-            format!("{} of {}", rows.name().display(), sheet.samples[rows.sample() as usize]);
-        Ok(Source { name, group: rows.sample().into(), data: postcard::to_stdvec(&rows)? })
-    };
 
     Ok(Plan {
         stages: 2,
@@ -58,6 +43,51 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         settings,
         layout: Layout::Joined(Campaign::VCF.into()),
         data: postcard::to_stdvec(&study)?,
-        ..Plan::of_sources(sheet.row_sets().into_iter().map(source).collect::<Result<_>>()?)
+        ..Plan::of_sources(sources(&sheet, &study, options)?)
     })
+}
+
+/// What a sample's evidence depends on, apart from its reads and the options.
+fn evidence_inputs(
+    reference: &Path,
+    index: &index::Manifest,
+    caller: Caller,
+) -> Result<Vec<Input>> {
+    let mut inputs = vec![
+        Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
+        Input::of_all_tasks("the index's fast path", index.fast_path),
+        Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?),
+    ];
+    if caller == Caller::Bcftools {
+        inputs.push(Input::of_all_tasks("bcftools", bcftools::version()?));
+    }
+    Ok(inputs)
+}
+
+fn provenance(inputs: &[Input], study: &Study, options: &Options) -> Result<Provenance> {
+    let inputs = inputs.iter().map(|input| (input.name.clone(), input.version.clone()));
+    let settings = options.evidence_settings().map(|setting| (setting.name, setting.value));
+    let others = [
+        ("--targets".into(), study.describe_targets()?),
+        ("the evidence's version".into(), VERSION.to_string()),
+    ];
+    Ok(inputs.chain(settings).chain(others).collect())
+}
+
+fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source>> {
+    let catalogue = Catalogue::open(&options.reuse, &study.provenance)?;
+    let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
+    let mut unused: Vec<_> = options.reuse.iter().collect();
+    for (number, sample) in (0..).zip(&study.samples) {
+        let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();
+        let archived = catalogue.find(sample, options.cram);
+        unused.retain(|&output| archived.as_ref().is_none_or(|found| found.output != *output));
+        sources.extend(Rows::sources(&sample.name, sets, archived)?);
+    }
+    for output in unused {
+        let cram = if options.cram { " with its CRAM file" } else { "" };
+        let output = output.display();
+        eprintln!("logstep: warning: --reuse {output} adds no sample of the sheet{cram}");
+    }
+    Ok(sources)
 }

@@ -1,15 +1,19 @@
 //! How one sample's evidence passes from the first stage to the last.
 //!
 //! Each window is emitted twice: under its block's key, to be genotyped with the other samples, and
-//! in a chunk under the sample's key, to be written to the sample's own files.
+//! in a chunk under the sample's key, to be written to the sample's own files. Under
+//! `--reuse`, the chunks of an earlier output cross the first shuffle in place of the reads.
 
+use std::{fs::File, io, path::Path};
+
+use anyhow::Context as _;
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Result, Values};
+use logstep_api::{Context, Emit, FileStamp, Result, Values};
 
 use crate::{
-    archive::{self, Chunk, Receipt},
+    archive::{self, Archived, Chunk, Receipt},
     evidence::Evidence,
-    grid::{Blocks, EvidenceKey, FileKey, FileKind},
+    grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey},
     qc::{Profile, Tally},
     study::Study,
     vcf::Gvcf,
@@ -27,6 +31,32 @@ pub struct Sender<'a> {
 
 /// The order of a profile among the chunks, whose orders are window numbers.
 const PROFILE: u64 = 1 << 32;
+
+/// The order of the path of an earlier output whose CRAM file is to be copied.
+const CRAM: u64 = PROFILE + 1;
+
+/// The map task of a sample that is reused.
+pub fn reload(
+    sample: u32,
+    archived: &Archived,
+    stamp: FileStamp,
+    with_cram: bool,
+    out: &mut dyn Emit,
+    cx: &Context,
+) -> Result<()> {
+    let mut chunk = 0;
+    let tally = archive::read(&archived.path(), stamp, &archived.receipt, cx, |bytes| {
+        chunk += 1;
+        out.emit(&ReadKey::Archived { sample, chunk }.encode(), bytes)
+    })?;
+    if with_cram {
+        out.emit(
+            &ReadKey::ArchivedCram { sample }.encode(),
+            &postcard::to_stdvec(&archived.output)?,
+        )?;
+    }
+    out.emit(&ReadKey::Tally { sample }.encode(), &tally.encode()?)
+}
 
 impl<'a> Sender<'a> {
     pub fn new(sample: u32, study: &'a Study, genome: &Genome) -> Self {
@@ -52,6 +82,24 @@ impl<'a> Sender<'a> {
         if self.chunk.is_full() { self.flush(out) } else { Ok(()) }
     }
 
+    /// Takes the chunks that [`reload`] emitted under one key.
+    pub fn send_archived(&mut self, chunks: &mut Values, out: &mut dyn Emit) -> Result<()> {
+        let mut evidence = Evidence::default();
+        while let Some(chunk) = chunks.next_value()? {
+            for window in Chunk::windows(chunk) {
+                let (window, bytes) = window?;
+                evidence.decode(bytes)?;
+                self.send(window, &evidence, bytes, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes on where [`reload`] said that the sample's CRAM file is.
+    pub fn send_archived_cram(&self, paths: &mut Values, out: &mut dyn Emit) -> Result<()> {
+        paths.next_value()?.map_or(Ok(()), |path| out.emit_ordered(&self.file_key, CRAM, path))
+    }
+
     /// However the sample's keys were cut into ranges, their profiles add up the same.
     pub fn finish(mut self, tally: Tally, out: &mut dyn Emit) -> Result<()> {
         self.flush(out)?;
@@ -74,19 +122,33 @@ pub fn receive(
     let mut file = archive::Writer::create(name, cx)?;
     let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
     while let Some(pair) = values.next_pair()? {
-        if pair.order == PROFILE {
-            profile.merge(postcard::from_bytes(pair.value)?);
-            continue;
-        }
-        file.push(pair.value)?;
-        let Some(gvcf) = &mut gvcf else { continue };
-        for window in Chunk::windows(pair.value) {
-            let (window, bytes) = window?;
-            evidence.decode(bytes)?;
-            gvcf.add(window, &evidence)?;
+        match pair.order {
+            PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
+            CRAM => copy_cram(postcard::from_bytes(pair.value)?, name, cx)?,
+            _ => {
+                file.push(pair.value)?;
+                let Some(gvcf) = &mut gvcf else { continue };
+                for window in Chunk::windows(pair.value) {
+                    let (window, bytes) = window?;
+                    evidence.decode(bytes)?;
+                    gvcf.add(window, &evidence)?;
+                }
+            }
         }
     }
     gvcf.map_or(Ok(()), |gvcf| gvcf.finish(cx))?;
     let receipt = file.finish(&profile.tally)?;
     Ok((profile, receipt))
+}
+
+fn copy_cram(output: &Path, sample: &str, cx: &Context) -> Result<()> {
+    ["cram", "cram.crai"].iter().try_for_each(|suffix| {
+        let name = format!("samples/{sample}.{suffix}");
+        let (path, mut copy) = (output.join(&name), cx.create_output(&name)?);
+        let copied = File::open(&path).and_then(|file| {
+            io::copy(&mut io::BufReader::with_capacity(256 << 10, file), &mut copy)
+        });
+        cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
+        copy.finish()
+    })
 }

@@ -46,9 +46,11 @@ impl<'a> Weigher<'a> {
         let Self { genome, study, caller, shared_dir, sieve, pileup, findings, sender } = self;
         let key = ReadKey::decode(values.key())?;
         let sender = sender.get_or_insert_with(|| Sender::new(key.sample(), study, genome));
-        let ReadKey::Region { region, .. } = key else {
-            sieve.tally += Tally::sum(values)?;
-            return Ok(());
+        let region = match key {
+            ReadKey::Region { region, .. } => region,
+            ReadKey::Archived { .. } => return sender.send_archived(values, out),
+            ReadKey::ArchivedCram { .. } => return sender.send_archived_cram(values, out),
+            ReadKey::Tally { .. } => return Tally::sum(values).map(|tally| sieve.tally += tally),
         };
         let span = caller.regions().span(region);
         match caller {

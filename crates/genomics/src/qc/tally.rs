@@ -6,6 +6,8 @@ use anyhow::Result;
 use logstep_api::Values;
 use serde::{Deserialize, Serialize};
 
+use crate::sheet::Stamps;
+
 /// Counts of some of one sample's reads. They ride through both shuffles, so each read counts once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -17,6 +19,8 @@ pub struct Tally {
     pub duplicates: u64,
     /// Those on the targets, less duplicates, and before thinning.
     pub aligned_bases: u64,
+    /// The files that they came from.
+    pub files: Stamps,
 }
 
 impl Tally {
@@ -42,5 +46,6 @@ impl AddAssign for Tally {
         self.sifted += other.sifted;
         self.duplicates += other.duplicates;
         self.aligned_bases += other.aligned_bases;
+        self.files += other.files;
     }
 }

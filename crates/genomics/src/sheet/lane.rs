@@ -3,7 +3,7 @@
 use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::Result;
-use logstep_api::{Context, FileStamp, Item, TaskId};
+use logstep_api::{FileStamp, Item};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +32,8 @@ pub enum Format {
 }
 
 impl Lane {
-    /// The lane that a task reads, and which slice of it. See `bam::Task` for indexes past the last.
-    pub fn of_task(task: TaskId, size: Option<NonZeroU64>, cx: &Context) -> Result<(Self, Slice)> {
-        let (item, index) = cx.item_of(task)?;
+    /// The lane of an item, and its task's slice. See `bam::Task` for indexes past the last.
+    pub fn of_item(item: Item, index: u64, size: Option<NonZeroU64>) -> Result<(Self, Slice)> {
         let (sample, name, format) = postcard::from_bytes(&item.data)?;
         let lane = Self { sample, name, format, files: item.files };
         let slice = Slice { index, ..lane.first_slice(size) };

@@ -1,0 +1,88 @@
+//! `--reuse`: the answer of a run from scratch, without the old reads.
+
+use crate::harness::{Job, machine};
+
+const CALL: &str = "logstep call --reference sim/ref.fa --quiet";
+
+/// Four patients. `sheet N...` writes the sheet of some of them, the first by patterns.
+fn cohort() -> Job {
+    let job = Job::new().args(CALL.split(' ')).args(["--samples", "sim/sheet.csv"]);
+    job.write(
+        "sheet",
+        r#"{ head -1 sim/samples.csv
+             for n; do
+                 if [ $n = 1 ]; then echo 'P0001,P0001,1,reads/P0001/*_R1.fq.gz,reads/P0001/*_R2.fq.gz'
+                 else grep P000$n sim/samples.csv; fi
+             done; } >sim/sheet.csv"#,
+    );
+    job.sh(
+        "logstep simulate --output sim --patients 4 --genome-size 200k --depth 12 --task-pairs 2000
+            logstep index sim/ref.fa",
+    );
+    job
+}
+
+fn run_serially(job: &Job, patients: &str, output: &str, options: &str) {
+    job.sh(&format!(
+        "sh sheet {patients} && {CALL} --samples sim/sheet.csv --serial --output {output} {options}"
+    ));
+}
+
+#[test]
+fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
+    let _turn = machine::take_turn(4);
+    let job = cohort();
+    run_serially(&job, "1 2", "first", "");
+    run_serially(&job, "3", "second", "");
+    run_serially(&job, "4 3 1", "scratch", "--gvcf");
+    job.sh("rm -r sim/reads/P0001 sim/reads/P0002 sim/reads/P0003/00001*");
+    let job = job.args("--reuse first --reuse second --gvcf".split(' '));
+    let same = "diff -r -x evidence scratch out && test ! -e out/evidence/P0002*";
+
+    job.run("--nodes 5 --threads 1").assert_success();
+    job.sh(same);
+    job.reset();
+    let host = job.start("--nodes 1 --threads 1 --memory 32MiB --save-every 10ms");
+    job.await_saved_over(0);
+    host.kill();
+    job.run("--nodes 3 --threads 1 --memory 32MiB").assert_success();
+    job.sh(same);
+
+    // The new output stands on its own, even once the whole project has moved.
+    job.sh("rm -r first second sim/reads && mv sim moved && ln -s moved sim");
+    run_serially(&job, "4 3 1", "again", "--gvcf --reuse out");
+    job.sh("diff -r -x evidence scratch again");
+}
+
+#[test]
+fn a_sample_whose_files_have_changed_is_aligned_again() {
+    let job = cohort();
+    job.sh("mkdir late && mv sim/reads/P0001/00001* late");
+    run_serially(&job, "1 2 3", "old", "--cram");
+    job.sh("mv late/* sim/reads/P0001 && cd sim/reads && cp P0004/00000* P0002");
+    run_serially(&job, "1 2 3", "scratch", "--cram");
+    job.sh("rm -r sim/reads/P0003");
+    let job = job.args(["--reuse", "old", "--cram"]);
+    job.run("--nodes 2").assert_success();
+    job.sh("diff -r -x evidence -x 'P0003.cram*' scratch out && cmp old/samples/P0003.cram out/samples/P0003.cram");
+}
+
+#[test]
+fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
+    let job = cohort();
+    run_serially(&job, "2", "old", "");
+    job.run("--nodes 1 --reuse sim").assert_refused(&["--reuse sim", "manifest.json"]);
+    let job = job.args(["--reuse", "old"]);
+    job.run("--nodes 1 --keep-duplicates")
+        .assert_refused(&["--reuse old", "--keep-duplicates was false"]);
+    job.write("panel.bed", "chr1\t0\t5000\n");
+    job.run("--nodes 1 --targets panel.bed").assert_refused(&["--reuse old", "--targets was none"]);
+
+    job.sh("cp -rp old sound && printf x | dd of=old/evidence/P0002.evidence bs=1 seek=3000 conv=notrunc");
+    job.run("--nodes 1").assert_refused(&["old/evidence/P0002.evidence", "checksum"]);
+    job.sh(r#"cp sound/evidence/* old/evidence && sed -i 's/version": "/&0/' old/evidence/manifest.json"#);
+    job.run("--nodes 1").assert_refused(&["--reuse old", "version was 0"]);
+    job.sh("cp sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
+    job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
+    job.assert_no_output();
+}

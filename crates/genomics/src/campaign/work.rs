@@ -1,0 +1,95 @@
+//! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
+
+use std::num::NonZeroU64;
+
+use anyhow::{Context as _, bail};
+use logstep_api::{Context, FileStamp, Item, Result, Source, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    archive::Archived,
+    sheet::{Folders, Lane, RowSet, Stamps},
+    slice::Slice,
+};
+
+/// What one of the plan's sources stands for.
+#[derive(Serialize, Deserialize)]
+pub struct Rows {
+    /// Some of one sample's rows, or all of them if it may be reused.
+    sets: Vec<RowSet>,
+    archived: Option<Archived>,
+}
+
+/// What one task reads.
+pub enum Work {
+    Lane(Lane, Slice),
+    Archived { sample: u32, archived: Archived, stamp: FileStamp },
+}
+
+/// The last byte of an item's data.
+const LANE: u8 = 0;
+const ARCHIVED: u8 = 1;
+
+impl Rows {
+    /// The sources of the sample `name`, which has these `sets` of rows.
+    pub fn sources(
+        name: &str,
+        sets: Vec<RowSet>,
+        archived: Option<Archived>,
+    ) -> Result<Vec<Source>> {
+        let all = match archived {
+            Some(_) => vec![Self { sets, archived }],
+            None => sets.into_iter().map(|set| Self { sets: vec![set], archived: None }).collect(),
+        };
+        let source = |rows: Self| {
+            let first = rows.sets.first().context("a sample has no rows")?;
+            let (name, group) =
+                (format!("{} of {name}", first.name().display()), first.sample().into());
+            Ok(Source { name, group, data: postcard::to_stdvec(&rows)? })
+        };
+        all.into_iter().map(source).collect()
+    }
+
+    /// Finds the files. An item for the evidence takes their place, if it can.
+    pub fn list(self, folders: &Folders, task_size: Option<NonZeroU64>) -> Result<Vec<Item>> {
+        let lanes = self.sets.iter().map(|set| set.lanes(folders)).collect::<Result<Vec<_>>>();
+        let lanes = lanes.map(|lanes| lanes.concat());
+        if let (Some(archived), Some(first)) = (self.archived, self.sets.first()) {
+            let mut found = Stamps::default();
+            lanes.iter().flatten().for_each(|lane| found += Stamps::of(lane));
+            if archived.stands_for(found) {
+                let data = postcard::to_stdvec(&(first.sample(), &archived, ARCHIVED))?;
+                return Ok(vec![Item { data, ..Item::file(archived.path())? }]);
+            }
+            eprintln!(
+                "logstep: warning: {} is not reused: it was made from other files than those that \
+                 the sheet now names, such as {}, or they have changed",
+                archived.path().display(),
+                first.name().display()
+            );
+        }
+        let item = |lane: Lane| {
+            let mut item = lane.into_item(task_size)?;
+            item.data.push(LANE);
+            Ok(item)
+        };
+        lanes?.into_iter().map(item).collect()
+    }
+}
+
+impl Work {
+    pub fn of(task: TaskId, task_size: Option<NonZeroU64>, cx: &Context) -> Result<Self> {
+        let (mut item, index) = cx.item_of(task)?;
+        match (item.data.pop(), &item.files[..]) {
+            (Some(LANE), _) => {
+                let (lane, slice) = Lane::of_item(item, index, task_size)?;
+                Ok(Self::Lane(lane, slice))
+            }
+            (Some(ARCHIVED), &[(_, stamp)]) => {
+                let (sample, archived) = postcard::from_bytes(&item.data)?;
+                Ok(Self::Archived { sample, archived, stamp })
+            }
+            _ => bail!("the listing of task {task} is damaged"),
+        }
+    }
+}

@@ -19,7 +19,7 @@ mod site;
 mod trace;
 mod verdict;
 
-use std::process::ExitCode;
+use std::{thread, process::ExitCode};
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -67,7 +67,10 @@ fn main() -> ExitCode {
             }
         },
         Cli::Replay { seed, calls, log, quiet } => {
-            log.into_iter().for_each(print_engine_log);
+            if let Some(filter) = log {
+// On a thread of its own, so that what it hashes does not change the seed's course.
+_ = thread::spawn(|| print_engine_log(filter)).join();
+}
             _ = setrlimit(Resource::Cpu, Rlimit { current: Some(CPU_SECONDS), maximum: None });
             let detail = if calls { Detail::Calls } else { Detail::Events };
             trace::set_detail(if quiet { Detail::Silent } else { detail });

@@ -21,9 +21,8 @@ use crate::{
     verdict::{self, violation},
 };
 
-/// A job that has not ended this long after its last fault has hung. The longest jobs have a
-/// minute of work, and a machine may be ten times slower.
-const PATIENCE: Duration = Duration::from_secs(900);
+/// A job that has not ended this long after its last fault has hung. The longest take two minutes.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 /// How long processes may outlive the last command.
 const CLEAN_UP: Duration = Duration::from_secs(10);

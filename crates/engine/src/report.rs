@@ -4,16 +4,17 @@ mod html;
 mod multiqc;
 mod provenance;
 
-use std::{collections::BTreeMap, io::Write, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Input, Setting, Table};
-use logstep_io::{fs, process};
+use logstep_io::process;
 use logstep_protocol::message::{
     entry::Entry,
     record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
     usage::Usage,
 };
+use logstep_store::storage;
 use serde::Serialize;
 
 use crate::{launch::plans, state::commit_log::CommitLog};
@@ -155,8 +156,7 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
         ("report.json", serde_json::to_vec_pretty(&report)),
     ];
     for (name, bytes) in files {
-        let written =
-            bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), &bytes));
+        let written = bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), bytes));
         written.unwrap_or_else(complain);
     }
 }
@@ -167,16 +167,8 @@ pub(crate) fn warn(warnings: &[String]) {
 }
 
 /// Puts a whole file in place.
-fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
-    let draft = path.with_added_extension(format!("{:x}", fastrand::u64(..)));
-    let write = || {
-        let mut file = fs::File::create(&draft)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    write()
-        .inspect_err(|_| _ = fs::remove_file(&draft))
+fn replace(path: &Path, bytes: Vec<u8>) -> Result<()> {
+    storage::replace(path, bytes, |_| Ok(()))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -1,6 +1,6 @@
 //! This process and its relatives. [`Processes`](crate::traits::Processes) describes each call.
 
-use std::{any::Any, future::poll_fn, io};
+use std::{any::Any, ffi::OsString, future::poll_fn, io};
 
 pub use crate::{
     linux::procfs::{kill_tree, leaving_none},
@@ -21,6 +21,11 @@ impl Signals {
     pub async fn recv(&mut self) {
         poll_fn(|cx| self.0.poll_next(cx)).await;
     }
+}
+
+/// The working directory, and then the arguments.
+pub fn command_line() -> Vec<OsString> {
+    machine::current().processes.command_line()
 }
 
 /// The channel to the parent, if [`Children::start`] started this process.

@@ -9,3 +9,4 @@ pub mod log;
 pub mod ranges;
 pub mod run;
 pub mod storage;
+pub mod stuck;

@@ -14,6 +14,8 @@ use logstep_io::{
     thread,
 };
 
+use crate::stuck::{Patience, write_until_it_returns};
+
 /// One folder of a shared file system.
 ///
 /// Any call may fail though it took effect, and "not found" may be stale. The calls are `async`
@@ -43,6 +45,7 @@ pub trait Storage {
 pub struct Folder {
     path: PathBuf,
     created: AtomicBool,
+    patience: Patience,
 }
 
 /// Whether a path is on a file system of this machine's own, whose cache and dates are never behind.
@@ -70,10 +73,28 @@ pub fn create_dir_durably(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Puts a whole file in place, over any that has its name. `prepare` may change the new file before
+/// its bytes are synced. Its name is not.
+pub fn replace(
+    path: &Path,
+    bytes: Vec<u8>,
+    prepare: fn(&File) -> io::Result<()>,
+) -> io::Result<()> {
+    let beside = path.to_owned();
+    let draft = write_until_it_returns(move || {
+        let draft = beside.with_added_extension(format!("{:x}", fastrand::u64(..)));
+        let mut file = File::create_new(&draft)?;
+        let written =
+            file.write_all(&bytes).and_then(|()| prepare(&file)).and_then(|()| file.sync_all());
+        written.inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| draft)
+    })?;
+    fs::rename(&draft, path).inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
 impl Folder {
     /// Touches nothing.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, created: AtomicBool::new(false) }
+        Self { path, created: AtomicBool::new(false), patience: Patience::default() }
     }
 }
 
@@ -83,9 +104,13 @@ impl Storage for Folder {
             create_dir_durably(&self.path)?;
             self.created.store(true, Ordering::Release);
         }
-        let mut file = File::create_new(self.path(name))?;
-        file.write_all(bytes)?;
-        file.sync_all()
+        let (path, bytes) = (self.path(name), bytes.to_vec());
+        let written = self.patience.wait_for(move || {
+            let mut file = File::create_new(path)?;
+            file.write_all(&bytes)?;
+            file.sync_all()
+        });
+        written?.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "a write did not return"))
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {

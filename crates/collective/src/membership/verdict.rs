@@ -26,21 +26,32 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
     [next, previous].into_iter().take(size - 1)
 }
 
-/// Grants the exclusions that members have asked for, within two limits: one host always stays, and
-/// only a few may be out for being slow.
+/// Grants the exclusions that members have asked for, within two limits: a host that has answered the
+/// roll always stays, and only a few may be out for being slow.
 fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
     let (slow_limit, mut slow) = (view.room_for_slow_exclusions(), 0);
     let mut unfit = BTreeMap::new();
+    let has_answered =
+        |index| host_state.roll.members().contains(index) && !is_replaced(host_state, view, index);
     for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
         let index = view.hosts.iter().position(|host| host.address == exclusion.address);
+        // A member that has died since it asked would leave nobody to propose the next view.
+        let would_stay =
+            |other| Some(other) != index && !unfit.contains_key(&other) && has_answered(other);
         let has_room =
-            unfit.len() + 1 < view.hosts.len() && !(exclusion.is_slow && slow >= slow_limit);
+            (0..view.hosts.len()).any(would_stay) && !(exclusion.is_slow && slow >= slow_limit);
         if let Some(index) = index.filter(|index| has_room && !unfit.contains_key(index)) {
             slow += usize::from(exclusion.is_slow);
             unfit.insert(index, exclusion);
         }
     }
     unfit
+}
+
+/// Whether another host listens at a member's address, which proves the member dead.
+fn is_replaced(host_state: &HostState, view: &View, index: usize) -> bool {
+    let seat = host_state.config.roster.seat_of(&view.hosts[index]);
+    seat.is_some_and(|seat| host_state.roll.statement(Author::Applicant(seat)).is_some())
 }
 
 impl<'a> Tally<'a> {
@@ -126,7 +137,7 @@ impl<'a> Tally<'a> {
         }
         let (mut wait, mut gone) = (Duration::ZERO, 0);
         for absent in (0..size).filter(|index| !here.contains(index)) {
-            if self.is_replaced(absent) || self.unfit.contains_key(&absent) {
+            if is_replaced(self.host_state, self.view, absent) || self.unfit.contains_key(&absent) {
                 gone += 1;
                 continue;
             }
@@ -175,14 +186,8 @@ impl<'a> Tally<'a> {
 
     fn is_here(&self, index: usize) -> bool {
         self.host_state.roll.members().contains(index)
-            && !self.is_replaced(index)
+            && !is_replaced(self.host_state, self.view, index)
             && !self.unfit.contains_key(&index)
-    }
-
-    /// Whether another host listens at its address, which proves it dead.
-    fn is_replaced(&self, index: usize) -> bool {
-        let seat = self.host_state.config.roster.seat_of(&self.view.hosts[index]);
-        seat.is_some_and(|seat| self.host_state.roll.statement(Author::Applicant(seat)).is_some())
     }
 
     fn has_lost_nodes(&self, index: usize) -> bool {

@@ -13,7 +13,7 @@ use logstep_io::{
     thread,
 };
 use logstep_net::Secret;
-use logstep_store::storage::create_dir_durably;
+use logstep_store::{storage::create_dir_durably, stuck::write_until_it_returns};
 
 use crate::state::files;
 
@@ -62,12 +62,14 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
 /// The file gets its name only when it is whole, and only if the name is free.
 fn offer(state: &Path, path: &Path) -> io::Result<()> {
     create_dir_durably(state)?;
-    let draft = state.join(format!(".secret-{:016x}", u64::from_le_bytes(random_bytes()?)));
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    let linked = file
-        .write_all(&random_bytes::<32>()?)
-        .and_then(|()| file.sync_all())
-        .and_then(|()| fs::hard_link(&draft, path));
+    let folder = state.to_owned();
+    let draft = write_until_it_returns(move || {
+        let draft = folder.join(format!(".secret-{:016x}", u64::from_le_bytes(random_bytes()?)));
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let written = file.write_all(&random_bytes::<32>()?).and_then(|()| file.sync_all());
+        written.inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| draft)
+    })?;
+    let linked = fs::hard_link(&draft, path);
     let _ = fs::remove_file(&draft);
     match linked {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),

@@ -19,6 +19,7 @@ use logstep_protocol::message::{
     local::{Ending, NodeConfig},
     record::Halt,
 };
+use logstep_store::storage::sync_dir;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -164,6 +165,12 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
     } else {
         secret::obtain(workload.state())?
     };
+    // Until there is a log, the secret is all that marks the folder as a job's. If a crash kept a
+    // later file and lost the secret, the same command would be refused.
+    if log_status.opening.is_none() && !workload.is_benchmark() {
+        let state = workload.state();
+        sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
+    }
     Ok(Some(Findings { log_client, log_status, placement, secret, state_is_new }))
 }
 

@@ -9,16 +9,18 @@ use logstep_collective::{
 };
 use logstep_io::{sync::mpsc, thread, time::Instant};
 use logstep_launcher::Placement;
-use logstep_protocol::cells::Cell;
-use logstep_protocol::message::{
-    heartbeat::Heartbeat,
-    local::Ending,
-    record::{EpochRecord, ExcludedHost, Halt},
-    waiting::Waiting,
+use logstep_protocol::{
+    cells::Cell,
+    message::{
+        heartbeat::Heartbeat,
+        local::Ending,
+        record::{EpochRecord, ExcludedHost, Halt},
+        waiting::Waiting,
+    },
 };
 use logstep_store::{
     log::{LogError, Protocol},
-    storage::{Folder, block_on, knock},
+    storage::{Folder, block_on, knock, refresh},
 };
 use tokio::sync::oneshot;
 
@@ -175,7 +177,17 @@ impl LogClient {
             Next::Continue(launch) => Some(launch.clone()),
             Next::Launch => match self.call(|workload| workload.prepare()) {
                 Ok(launch) => Some(launch),
-                Err(refusal) => return Ok(Reply::Refused(failure(&refusal))),
+                Err(refusal) if self.workload.is_benchmark() => {
+                    return Ok(Reply::Refused(failure(&refusal)));
+                }
+                Err(refusal) => {
+                    // Another launch may have finished the job meanwhile, and made its output.
+                    let heartbeat = self.heartbeat()?;
+                    match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
+                        Next::Yield => None,
+                        _ => return Ok(Reply::Refused(failure(&refusal))),
+                    }
+                }
             },
         };
         let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();
@@ -233,6 +245,8 @@ impl LogClient {
     /// A heartbeat that cannot be read must not pass for one that has stopped.
     fn heartbeat(&self) -> Result<Option<Heartbeat>, LogError> {
         let state = self.workload.state();
+        // A look at the log comes next. A stale one could take an old ending for this launch's.
+        refresh(&state.join("log"));
         Heartbeat::read(state).map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
     }
 }

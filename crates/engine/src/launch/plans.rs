@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::Write,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,7 +15,10 @@ use logstep_io::{
     time,
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
-use logstep_store::{run::Extent, storage::sync_dir};
+use logstep_store::{
+    run::Extent,
+    storage::{self, sync_dir},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -137,11 +139,10 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     bytes.extend_from_slice(rest);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.rotate_right(8);
-    let mut file = File::create_new(path)?;
-    file.write_all(&bytes)?;
     // A time that is set stays put, so stamping the file need not wait for it to settle.
-    file.set_modified(time::date() - Duration::from_secs(60))?;
-    Ok(file.sync_all()?)
+    Ok(storage::replace(path, bytes, |file| {
+        file.set_modified(time::date() - Duration::from_secs(60))
+    })?)
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {

@@ -8,14 +8,14 @@
 //! gets a new check, however soon it follows the first.
 
 use std::{
-    env,
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow};
-use logstep_io::{fs, thread, time::Instant};
-use logstep_store::storage::refresh;
+use logstep_io::{fs, process, thread, time::Instant};
+use logstep_store::storage::{refresh, replace};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -97,9 +97,7 @@ impl Rounds {
             self.sign(latest);
             match made {
                 Ok(()) => return Ok(Turn::Check { round: latest, refusals }),
-                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {
-                    joined.push(latest)
-                }
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => joined.push(latest),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -110,9 +108,7 @@ impl Rounds {
         let began = Instant::now();
         while !joined.is_empty() && began.elapsed() < patience {
             for (place, &round) in joined.iter().enumerate() {
-                refresh(&self.path(round));
-                let bytes = fs::read(self.path(round).join("verdict")).unwrap_or_default();
-                if let Ok(verdict) = postcard::from_bytes(&bytes) {
+                if let Some(verdict) = self.verdict(round) {
                     joined.remove(place);
                     return Some(verdict);
                 }
@@ -122,10 +118,13 @@ impl Rounds {
         None
     }
 
+    fn verdict(&self, round: u64) -> Option<Verdict> {
+        refresh(&self.path(round));
+        postcard::from_bytes(&fs::read(self.path(round).join("verdict")).ok()?).ok()
+    }
+
     fn announce(&self, round: u64, verdict: &Verdict) -> Result<()> {
-        let draft = self.path(round).join("draft");
-        fs::write(&draft, postcard::to_stdvec(verdict)?)?;
-        Ok(fs::rename(draft, self.path(round).join("verdict"))?)
+        Ok(replace(&self.path(round).join("verdict"), postcard::to_stdvec(verdict)?, |_| Ok(()))?)
     }
 
     /// The number of the latest round, or 0 if there is none.
@@ -139,8 +138,12 @@ impl Rounds {
         fs::File::create_new(self.signature(round)).is_ok()
     }
 
-    /// Both dates are by the file server's clock.
+    /// Whether a round is still open, or has just passed. An earlier refusal does not count, since
+    /// the user may have mended its cause. Both dates are by the file server's clock.
     fn is_fresh(&self, round: u64) -> bool {
+        if let Some(Verdict::Refused { .. }) = self.verdict(round) {
+            return false;
+        }
         let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
         let dates = date(self.signature(round)).zip(date(self.path(round).join("verdict")));
         dates.is_none_or(|(now, verdict)| now <= verdict + VERDICT_LIFE)
@@ -158,7 +161,7 @@ impl Rounds {
 /// Tells apart commands that may have other inputs. It leaves out what differs from host to host.
 fn command_digest() -> u64 {
     const OWN_OPTIONS: [&str; 4] = ["--host-index", "--nodes", "--threads", "--memory"];
-    let (mut words, mut digest) = (env::args_os().chain(env::current_dir().map(Into::into)), 0);
+    let (mut words, mut digest) = (process::command_line().into_iter(), 0);
     while let Some(word) = words.next() {
         let text = word.to_string_lossy();
         match text.split_once('=') {

@@ -1,8 +1,7 @@
 //! What it takes to make the same output again: the version, the options and the inputs.
 
-use std::env;
-
 use logstep_api::Setting;
+use logstep_io::process;
 use serde::Serialize;
 
 use super::JobReport;
@@ -34,7 +33,11 @@ impl<'a> Provenance<'a> {
         });
         Self {
             version: report.version,
-            command: env::args_os().map(|word| word.to_string_lossy().into_owned()).collect(),
+            command: process::command_line()
+                .iter()
+                .skip(1)
+                .map(|word| word.to_string_lossy().into_owned())
+                .collect(),
             settings: &report.settings,
             inputs: inputs.collect(),
         }

@@ -84,11 +84,17 @@ impl CommitLog {
     }
 
     /// The same, for a leader whose last append at `position` may have failed and yet taken effect.
-    /// Nobody else writes phases, so one that is in the way is its own, and no fence.
+    /// Only a new epoch fences it, so a phase or a seal that is in the way is its own. Nothing may follow
+    /// a seal, and the record is then left out.
     pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
-        Ok(self.append(position, record)?
-            || matches!(self.read(position)?, Record::Phase(_))
-                && self.append(position + 1, record)?)
+        if self.append(position, record)? {
+            return Ok(true);
+        }
+        match self.read(position)? {
+            Record::Phase(_) => self.append(position + 1, record),
+            Record::Sealed(_) | Record::Halt(_) => Ok(true),
+            Record::Epoch(_) => Ok(false),
+        }
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::{
     any::Any,
+    env,
+    ffi::OsString,
     fs,
     io::{self, IsTerminal, Write},
     task::{Context, Poll},
@@ -19,6 +21,10 @@ use super::{
 use crate::traits::{Channel, Children, Processes, Signal, Signals, Vitals};
 
 impl Processes for Linux {
+    fn command_line(&self) -> Vec<OsString> {
+        [env::current_dir().unwrap_or_default().into()].into_iter().chain(env::args_os()).collect()
+    }
+
     fn channel_to_parent(&self) -> io::Result<Option<Channel>> {
         children::channel_to_parent()
     }

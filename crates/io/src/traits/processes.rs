@@ -2,6 +2,7 @@
 
 use std::{
     any::Any,
+    ffi::OsString,
     io,
     task::{Context, Poll},
 };
@@ -18,6 +19,9 @@ pub type Channel = Box<dyn FnOnce() -> io::Result<(ReadHalf, ChannelWriter)> + S
 
 /// The calling process and its relatives, all on one machine.
 pub trait Processes: Sync {
+    /// The working directory, and then the arguments.
+    fn command_line(&self) -> Vec<OsString>;
+
     /// The channel to the parent, if [`Children::start`] started this process.
     fn channel_to_parent(&self) -> io::Result<Option<Channel>>;
 

@@ -24,6 +24,9 @@ use crate::message::{
 /// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
 pub const BATCH_TIME: Duration = Duration::from_millis(40);
 
+/// When a task is overdue if no other has been timed in this epoch. It may be the only one left.
+const BLIND_PATIENCE: Duration = Duration::from_secs(60);
+
 /// No task is overdue sooner.
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -170,7 +173,7 @@ impl TaskQueue {
             let limit = |usual: Duration| {
                 if excused { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
             };
-            running.counts() && usual.is_some_and(|usual| now - running.since > limit(usual))
+            running.counts() && now - running.since > usual.map_or(BLIND_PATIENCE, limit)
         };
         let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
         Claims {

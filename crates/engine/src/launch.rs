@@ -105,7 +105,8 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     let publish = || output::finish_for_leader(state, &commit_log, sealed);
     let check_and_publish = || {
         check_unchanged(spec, launch, &commit_log)?;
-        if publish()? == Fate::Published {
+        // A failure is met again below. As a verdict it would outlast its cause.
+        if publish().is_ok_and(|fate| fate == Fate::Published) {
             shared::sweep(state, &[]);
         }
         Ok(())

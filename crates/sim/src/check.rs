@@ -21,8 +21,9 @@ use crate::{
     executor::{self, Pid},
     fake::{
         event::{Call, Event},
-        machines, processes,
-        storage::server,
+        machines::{self, MachineId},
+        processes,
+        storage::{BadMount, server},
     },
     job::{
         Spec, attempts,
@@ -42,6 +43,8 @@ pub struct Checker {
     pub excuses: Excuses,
     /// Whether a command has said that the output is committed.
     pub has_succeeded: bool,
+    /// The machine whose only node is all of the latest epoch, if that is so.
+    pub sole_node_on: Option<MachineId>,
     /// What failed commands have said last.
     pub complaints: Vec<String>,
     tasks: u64,
@@ -53,6 +56,12 @@ pub struct Checker {
     /// When each phase was first announced, and the tasks that were saved with it.
     phases: BTreeMap<u64, (Duration, u64)>,
     last_lines: BTreeMap<Pid, String>,
+    /// The machines that have been blind to the files of others.
+    blind: BTreeSet<MachineId>,
+    /// Those that have had an epoch to themselves.
+    lone: BTreeSet<MachineId>,
+    /// Those that have been excluded, and so try old tasks to see whether they are mended.
+    excluded: BTreeSet<MachineId>,
 }
 
 /// What the engine may do that it otherwise must not.
@@ -86,6 +95,13 @@ impl Checker {
         self.committed.is_some()
     }
 
+    /// Takes in that a machine sees the folder of saved runs wrongly.
+    pub fn note_bad_mount(&mut self, machine: MachineId, kind: BadMount) {
+        self.blind.insert(machine);
+        // What it saves elsewhere is lost, and two blind hosts confirm each other's word.
+        self.excuses.may_lose_saved_work |= kind == BadMount::Elsewhere || self.blind.len() > 1;
+    }
+
     /// Judges an event.
     pub fn observe(&mut self, event: Event<'_>) {
         match event {
@@ -113,7 +129,8 @@ impl Checker {
         let attempts = attempts::all();
         trace::count("attempts at tasks", attempts.len() as u64);
         trace::count("phases announced", self.phases.len() as u64);
-        if self.excuses.may_lose_saved_work {
+        // A blind host that is alone has nobody to ask for a second opinion.
+        if self.excuses.may_lose_saved_work || !self.blind.is_disjoint(&self.lone) {
             return;
         }
         let mut most_saved = 0;
@@ -125,7 +142,9 @@ impl Checker {
             }
             most_saved = saved;
             // A node that was left out may go on with its old tasks, but a new one is dealt afresh.
-            let by_new_nodes = attempts.iter().filter(|it| processes::started(it.pid) > when);
+            let is_dealt_afresh =
+                |pid| processes::started(pid) > when && !self.excluded.contains(&machines::of(pid));
+            let by_new_nodes = attempts.iter().filter(|attempt| is_dealt_afresh(attempt.pid));
             let dealt = by_new_nodes.map(|it| it.task).collect::<BTreeSet<_>>().len() as u64;
             let is_later = |&&attempt: &&usize| attempts[attempt].ended > Some(when);
             let redone = self.counted.values().filter(is_later).count() as u64;
@@ -197,7 +216,16 @@ impl Checker {
         if line.contains("remove the state folder") && !self.excuses.may_lose_saved_work {
             violation(format!("the user is told to throw sound work away: {line}"));
         }
-        trace::count("epochs", line.starts_with("logstep: epoch ").into());
+        if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
+            trace::count("epochs", 1);
+            let is_lone = epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
+            self.sole_node_on = epoch.contains(": 1 node on").then(|| machines::of(pid));
+            self.lone.extend(is_lone.then(|| machines::of(pid)));
+        }
+        if line.contains("this host is excluded") {
+            trace::count("hosts excluded", 1);
+            self.excluded.insert(machines::of(pid));
+        }
         if let Some((phase, saved)) = announcement(line) {
             let first = self.phases.entry(phase).or_insert((executor::now(), saved));
             if first.1 != saved {

@@ -52,6 +52,7 @@ impl Cluster {
             suspect_after,
             start_wait: chance::among([suspect_after, 3 * suspect_after]),
             cell_size: NonZero::new(chance::among([0, 0, 1, 2])),
+            task_timeout: chance::one_in(4).then_some(Duration::from_secs(90)),
             keep_going: chance::one_in(4),
             ..ClusterOptions::default()
         };
@@ -63,6 +64,11 @@ impl Cluster {
              saves every {save_every:?}, suspects after {suspect_after:?}"
         );
         Self { machines, job: job.clone(), options, nodes }
+    }
+
+    /// Whether a node that hangs in a task has no other thread, and no limit on the task.
+    pub fn hangs_with_its_task(&self) -> bool {
+        self.options.threads == Some(1) && self.options.task_timeout.is_none()
     }
 
     /// Starts the command on a machine, as the production program would run it.

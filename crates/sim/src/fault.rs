@@ -3,7 +3,7 @@
 mod files;
 pub mod schedule;
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use logstep_io::traits::Signal;
 
@@ -86,6 +86,9 @@ pub enum Fault {
 impl Fault {
     /// Lets it happen now.
     pub fn strike(self, victim: Pid) {
+        if self.is_stall() && site(|site| mem::replace(&mut site.has_stalled, true)) {
+            return;
+        }
         let machine = machines::of(victim);
         let term = self.draw_term(machine);
         note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
@@ -165,9 +168,7 @@ impl Fault {
             Self::BadMount(kind) => {
                 let runs = format!("{STATE}/runs");
                 server(|server| server.set_mount(machine, runs.as_ref(), Some(kind)));
-                // What it saves elsewhere is lost. Nor can a host that is alone be contradicted.
-                let loses_work = kind == BadMount::Elsewhere || everyone.len() == 1;
-                checker(|checker| checker.excuses.may_lose_saved_work |= loses_work);
+                checker(|checker| checker.note_bad_mount(machine, kind));
                 excuse_failure(term, move || {
                     server(|it| it.set_mount(machine, runs.as_ref(), None))
                 });
@@ -180,6 +181,15 @@ impl Fault {
             }
             Self::TakeOutput => files::take_output(),
         }
+    }
+
+    /// Work that stalls once is done again. If it stalls again the engine takes it for long work,
+    /// and waits ten times longer, so a run has only one such fault.
+    fn is_stall(self) -> bool {
+        matches!(
+            self,
+            Self::StuckWrite | Self::MapMishap(Mishap::Hangs) | Self::ReduceMishap(Mishap::Hangs)
+        )
     }
 
     /// Around the time after which a host is given up, since that is where the races are.

@@ -5,6 +5,7 @@
 
 pub mod attempts;
 pub mod reference;
+mod sequences;
 mod sources;
 mod spec;
 
@@ -34,6 +35,10 @@ impl Job for Spec {
             Some(_) => Plan::of_sources(sources::all(self)?),
             None => Plan {
                 groups: self.groups.clone(),
+                sequences: sources::stretches(self)
+                    .map(|(_, tasks)| tasks)
+                    .filter(|tasks| self.has_sequences && !tasks.is_empty())
+                    .collect(),
                 inputs: self.input_files().map(input).collect::<Result<_>>()?,
                 ..Plan::new(self.tasks)
             },
@@ -61,6 +66,9 @@ impl Job for Spec {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let task = sources::number_of(self, task, cx)?;
         let attempt = attempts::begin(task);
+        if self.has_sequences {
+            sequences::pass_cursor(self, task, cx)?;
+        }
         attempts::work(Call::Map(task), self.time_of(task), cx)?;
         let (path, offset) = self.input_of(task);
         let input = read_word(&File::open(path)?, offset)?;

@@ -19,7 +19,7 @@ mod site;
 mod trace;
 mod verdict;
 
-use std::{thread, process::ExitCode};
+use std::{process::ExitCode, thread};
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -68,9 +68,9 @@ fn main() -> ExitCode {
         },
         Cli::Replay { seed, calls, log, quiet } => {
             if let Some(filter) = log {
-// On a thread of its own, so that what it hashes does not change the seed's course.
-_ = thread::spawn(|| print_engine_log(filter)).join();
-}
+                // On a thread of its own, so that what it hashes does not change the seed's course.
+                _ = thread::spawn(|| print_engine_log(filter)).join();
+            }
             _ = setrlimit(Resource::Cpu, Rlimit { current: Some(CPU_SECONDS), maximum: None });
             let detail = if calls { Detail::Calls } else { Detail::Events };
             trace::set_detail(if quiet { Detail::Silent } else { detail });

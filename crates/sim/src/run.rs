@@ -3,7 +3,7 @@
 //! The user never restarts a machine to get a job unstuck. Once the faults have ended, whatever is
 //! still running must finish by itself.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use crate::{
     chance,
@@ -11,7 +11,7 @@ use crate::{
     cluster::{Cluster, MAX_HOSTS},
     executor,
     fake::{
-        self, event, network,
+        self, event, network, processes,
         storage::{Caching, server},
     },
     fault::{self, schedule},
@@ -143,8 +143,26 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
     const EVERY: Duration = Duration::from_millis(50);
     while !done() {
         executor::run_until(EVERY, || false);
-        if executor::now() > site(|site| site.last_fault) + PATIENCE {
+        if executor::now() > site(|site| site.last_fault) + PATIENCE && !replace_the_only_thread() {
             violation(format!("hang: {complaint}, {PATIENCE:?} after the last fault"));
         }
     }
+}
+
+/// A task that stalls is done again on another thread. If there is none, the user has to step in.
+fn replace_the_only_thread() -> bool {
+    let Some(machine) = checker(|checker| checker.sole_node_on) else { return false };
+    let is_hopeless = site(|site| {
+        let cluster = site.clusters.iter().find(|it| it.machines.contains(&machine));
+        cluster.is_some_and(Cluster::hangs_with_its_task) && mem::take(&mut site.has_stalled)
+    });
+    if is_hopeless {
+        trace::count("stalls with no other thread to go to", 1);
+        site(|site| site.last_fault = executor::now());
+        processes::on(machine)
+            .into_iter()
+            .filter(|&pid| !processes::is_command(pid))
+            .for_each(processes::kill);
+    }
+    is_hopeless
 }

@@ -20,6 +20,8 @@ pub struct Site {
     pub invalid: Option<MachineId>,
     /// When a fault last began or ended.
     pub last_fault: Duration,
+    /// Whether some work has been made to hang.
+    pub has_stalled: bool,
     /// How each fault that is in force will end.
     cures: BTreeMap<u64, Cure>,
     faults_begun: u64,
@@ -57,6 +59,7 @@ pub fn open(job: Spec) {
         suspect_after,
         invalid: None,
         last_fault: Duration::ZERO,
+        has_stalled: false,
         cures: BTreeMap::new(),
         faults_begun: 0,
     }));

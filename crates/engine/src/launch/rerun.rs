@@ -64,6 +64,8 @@ pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -
             let result = check();
             let verdict = match &result {
                 Ok(()) => Verdict::Passed,
+                // It says nothing about the inputs, and must not outlast the trouble.
+                Err(error) if is_storage_failure(error) => return result,
                 Err(error) => {
                     Verdict::Refused { message: format!("{error:#}"), hosts: refusals + 1 }
                 }
@@ -108,7 +110,9 @@ impl Rounds {
         let began = Instant::now();
         while !joined.is_empty() && began.elapsed() < patience {
             for (place, &round) in joined.iter().enumerate() {
-                if let Some(verdict) = self.verdict(round) {
+                refresh(&self.path(round));
+                let bytes = fs::read(self.path(round).join("verdict")).unwrap_or_default();
+                if let Ok(verdict) = postcard::from_bytes(&bytes) {
                     joined.remove(place);
                     return Some(verdict);
                 }
@@ -116,11 +120,6 @@ impl Rounds {
             thread::sleep((began.elapsed() / 4).clamp(Duration::from_millis(20), PATIENCE / 2));
         }
         None
-    }
-
-    fn verdict(&self, round: u64) -> Option<Verdict> {
-        refresh(&self.path(round));
-        postcard::from_bytes(&fs::read(self.path(round).join("verdict")).ok()?).ok()
     }
 
     fn announce(&self, round: u64, verdict: &Verdict) -> Result<()> {
@@ -138,12 +137,8 @@ impl Rounds {
         fs::File::create_new(self.signature(round)).is_ok()
     }
 
-    /// Whether a round is still open, or has just passed. An earlier refusal does not count, since
-    /// the user may have mended its cause. Both dates are by the file server's clock.
+    /// Both dates are by the file server's clock.
     fn is_fresh(&self, round: u64) -> bool {
-        if let Some(Verdict::Refused { .. }) = self.verdict(round) {
-            return false;
-        }
         let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
         let dates = date(self.signature(round)).zip(date(self.path(round).join("verdict")));
         dates.is_none_or(|(now, verdict)| now <= verdict + VERDICT_LIFE)
@@ -156,6 +151,11 @@ impl Rounds {
     fn path(&self, round: u64) -> PathBuf {
         self.folder.join(round.to_string())
     }
+}
+
+fn is_storage_failure(error: &anyhow::Error) -> bool {
+    let cause = error.root_cause().downcast_ref::<io::Error>();
+    cause.is_some_and(|cause| cause.kind() != io::ErrorKind::NotFound)
 }
 
 /// Tells apart commands that may have other inputs. It leaves out what differs from host to host.

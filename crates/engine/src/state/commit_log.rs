@@ -84,16 +84,16 @@ impl CommitLog {
     }
 
     /// The same, for a leader whose last append at `position` may have failed and yet taken effect.
-    /// Only a new epoch fences it, so a phase or a seal that is in the way is its own. Nothing may follow
-    /// a seal, and the record is then left out.
+    /// Nobody else writes phases or seals, so one that is in the way is its own. Nothing may follow a
+    /// seal, and the record is then left out.
     pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
         if self.append(position, record)? {
             return Ok(true);
         }
         match self.read(position)? {
             Record::Phase(_) => self.append(position + 1, record),
-            Record::Sealed(_) | Record::Halt(_) => Ok(true),
-            Record::Epoch(_) => Ok(false),
+            Record::Sealed(_) => Ok(true),
+            Record::Epoch(_) | Record::Halt(_) => Ok(false),
         }
     }
 }

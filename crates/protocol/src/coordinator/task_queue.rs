@@ -175,16 +175,22 @@ impl TaskQueue {
             };
             running.counts() && now - running.since > usual.map_or(BLIND_PATIENCE, limit)
         };
+        let overdue = self.running.iter().filter(is_overdue).map(|running| &running.batch.tasks);
+        let overdue: RangeSet = overdue.collect();
+        // A retry must not wait behind a task that may never end. The leader finds it another node.
+        let needs_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
+        if !overdue.is_empty() && (needs_room || self.free_threads() == 0) {
+            let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
+            self.news
+                .returned
+                .add(&counting.map(|retry| retry.task..retry.task.saturating_add(1)).collect());
+            self.retries.retain(|retry| retry.mode == Mode::Trial);
+        }
         let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
         Claims {
             finished: self.claimed.clone(),
             waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
-            overdue: self
-                .running
-                .iter()
-                .filter(is_overdue)
-                .map(|running| &running.batch.tasks)
-                .collect(),
+            overdue,
             outstanding: self.outstanding(),
             demand: if wanted { self.demand() } else { Demand::default() },
             reserve: self.wanted_reserve(),

@@ -4,6 +4,7 @@ use std::{
     any::Any,
     cell::RefCell,
     collections::BTreeMap,
+    ffi::OsString,
     future::pending,
     io, mem,
     process::ExitCode,
@@ -122,6 +123,10 @@ impl Process {
 }
 
 impl Processes for Kernel {
+    fn command_line(&self) -> Vec<OsString> {
+        Vec::new()
+    }
+
     fn channel_to_parent(&self) -> io::Result<Option<Channel>> {
         Ok(with(executor::current_pid(), |process| process.channel.take()))
     }

@@ -101,6 +101,11 @@ impl Server {
     pub fn lose_power(&mut self) {
         self.tree.lose_unsynced_bytes();
         self.tree.lose_unsynced_names();
+        self.drop_caches();
+    }
+
+    /// Has every client forget what it has seen, as it does in time.
+    pub fn drop_caches(&mut self) {
         self.mounts.values_mut().for_each(mount::Mount::drop_cache);
     }
 

@@ -12,7 +12,7 @@ use crate::{
     chance,
     check::checker,
     cluster::{OUTPUT, STATE},
-    fake::storage::{Damage, server},
+    fake::storage::{Damage, Server, server},
     trace::{self, note},
 };
 
@@ -50,7 +50,10 @@ pub fn leave_stray() -> Option<impl FnOnce()> {
     let staging = files.iter().find_map(|file| file.ancestors().find(|it| is_staging(it)))?;
     let stray = staging.join("part-99999");
     server(|server| server.put(&stray, b"stray\n".into()));
-    Some(move || server(|server| server.damage(&stray, Damage::Deleted)))
+    Some(move || {
+        server(|server| server.damage(&stray, Damage::Deleted));
+        server(Server::drop_caches);
+    })
 }
 
 pub fn take_output() {

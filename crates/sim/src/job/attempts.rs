@@ -125,5 +125,5 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
 }
 
 pub(super) fn garbled(what: &str) -> ! {
-    verdict::violation(format!("a reducer was given a {what} that no call has emitted"))
+    verdict::violation(format!("a call was given a {what} that no call has made"))
 }

@@ -12,24 +12,36 @@ const TASKS_A_SOURCE: usize = 7;
 /// More files than the planning host lists itself.
 const BALLAST_FILES: usize = 1 << 15;
 
-/// A few sources for each group. An empty group has an empty one.
-pub fn all(spec: &Spec) -> Result<Vec<Source>> {
-    let (ends, mut sources) = (spec.groups.iter().skip(1).chain([&spec.tasks]), Vec::new());
-    for (group, (&start, &end)) in (0..).zip(spec.groups.iter().zip(ends)) {
-        for first in (start..end.max(start + 1)).step_by(TASKS_A_SOURCE) {
-            let tasks = first..end.min(first + TASKS_A_SOURCE as u64);
-            let (name, data) = (format!("{group}: {tasks:?}"), postcard::to_stdvec(&tasks)?);
-            sources.push(Source { name, group, data });
-        }
-    }
-    Ok(sources)
+/// A few stretches of tasks for each group. An empty group has an empty one.
+pub fn stretches(spec: &Spec) -> impl Iterator<Item = (u64, Range<u64>)> {
+    let ends = spec.groups.iter().skip(1).chain([&spec.tasks]);
+    (0..).zip(spec.groups.iter().zip(ends)).flat_map(|(group, (&start, &end))| {
+        let firsts = (start..end.max(start + 1)).step_by(TASKS_A_SOURCE);
+        firsts.map(move |first| (group, first..end.min(first + TASKS_A_SOURCE as u64)))
+    })
 }
 
-/// An item for each task, which holds the task's number in the job's own counting.
+/// A source for each stretch.
+pub fn all(spec: &Spec) -> Result<Vec<Source>> {
+    let source = |(group, tasks)| {
+        Ok(Source {
+            name: format!("{group}: {tasks:?}"),
+            group,
+            data: postcard::to_stdvec(&tasks)?,
+        })
+    };
+    stretches(spec).map(source).collect()
+}
+
+/// An item for each task, or one for a whole sequence. It holds the number of its first task in the
+/// job's own counting.
 pub fn list(spec: &Spec, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
-    for task in postcard::from_bytes::<Range<u64>>(&source.data)? {
-        let mut item =
-            Item { data: postcard::to_stdvec(&task)?, ..Item::file(spec.input_of(task).0)? };
+    let stretch: Range<u64> = postcard::from_bytes(&source.data)?;
+    let is_sequence = spec.has_sequences;
+    let tasks = if is_sequence { (stretch.end - stretch.start).max(1) } else { 1 };
+    for task in stretch.step_by(tasks as usize) {
+        let data = postcard::to_stdvec(&task)?;
+        let mut item = Item { data, tasks, is_sequence, ..Item::file(spec.input_of(task).0)? };
         if task == 0 && spec.lister == Some(Lister::Nodes) {
             let ballast = (<_>::default(), FileStamp { bytes: 0, modified_ns: 0 });
             item.files.resize(1 + BALLAST_FILES, ballast);
@@ -43,6 +55,9 @@ pub fn list(spec: &Spec, source: &Source, add: &mut dyn FnMut(Item) -> Result<()
 pub fn number_of(spec: &Spec, task: TaskId, cx: &Context) -> Result<u64> {
     match spec.lister {
         None => Ok(task.0),
-        Some(_) => Ok(postcard::from_bytes(&cx.item_of(task)?.0.data)?),
+        Some(_) => {
+            let (item, place) = cx.item_of(task)?;
+            Ok(postcard::from_bytes::<u64>(&item.data)? + place)
+        }
     }
 }

@@ -36,6 +36,8 @@ pub struct Spec {
     pub has_large_pairs: bool,
     /// Who finds the tasks, unless the plan has them.
     pub lister: Option<Lister>,
+    /// Whether each task of a stretch needs a cursor from the one before.
+    pub has_sequences: bool,
     /// One key in so many has a file of its own.
     named_outputs: Option<u64>,
     pairs_a_task: u64,
@@ -86,7 +88,12 @@ impl Spec {
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
-            lister: chance::among([None, None, Some(Lister::Host), Some(Lister::Nodes)]),
+            lister: if chance::one_in(10) {
+                Some(Lister::Nodes)
+            } else {
+                chance::among([None, Some(Lister::Host)])
+            },
+            has_sequences: chance::one_in(5),
             named_outputs: chance::among([None, None, None, None, Some(16), Some(1)]),
             pairs_a_task: chance::among([1, 4, 12]),
             keys: chance::among([2, 10, 100]),

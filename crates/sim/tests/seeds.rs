@@ -1,0 +1,46 @@
+//! A few hundred seeds. `make simulate` runs a hundred thousand.
+
+use std::process::Command;
+
+fn simulate(arguments: &str) -> String {
+    let mut simulator = Command::new(env!("CARGO_BIN_EXE_logstep-sim"));
+    let run = simulator.args(arguments.split(' ')).output().unwrap();
+    let printed = String::from_utf8(run.stdout).unwrap();
+    assert!(run.status.success(), "{printed}");
+    printed
+}
+
+/// The counts guard against seeds that pass because they no longer reach anything.
+#[test]
+fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
+    let printed = simulate("seeds 600");
+    for corner in [
+        "phases announced",
+        "epochs",
+        "spill files",
+        "large files",
+        "files damaged",
+        "seals withdrawn",
+        "hosts excluded",
+        "stale absences",
+        "calls that failed but took effect",
+        "writes that never returned",
+        "commands that stopped",
+        "outputs taken",
+    ] {
+        let count =
+            printed.lines().find_map(|line| line.strip_suffix(corner)?.trim().parse::<u64>().ok());
+        assert!(count > Some(0), "no {corner}:\n{printed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_identically() {
+    simulate("seeds 100 --twice");
+}
+
+#[test]
+fn looking_closer_does_not_change_a_seeds_course() {
+    let fingerprint = |how| simulate(&format!("replay 7 {how}")).lines().last().map(str::to_owned);
+    assert_eq!(fingerprint("--quiet"), fingerprint("--calls --log debug"));
+}

@@ -103,10 +103,11 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     let state = &spec.state;
     let commit_log = CommitLog::open(state, "finisher")?;
     let publish = || output::finish_for_leader(state, &commit_log, sealed);
-    let check_and_publish = || {
+    // A failure to publish is no verdict on the inputs, and must not outlast its cause.
+    let mut fate = None;
+    let mut check_and_publish = || {
         check_unchanged(spec, launch, &commit_log)?;
-        // A failure is met again below. As a verdict it would outlast its cause.
-        if publish().is_ok_and(|fate| fate == Fate::Published) {
+        if let Ok(Fate::Published) = fate.insert(publish()) {
             shared::sweep(state, &[]);
         }
         Ok(())
@@ -117,7 +118,7 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
         None => check_and_publish()?,
     }
     // Little is left to do, but every host must see the output before it exits.
-    Ok(publish()? == Fate::Published)
+    Ok(fate.unwrap_or_else(publish)? == Fate::Published)
 }
 
 /// Refuses an output folder that is there already.

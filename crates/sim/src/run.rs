@@ -131,6 +131,7 @@ fn finish(job: &Spec) {
         (attempts::all().len(), checker(|it| it.excuses.output_is_taken));
     note!(Events, "the finished job is run again");
     checker(|it| (it.excuses.may_fail, it.excuses.may_stop) = (is_taken, false));
+    site(|site| site.last_fault = executor::now());
     site::start(0);
     wait_until("the finished job has not said so", || !has_commands());
     if attempts::all().len() > attempts_before {

@@ -4,8 +4,8 @@ use std::process::Command;
 
 fn simulate(arguments: &str) -> String {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_logstep-sim"));
-    let run = simulator.args(arguments.split(' ')).output().unwrap();
-    let printed = String::from_utf8(run.stdout).unwrap();
+    let run = simulator.args(arguments.split(' ')).output().expect("it has been built");
+    let printed = String::from_utf8_lossy(&run.stdout).into_owned();
     assert!(run.status.success(), "{printed}");
     printed
 }

@@ -7,12 +7,14 @@
 //! for any bytes, as long as the mapper treats each line, and the reducer each key, on its own.
 //! The crate uses only the API that any other job would use.
 
+mod inputs;
 mod lines;
 mod read;
 mod scripts;
 mod shell;
 mod stages;
 mod survey;
+mod table;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -24,11 +26,11 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Result, Setting, TaskId};
+use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
-use crate::{lines::Splitter, scripts::Scripts, shell::Shell, tasks::Tasks, text::Parked};
+use crate::{lines::Splitter, scripts::Scripts, shell::Shell, table::Table, text::Parked};
 
 /// A job of shell commands.
 pub struct Stream {
@@ -40,8 +42,11 @@ pub struct Stream {
 /// identity, and costs no process.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The files to read, as one stream. Each may be plain, gzip or zstd.
+    /// The files to read, as one stream. Each may be plain, gzip or zstd. A folder stands for the
+    /// files below it, and `@LIST` for the paths in that file.
     pub inputs: Vec<PathBuf>,
+    /// The job's output and state folders, which no input folder may hold.
+    pub own_folders: Vec<PathBuf>,
     /// Where that stream is cut into tasks.
     pub task_size: TaskSize,
     /// Turns a task's lines into `key<TAB>value` lines. Its number is in `$LOGSTEP_TASK`.
@@ -71,10 +76,10 @@ impl Stream {
         Self { options, parked: Parked::default() }
     }
 
-    fn planned<'a>(&'a self, cx: &'a Context) -> Result<(AllScripts, Tasks<'a>)> {
+    fn planned<'a>(&self, cx: &'a Context) -> Result<(AllScripts, Table<'a>)> {
         let (scripts, table) =
             postcard::take_from_bytes(cx.plan_data()).context("the plan is damaged")?;
-        Ok((scripts, Tasks::new(&self.options.inputs, table)?))
+        Ok((scripts, Table::new(table)?))
     }
 }
 
@@ -87,25 +92,23 @@ impl Job for Stream {
             command("--map", &self.options.map),
             command("--combine", &self.options.combine),
             command("--reduce", &self.options.reduce).for_last_reduce(),
-            Setting::new("--task-size or --task-lines", self.options.task_size),
+            Setting::new("--task-size, --task-lines or --whole-files", self.options.task_size),
         ]
     }
 
     fn plan(&self) -> Result<Plan> {
-        let Options { inputs, task_size, map, combine, reduce, shared } = &self.options;
-        let absolute = |paths: &[PathBuf]| -> std::io::Result<Vec<_>> {
-            paths.iter().map(path::absolute).collect()
-        };
+        let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
+            &self.options;
         let of = |command: &Option<String>| Scripts::of(command.as_deref().unwrap_or_default());
         let scripts = AllScripts { map: of(map)?, combine: of(combine)?, reduce: of(reduce)? };
         let settings = (scripts.map.settings("--map"))
             .chain(scripts.combine.settings("--combine"))
             .chain(scripts.reduce.settings("--reduce").map(Setting::for_last_reduce));
-        let plan = tasks::plan(&absolute(inputs)?, *task_size)?;
+        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
         Ok(Plan {
             combine: combine.is_some(),
             settings: settings.collect(),
-            shared: absolute(shared)?,
+            shared: shared.iter().map(path::absolute).collect::<Result<_, _>>()?,
             data: [postcard::to_stdvec(&scripts)?, plan.data].concat(),
             ..plan
         })
@@ -116,14 +119,21 @@ impl Job for Stream {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (scripts, tasks) = self.planned(cx)?;
-        let source = |sink: Sink| read::task(&tasks, task, &self.parked, sink, cx);
+        let (scripts, table) = self.planned(cx)?;
+        let whole = table.task(task).filter(|_| self.options.task_size == TaskSize::WholeFile);
+        let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
         match &self.options.map {
             Some(command) => {
-                let shell = Shell::new("--map", command, cx).task(task);
+                let shell = Shell::new("--map", command, cx)
+                    .task(task)
+                    .input(whole.as_ref().map(|(file, _)| file.path));
                 scripts.map.guard(|| shell.filter(source, sink))?;
+                // The command may have read the file for itself.
+                whole.map_or(Ok(()), |(file, _)| {
+                    file.stamp.check_same(FileStamp::of(file.path)?, file.path)
+                })?;
             }
             None => source(sink)?,
         }
@@ -149,7 +159,15 @@ impl Job for Stream {
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
-        let (file, bytes) = self.planned(cx).ok()?.1.task(task)?;
+        let (_, table) = self.planned(cx).ok()?;
+        let (file, bytes) = table.task(task)?;
+        if let Some(last) = table.batched_with(&file, task).filter(|it| it.text_bytes > 0).last() {
+            return Some(format!(
+                "the files from {} to {}",
+                file.path.display(),
+                last.path.display()
+            ));
+        }
         let of = if file.is_compressed { " of its text" } else { "" };
         Some(format!("{}, bytes {} to {}{of}", file.path.display(), bytes.start, bytes.end))
     }

@@ -5,32 +5,34 @@ use logstep_api::{Context, TaskId};
 
 use crate::{
     Sink,
-    tasks::Tasks,
+    table::Table,
     text::{Parked, Text},
 };
 
 /// The first read past a task's end. Most lines end within it.
 const FIRST_OVERREAD_BYTES: u64 = 512;
 
-/// Gives `sink` the lines that start in the task's range, exactly as they stand in the files' text.
-pub fn task(tasks: &Tasks, task: TaskId, parked: &Parked, sink: Sink, cx: &Context) -> Result<()> {
-    let (file, range) = tasks.task(task).with_context(|| format!("there is no task {task}"))?;
-    let later_files = (file.index + 1..).map_while(|index| tasks.file(index));
-    let mut text = Text::open(tasks, file, range.start, parked, cx)?;
-    while text.is_mid_line() && text.next_in_line(range.end)?.is_some() {}
-    let mut line_open = false;
-    while let Some(bytes) = text.next(range.end)? {
-        line_open = !bytes.ends_with(b"\n");
-        sink(bytes)?;
-    }
-    line_open = line_open && finish_line(&mut text, sink)?;
-    text.close(range.end, parked)?;
-
-    for file in later_files {
-        if !line_open {
-            break;
+/// Gives `sink` the lines that start in the task, exactly as they stand in the files' text.
+pub fn task(table: &Table, task: TaskId, parked: &Parked, sink: Sink, cx: &Context) -> Result<()> {
+    let (first, range) = table.task(task).with_context(|| format!("there is no task {task}"))?;
+    let rest = table.batched_with(&first, task).map(|file| (0..file.text_bytes, file));
+    let (mut line_open, mut last_index) = (false, first.index);
+    for (range, file) in [(range, first)].into_iter().chain(rest) {
+        last_index = file.index;
+        let mut text = Text::open(table, file, range.start, parked, cx)?;
+        // The rest of a line that an earlier task owns.
+        while !line_open && text.is_mid_line() && text.next_in_line(range.end)?.is_some() {}
+        while let Some(bytes) = text.next(range.end)? {
+            line_open = !bytes.ends_with(b"\n");
+            sink(bytes)?;
         }
-        let mut text = Text::open(tasks, file, 0, parked, cx)?;
+        line_open = line_open && finish_line(&mut text, sink)?;
+        text.close(range.end, parked)?;
+    }
+
+    let mut later_files = table.files(last_index + 1).take_while(|file| file.opens_mid_line);
+    while line_open && let Some(file) = later_files.next() {
+        let mut text = Text::open(table, file, 0, parked, cx)?;
         line_open = finish_line(&mut text, sink)?;
         text.check()?;
     }

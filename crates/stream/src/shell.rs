@@ -6,6 +6,7 @@
 use std::{
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
+    path::Path,
     process::{Child, Command},
     time::Duration,
 };
@@ -35,17 +36,23 @@ pub struct Shell<'a> {
     option: &'static str,
     script: &'a str,
     task: Option<TaskId>,
+    input: Option<&'a Path>,
     cx: &'a Context,
 }
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
     pub fn new(option: &'static str, script: &'a str, cx: &'a Context) -> Self {
-        Self { option, script, task: None, cx }
+        Self { option, script, task: None, input: None, cx }
     }
 
     pub fn task(self, task: TaskId) -> Self {
         Self { task: Some(task), ..self }
+    }
+
+    /// Names the file that its input is. It may read that instead, so the input ends when it exits.
+    pub fn input(self, input: Option<&'a Path>) -> Self {
+        Self { input, ..self }
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it
@@ -55,7 +62,12 @@ impl<'a> Shell<'a> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
-        source(&mut |bytes| running.feed(bytes))?;
+        let fed = source(&mut |bytes| {
+            running.feed(bytes)?;
+            ensure!(running.stdin.is_some() || running.shell.input.is_none(), Unwanted);
+            Ok(())
+        });
+        fed.or_else(|error| error.downcast().map(|Unwanted| ()))?;
         running.finish()
     }
 
@@ -79,6 +91,10 @@ impl<'a> Shell<'a> {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
             None => command.env_remove("LOGSTEP_TASK"),
         };
+        match self.input {
+            Some(path) => command.env("LOGSTEP_INPUT", path),
+            None => command.env_remove("LOGSTEP_INPUT"),
+        };
         Ok(Running {
             child: command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?,
             exited: false,
@@ -94,6 +110,11 @@ impl<'a> Shell<'a> {
         })
     }
 }
+
+/// Ends a source whose command has finished.
+#[derive(Debug, thiserror::Error)]
+#[error("the rest of the input is not wanted")]
+struct Unwanted;
 
 /// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command.
 struct Running<'a> {

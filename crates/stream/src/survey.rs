@@ -3,7 +3,7 @@
 //! A plain file that is cut by size is only glanced at. Any other is read to its end, which also
 //! finds damage before a command has run.
 
-use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice};
 
 use anyhow::{Context, Result, bail};
 use logstep_api::FileStamp;
@@ -18,11 +18,15 @@ pub struct InputFile<'a> {
     pub path: &'a Path,
     pub stamp: FileStamp,
     pub format: Format,
+    /// Of the file, and so of its text if it is plain.
+    last_byte: Option<u8>,
 }
 
 /// Where one file's text is cut.
 #[derive(Clone, Copy)]
 pub enum Cut {
+    /// Nowhere.
+    Whole,
     Bytes(NonZeroU64),
     /// Lines are counted from the second, if the first belongs to an earlier file.
     Lines {
@@ -43,11 +47,19 @@ pub struct Survey {
 }
 
 impl<'a> InputFile<'a> {
+    /// A file whose content is none of our business.
+    pub fn opaque(path: &'a Path) -> Result<Self> {
+        Ok(Self { path, stamp: FileStamp::of(path)?, format: Format::Plain, last_byte: None })
+    }
+
     /// Refuses a file that plainly does not hold lines.
     pub fn recognise(path: &'a Path) -> Result<Self> {
         let stamp = FileStamp::of(path)?;
-        let format = format_of(path, stamp).with_context(|| unreadable(path))?;
-        Ok(Self { path, stamp, format })
+        let file = File::open(path).with_context(|| unreadable(path))?;
+        let glanced = glance(&file, path, stamp);
+        stamp.check(&file, path)?;
+        let (format, last_byte) = glanced.with_context(|| unreadable(path))?;
+        Ok(Self { path, stamp, format, last_byte })
     }
 
     /// Roughly how much text it holds.
@@ -56,19 +68,17 @@ impl<'a> InputFile<'a> {
     }
 
     pub fn survey(&self, cut: Cut) -> Result<Survey> {
+        if self.format == Format::Plain && !matches!(cut, Cut::Lines { .. }) {
+            return Ok(Survey {
+                bytes: self.stamp.bytes,
+                last_byte: self.last_byte,
+                ..Survey::default()
+            });
+        }
         let file = File::open(self.path).with_context(|| unreadable(self.path))?;
-        let survey = match (self.format, cut) {
-            (Format::Plain, Cut::Bytes(_)) => self.glance(&file),
-            _ => self.read_through(&file, cut),
-        };
+        let survey = self.read_through(&file, cut);
         self.stamp.check(&file, self.path)?;
         survey.with_context(|| unreadable(self.path))
-    }
-
-    fn glance(&self, file: &File) -> Result<Survey> {
-        let (bytes, mut last) = (self.stamp.bytes, [0]);
-        let read = bytes.checked_sub(1).map(|at| file.read_exact_at(&mut last, at)).transpose()?;
-        Ok(Survey { bytes, last_byte: read.map(|()| last[0]), ..Survey::default() })
     }
 
     fn read_through(&self, file: &File, cut: Cut) -> Result<Survey> {
@@ -78,6 +88,7 @@ impl<'a> InputFile<'a> {
         let (mut survey, mut next_bookmark) = (Survey::default(), spacing);
         // Bytes or line ends up to the next task's start, counting the one just before it.
         let mut left = match cut {
+            Cut::Whole => u64::MAX,
             Cut::Bytes(bytes) => bytes.get(),
             Cut::Lines { opens_mid_line: true, .. } => 1,
             Cut::Lines { lines, .. } => {
@@ -112,6 +123,7 @@ impl Cut {
     /// Finds the byte before the next task's start, which is `left` bytes or line ends away.
     fn find(self, text: &[u8], left: &mut u64) -> Option<usize> {
         let (found, step) = match self {
+            Self::Whole => return None,
             Self::Bytes(bytes) => {
                 let at = usize::try_from(*left - 1).ok().filter(|&at| at < text.len());
                 *left = left.saturating_sub(text.len() as u64);
@@ -133,13 +145,16 @@ pub fn unreadable(path: &Path) -> String {
     format!("cannot read {}", path.display())
 }
 
-fn format_of(path: &Path, stamp: FileStamp) -> Result<Format> {
-    let file = File::open(path)?;
+/// A file's format, and its last byte.
+fn glance(file: &File, path: &Path, stamp: FileStamp) -> Result<(Format, Option<u8>)> {
     let mut head = vec![0; stamp.bytes.min(HEAD_BYTES as u64) as usize];
     file.read_exact_at(&mut head, 0)?;
-    let format = Format::of(&head);
+    let (format, mut last_byte) = (Format::of(&head), head.last().copied());
+    if let Some(last) = last_byte.as_mut().filter(|_| stamp.bytes > HEAD_BYTES as u64) {
+        file.read_exact_at(slice::from_mut(last), stamp.bytes - 1)?;
+    }
     if format != Format::Plain {
-        let mut reader = Reader::new(file, stamp.bytes)?;
+        let mut reader = Reader::new(file.try_clone()?, stamp.bytes)?;
         head.resize(HEAD_BYTES, 0);
         let bytes = reader.read(&mut head)?;
         head.truncate(bytes);
@@ -149,10 +164,10 @@ fn format_of(path: &Path, stamp: FileStamp) -> Result<Format> {
         );
     }
     match binary_format(&head) {
-        None => Ok(format),
+        None => Ok((format, last_byte)),
         Some(name) => bail!(
             "it holds {name} data, not lines. Convert it to text, which may be plain or in one \
-             layer of gzip or zstd"
+             layer of gzip or zstd, or pass it as it is with --whole-files"
         ),
     }
 }

@@ -1,194 +1,165 @@
 //! Where the input is cut into tasks.
 //!
-//! A task is a range of bytes in the text of one file, and owns the lines that start there. Its
-//! last line may end in a later task or, as under `cat`, in a later file.
+//! A task is a range of bytes in the text of one file, or a batch of tiny files, and owns the lines
+//! that start there. Its last line may end in a later task or, as under `cat`, in a later file.
 
 use std::{
     fmt,
     num::NonZeroU64,
     ops::Range,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, ensure};
-use logstep_api::{FileStamp, Input, Plan, TaskId};
-use logstep_compressed::Bookmark;
+use anyhow::Result;
+use logstep_api::{Input, Plan};
+use logstep_compressed::Format;
 use logstep_engine::parallel;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::survey::{Cut, InputFile};
+use crate::{
+    survey::{Cut, InputFile, Survey},
+    table::{Builder, File},
+};
 
 /// Files that are planned at once. On a network file system, each mostly waits.
 const FILES_AT_ONCE: usize = 16;
+/// So few files are not batched, since they may be few because each is much work.
+const FEW_FILES: usize = 32;
+/// Opening a file takes time too, so each counts as at least this share of a task.
+const MOST_FILES_A_BATCH: u64 = 512;
 
-/// How much text a task takes. The count starts anew in each file.
+/// How much text a task takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TaskSize {
     /// About a thousandth of the input, so that many nodes get work, but 256 KiB to 8 MiB.
     #[default]
     Auto,
-    /// The lines that start within so many bytes.
+    /// The lines that start within so many bytes of one file, or a batch of tiny files.
     Bytes(NonZeroU64),
-    /// So many lines. Planning then has to read all of the input.
+    /// So many lines, counted anew in each file. Planning then has to read all of the input.
     Lines(NonZeroU64),
+    /// One file, whose bytes are passed as they are.
+    WholeFile,
 }
-
-/// The table that [`plan`] wrote, read in place: a task must not pay for the number of tasks.
-///
-/// It starts with little-endian words: a [`Header`], a [`Row`] for each file, each task's first
-/// byte if tasks are cut by lines, and a [`Mark`] for each bookmark. The encoded bookmarks follow.
-pub struct Tasks<'a> {
-    paths: &'a [PathBuf],
-    task_bytes: u64,
-    rows: &'a [Row],
-    starts: &'a [Word],
-    marks: &'a [Mark],
-    bookmarks: &'a [u8],
-}
-
-/// One input file.
-pub struct File<'a> {
-    pub index: usize,
-    pub path: &'a Path,
-    pub stamp: FileStamp,
-    pub tasks: Range<u64>,
-    pub text_bytes: u64,
-    pub is_compressed: bool,
-    /// Whether it opens in the middle of an earlier file's last line.
-    pub opens_mid_line: bool,
-}
-
-type Word = [u8; 8];
-/// The numbers of files, of bytes in a task, of starts and of marks.
-type Header = [Word; 4];
-/// The fields of a [`File`], with its tasks first.
-type Row = [Word; 7];
-/// A bookmark's file, its place in the text, and where it is encoded.
-type Mark = [Word; 3];
 
 /// Cuts up the files, and says which tasks depend on each.
 pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
-    ensure!(!paths.is_empty(), "there is no input file");
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
-    let files = parallel::map_on(FILES_AT_ONCE, &paths, |path| InputFile::recognise(path));
+    let look_at =
+        if size == TaskSize::WholeFile { InputFile::opaque } else { InputFile::recognise };
+    let files = parallel::map_on(FILES_AT_ONCE, &paths, |path| look_at(path));
     let files = files.into_iter().collect::<Result<Vec<_>>>()?;
     let cut = size.settle(files.iter().map(InputFile::estimate).sum());
     let surveys = parallel::map_on(FILES_AT_ONCE, &files, |file| file.survey(cut));
     let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?;
-    let is_empty = surveys.iter().all(|survey| survey.bytes == 0);
 
-    let (mut rows, mut starts, mut marks, mut bookmarks) = (vec![], vec![], vec![], vec![]);
-    let mut plan = Plan::new(0);
-    // No task before this one can own a line that is still open.
-    let mut first_reader = 0;
-    let mut mid_line = false;
-    for (index, (file, mut survey)) in (0..).zip(files.iter().zip(surveys)) {
-        let InputFile { path, stamp, format } = *file;
-        let first = plan.tasks;
-        let version = match cut {
-            Cut::Bytes(bytes) => {
-                plan.tasks += survey.bytes.div_ceil(bytes.get());
-                format!("{stamp}, in tasks of {bytes} bytes")
-            }
-            Cut::Lines { lines, .. } => {
-                // All of a file's tasks move if its first line is counted with an earlier file.
-                if mid_line {
-                    survey = file.survey(Cut::Lines { lines, opens_mid_line: true })?;
-                }
-                starts.append(&mut survey.starts);
-                plan.tasks = starts.len() as u64;
-                let counted_from = if mid_line { " from its second line" } else { "" };
-                format!("{stamp}, in tasks of {lines} lines{counted_from}")
-            }
-        };
-        if is_empty {
-            // The pipeline runs its mapper even then.
-            plan.tasks = 1;
-        }
-        let is_compressed = format != logstep_compressed::Format::Plain;
-        rows.extend([first, plan.tasks, stamp.bytes, stamp.modified_ns as u64, survey.bytes]);
-        rows.extend([is_compressed, mid_line].map(u64::from));
-        for bookmark in &survey.bookmarks {
-            marks.extend([index, bookmark.text_offset(), bookmarks.len() as u64]);
-            bookmarks = postcard::to_extend(bookmark, bookmarks)?;
-        }
-        mid_line = survey.last_byte.map_or(mid_line, |last| last != b'\n');
-
-        // The next task skips the rest of a line that this file leaves open.
-        let readers = first_reader..plan.tasks + u64::from(mid_line);
-        plan.inputs.push(Input { version, ..Input::file(path, stamp, readers) });
-        if !mid_line {
-            first_reader = plan.tasks;
-        }
+    let mut planner = Planner {
+        cut,
+        batches: files.len() > FEW_FILES,
+        // The pipeline runs its mapper even if there is no text.
+        least_tasks: surveys.iter().all(|survey| survey.bytes == 0).into(),
+        plan: Plan::new(0),
+        table: Builder::default(),
+        batch: None,
+        first_reader: 0,
+        is_mid_line: false,
+    };
+    for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
+        planner.add(index, file, survey)?;
     }
-    for input in &mut plan.inputs {
-        input.tasks.end = input.tasks.end.min(plan.tasks);
-    }
-    let task_bytes = if let Cut::Bytes(bytes) = cut { bytes.get() } else { 0 };
-    let header = [paths.len() as u64, task_bytes, starts.len() as u64, marks.len() as u64 / 3];
-    let words = header.into_iter().chain(rows).chain(starts).chain(marks);
-    plan.data = words.flat_map(u64::to_le_bytes).chain(bookmarks).collect();
-    Ok(plan)
+    Ok(planner.finish())
 }
 
-impl<'a> Tasks<'a> {
-    pub fn new(paths: &'a [PathBuf], mut data: &'a [u8]) -> Result<Self> {
-        let mut take = |count: u64, bytes: usize| {
-            data.split_off(..(count as usize).checked_mul(bytes)?).map(|taken| taken.as_chunks().0)
-        };
-        let mut parse = || {
-            let header: &Header = take(1, size_of::<Header>())?.first_chunk()?;
-            let [files, task_bytes, starts, marks] = header.map(u64::from_le_bytes);
-            let rows = take(files, size_of::<Row>())?.as_chunks().0;
-            let starts = take(starts, size_of::<Word>())?;
-            let marks = take(marks, size_of::<Mark>())?.as_chunks().0;
-            let tasks = Self { paths, task_bytes, rows, starts, marks, bookmarks: &[] };
-            (rows.len() == paths.len()).then_some(tasks)
-        };
-        let tasks = parse()
-            .context("the job was planned with other input files: give every host the same ones")?;
-        Ok(Self { bookmarks: data, ..tasks })
-    }
+struct Planner {
+    cut: Cut,
+    batches: bool,
+    least_tasks: u64,
+    plan: Plan,
+    table: Builder,
+    /// The last task, if it may take more tiny files.
+    batch: Option<Batch>,
+    /// No task before this one can own a line that is still open.
+    first_reader: u64,
+    is_mid_line: bool,
+}
 
-    pub fn file(&self, index: usize) -> Option<File<'a>> {
-        let [first, end, bytes, modified_ns, text_bytes, is_compressed, mid_line] =
-            self.rows.get(index)?.map(u64::from_le_bytes);
-        Some(File {
-            index,
-            path: &self.paths[index],
-            stamp: FileStamp { bytes, modified_ns: modified_ns as i64 },
-            tasks: first..end,
-            text_bytes,
-            is_compressed: is_compressed != 0,
-            opens_mid_line: mid_line != 0,
-        })
-    }
+#[derive(Default)]
+struct Batch {
+    weight: u64,
+    /// A hash of its files' names, in order.
+    order: u64,
+}
 
-    /// The file and the bytes of its text in which a task's lines start.
-    pub fn task(&self, TaskId(task): TaskId) -> Option<(File<'a>, Range<u64>)> {
-        let index = self.rows.partition_point(|[_, end, ..]| u64::from_le_bytes(*end) <= task);
-        let file = self.file(index)?;
-        let start = |task: u64| match self.task_bytes {
-            _ if task == file.tasks.start => Some(0),
-            _ if task == file.tasks.end => Some(file.text_bytes),
-            0 => self.starts.get(task as usize).copied().map(u64::from_le_bytes),
-            bytes => Some((task - file.tasks.start) * bytes),
-        };
-        let bytes = start(task)?..start(task + 1)?;
-        Some((file, bytes))
-    }
-
-    /// A compressed file's last bookmark at or before `text_offset`.
-    pub fn bookmark(&self, file: &File, text_offset: u64) -> Result<Bookmark> {
-        let index = file.index as u64;
-        let words = |mark: &Mark| mark.map(u64::from_le_bytes);
-        let later = self.marks.partition_point(|mark| words(mark)[..2] <= [index, text_offset][..]);
-        match self.marks[..later].last().map(words) {
-            Some([of, _, at]) if of == index => {
-                let bytes = self.bookmarks.get(at as usize..).unwrap_or_default();
-                postcard::from_bytes(bytes).context("the plan is damaged")
+impl Planner {
+    fn add(&mut self, index: usize, file: &InputFile, mut survey: Survey) -> Result<()> {
+        let InputFile { path, stamp, format, .. } = *file;
+        let (name, opens_mid_line) = (path::absolute(path)?, self.is_mid_line);
+        let (tasks, how) = match self.cut {
+            Cut::Whole => (self.new_tasks(1), format!("passed whole as {}", path.display())),
+            Cut::Bytes(bytes) => (
+                self.tasks_by_size(&name, survey.bytes, bytes.get()),
+                format!("in tasks of {bytes} bytes"),
+            ),
+            Cut::Lines { lines, .. } => {
+                // All of a file's tasks move if its first line is counted with an earlier file.
+                if opens_mid_line {
+                    survey = file.survey(Cut::Lines { lines, opens_mid_line })?;
+                }
+                let from = if opens_mid_line { " from its second line" } else { "" };
+                (
+                    self.new_tasks(survey.starts.len() as u64),
+                    format!("in tasks of {lines} lines{from}"),
+                )
             }
-            _ => Ok(Bookmark::default()),
+        };
+        self.is_mid_line = survey.last_byte.map_or(opens_mid_line, |last| last != b'\n');
+        // The next task skips the rest of a line that this file leaves open.
+        let readers = self.first_reader.min(tasks.start)..tasks.end + u64::from(self.is_mid_line);
+        let version = format!("{stamp}, {how}");
+        let name = name.display().to_string();
+        self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
+        // A line that this file leaves open may be its own task's, even if it shares that.
+        self.first_reader =
+            if self.is_mid_line { self.first_reader.min(tasks.start) } else { tasks.end };
+
+        let (text_bytes, is_compressed) = (survey.bytes, format != Format::Plain);
+        let row = File { index, path, stamp, tasks, text_bytes, is_compressed, opens_mid_line };
+        self.table.push(&row, &survey.starts, &survey.bookmarks)
+    }
+
+    fn tasks_by_size(&mut self, name: &Path, text_bytes: u64, task_bytes: u64) -> Range<u64> {
+        // Rounded, so that mending one file seldom moves the others into other tasks.
+        let weight = text_bytes.next_power_of_two().max(task_bytes / MOST_FILES_A_BATCH);
+        if !self.batches || weight > task_bytes / 2 {
+            return self.new_tasks(text_bytes.div_ceil(task_bytes));
         }
+        if self.batch.as_ref().is_none_or(|batch| weight > task_bytes - batch.weight) {
+            self.new_tasks(1);
+        }
+        let batch = self.batch.get_or_insert_default();
+        batch.weight += weight;
+        batch.order = xxh3_64_with_seed(name.as_os_str().as_encoded_bytes(), batch.order);
+        self.plan.tasks - 1..self.plan.tasks
+    }
+
+    fn new_tasks(&mut self, count: u64) -> Range<u64> {
+        let first = self.plan.tasks;
+        if let Some(Batch { order, .. }) = self.batch.take() {
+            let name = format!("the list of files in task {}", first - 1);
+            let version = format!("{order:016x}");
+            self.plan.inputs.push(Input { name, version, bytes: 0, tasks: first - 1..first });
+        }
+        self.plan.tasks = self.least_tasks.max(first + count);
+        first..self.plan.tasks
+    }
+
+    fn finish(mut self) -> Plan {
+        let tasks = self.new_tasks(0).end;
+        for input in &mut self.plan.inputs {
+            input.tasks.end = input.tasks.end.min(tasks);
+        }
+        let task_bytes = if let Cut::Bytes(bytes) = self.cut { bytes.get() } else { 0 };
+        Plan { data: self.table.finish(task_bytes), ..self.plan }
     }
 }
 
@@ -201,6 +172,7 @@ impl TaskSize {
             Self::Auto => Cut::Bytes(NonZeroU64::new(auto).unwrap_or(NonZeroU64::MAX)),
             Self::Bytes(bytes) => Cut::Bytes(bytes),
             Self::Lines(lines) => Cut::Lines { lines, opens_mid_line: false },
+            Self::WholeFile => Cut::Whole,
         }
     }
 }
@@ -211,6 +183,7 @@ impl fmt::Display for TaskSize {
             Self::Auto => f.write_str("(none)"),
             Self::Bytes(bytes) => write!(f, "{bytes} bytes"),
             Self::Lines(lines) => write!(f, "{lines} lines"),
+            Self::WholeFile => f.write_str("whole files"),
         }
     }
 }

@@ -93,9 +93,15 @@ fn file() -> impl Strategy<Value = Vec<u8>> {
     prop::collection::vec(prop::sample::select(b"\n\tab\0".to_vec()), 0..12)
 }
 
+/// A few, or so many that they are batched.
+fn files() -> impl Strategy<Value = Vec<Vec<u8>>> {
+    prop_oneof![prop::collection::vec(file(), 1..5), prop::collection::vec(file(), 33..36)]
+}
+
 fn task_size() -> impl Strategy<Value = TaskSize> {
     let count = || (1..6u64).prop_map(|count| NonZeroU64::new(count).unwrap());
-    prop_oneof![count().prop_map(TaskSize::Bytes), count().prop_map(TaskSize::Lines)]
+    let large = (1..60u64).prop_map(|bytes| TaskSize::Bytes(NonZeroU64::new(bytes).unwrap()));
+    prop_oneof![large, count().prop_map(TaskSize::Bytes), count().prop_map(TaskSize::Lines)]
 }
 
 proptest! {
@@ -117,7 +123,7 @@ proptest! {
 
     #[test]
     fn tasks_are_the_input_cut_at_line_ends(
-        files in prop::collection::vec(file(), 1..5),
+        files in files(),
         size in task_size(),
     ) {
         let fixture = Fixture::new(&files, size, None);
@@ -134,7 +140,7 @@ proptest! {
 
     #[test]
     fn a_task_whose_inputs_look_unchanged_reads_the_same_lines(
-        files in prop::collection::vec(file(), 1..5),
+        files in files(),
         size in task_size(),
         (victim, new_bytes) in (any::<prop::sample::Index>(), file()),
     ) {
@@ -145,7 +151,8 @@ proptest! {
         fs::write(&fixture.job.options.inputs[victim], new_bytes).unwrap();
         fixture.plan = fixture.job.plan().unwrap();
         // The clock may not have ticked.
-        fixture.plan.inputs[victim].version.push('!');
+        let name = fixture.job.options.inputs[victim].display().to_string();
+fixture.plan.inputs.iter_mut().find(|input| input.name == name).unwrap().version.push('!');
 
         let inputs = |plan: &Plan, task| -> Vec<_> {
             plan.inputs.iter().filter(|input| input.tasks.contains(&task)).cloned().collect()

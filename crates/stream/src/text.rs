@@ -15,7 +15,7 @@ use memchr::memchr;
 use crate::{
     buffer_bytes,
     survey::unreadable,
-    tasks::{File, Tasks},
+    table::{File, Table},
 };
 
 pub struct Text<'a> {
@@ -49,7 +49,7 @@ impl<'a> Text<'a> {
     /// Opens the text so that the first line to start after the cursor is the first to start at or
     /// after `start`.
     pub fn open(
-        tasks: &Tasks,
+        table: &Table,
         file: File<'a>,
         start: u64,
         parked: &Parked,
@@ -64,7 +64,7 @@ impl<'a> Text<'a> {
         let mut cursor =
             Cursor { handle, decoder: None, offset: from, is_mid_line, buffer, unread };
         if file.is_compressed {
-            let bookmark = tasks.bookmark(&file, from)?;
+            let bookmark = table.bookmark(&file, from)?;
             match parked.take(file.index, bookmark.block_text_offset().max(1)..start + 1) {
                 Some(earlier) => cursor = Cursor { handle: cursor.handle, ..earlier },
                 None => {

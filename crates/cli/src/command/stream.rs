@@ -25,8 +25,10 @@ use logstep_stream::{Options, Stream, TaskSize};
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
-    /// The files to read, as one stream, the way cat joins them. gzip and zstd are decompressed
-    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    /// The files to read, as one stream, the way cat joins them. gzip and zstd are decompressed.
+    /// A folder stands for the files below it, in byte order of their paths, and @LIST for the paths
+    /// in that file, one a line
+    #[arg(long, value_name = "FILE|DIR|@LIST", required = true, num_args = 1..)]
     input: Vec<PathBuf>,
 
     /// The folder for the result. It appears all at once, complete
@@ -57,6 +59,10 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with = "task_size")]
     task_lines: Option<NonZeroU64>,
 
+    /// Make each file one task, and pass its bytes as they are. Its path is in $LOGSTEP_INPUT
+    #[arg(long, conflicts_with_all = ["task_size", "task_lines"])]
+    whole_files: bool,
+
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -70,10 +76,14 @@ counts/part-*, joined in name order, then equal
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let task_size = self.task_size.map(TaskSize::Bytes);
+        let task_size = (self.task_size.map(TaskSize::Bytes))
+            .or(self.task_lines.map(TaskSize::Lines))
+            .or(self.whole_files.then_some(TaskSize::WholeFile));
+        let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
         let job = Stream::new(Options {
             inputs: self.input,
-            task_size: task_size.or(self.task_lines.map(TaskSize::Lines)).unwrap_or_default(),
+            own_folders: vec![self.output.clone(), state],
+            task_size: task_size.unwrap_or_default(),
             map: self.map,
             combine: self.combine,
             reduce: self.reduce,

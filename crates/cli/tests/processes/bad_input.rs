@@ -39,8 +39,8 @@ fn a_refused_job_leaves_no_state_folder_unless_it_found_one() {
 }
 
 #[test]
-fn a_folder_or_a_pipe_is_no_input() {
-    for make in ["mkdir odd", "mkfifo odd"] {
+fn a_pipe_is_no_input_even_in_a_folder() {
+    for make in ["mkdir odd; mkfifo odd/odd", "mkfifo odd"] {
         let job = small().args(["--input", "odd"]);
         job.sh(make);
         assert_refused(&job, &["odd is not a regular file"]);

@@ -88,3 +88,36 @@ fn a_mended_reducer_script_keeps_the_maps_work() {
     job.finish([job.start("--nodes 2")]);
     assert_eq!(job.attempts().len() - attempts, job.count("total_tasks") - saved);
 }
+
+#[test]
+fn a_folder_or_a_list_of_tiny_files_is_batched_and_every_change_is_noticed() {
+    for input in ["in", "@list"] {
+        let job = Job::new().args(["logstep", "stream", "--input", input, "--map", "cat"]);
+        // `a-b` comes before `a/` in byte order, though not name by name.
+        job.sh(r"mkdir -p in/a/deep in/a-b in/empty; ln -s ../a-b in/a/link
+            for i in $(seq 400); do for d in a a/deep a-b; do printf 'k\t%s' $d$i >in/$d/.$i; done
+                echo >>in/a/.$i; done
+            seq 100000 | gzip >in/a/large; find -L in -type f | sort >list
+            xargs gzip -dcf <list | sort -s -k1,1 >expected");
+        job.finish([job.start("--nodes 2")]);
+        assert!(job.count("total_tasks") < 12);
+        job.sh(if input == "in" { "touch in/a/deep/.7x" } else { "sed -i '5{h;d};6G' list" });
+        job.run("--nodes 2").assert_refused(&["the list of files"]);
+        job.sh("echo >>in/a/deep/.7");
+        job.run("--nodes 2").assert_refused(&["in/a/deep/.7 was"]);
+    }
+    let job = Job::grouping(b"line\n").args(["--input", "."]);
+    job.run("--nodes 2").assert_refused(&["its own", "out"]);
+}
+
+#[test]
+fn whole_files_are_a_task_each_and_are_passed_as_they_are() {
+    let map = r#"[ $LOGSTEP_TASK = 3 ] && exec <"$LOGSTEP_INPUT"; echo "$LOGSTEP_INPUT $(cksum)""#;
+    let job =
+        Job::new().args(["logstep", "stream", "--input", "in", "--whole-files", "--map", map]);
+    job.sh(r#"mkdir in; : >in/empty; printf open >in/line; seq 9 | gzip >in/packed
+        seq 1000000 | xz -0 >in/unread; for f in in/*; do echo "$f $(cksum <$f)"; done >expected"#);
+    job.check("--serial");
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.count("total_tasks"), 4);
+}

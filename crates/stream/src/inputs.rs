@@ -1,0 +1,84 @@
+//! The files that `--input` stands for.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use logstep_engine::parallel;
+
+use crate::survey::unreadable;
+
+/// Replaces each `@LIST` with the paths in it, and each folder with the files below it. No folder may
+/// hold one of the job's `own` paths.
+pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut named = Vec::new();
+    for input in inputs {
+        match input.as_os_str().as_bytes() {
+            [b'@', list @ ..] => named.extend(read_list(OsStr::from_bytes(list).as_ref())?),
+            _ => named.push(input.clone()),
+        }
+    }
+    let mut files = Vec::new();
+    for (is_folder, path) in parallel::map(&named, |path| path.is_dir()).into_iter().zip(named) {
+        if !is_folder {
+            files.push(path);
+            continue;
+        }
+        let first = files.len();
+        Walk { own: own.iter().map(|path| resolve(path)).collect(), above: Vec::new() }
+            .descend(&path, &mut files)?;
+        files[first..].sort_unstable_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
+    }
+    ensure!(!files.is_empty(), "there is no input file: --input names only empty folders or lists");
+    Ok(files)
+}
+
+fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
+    let text = fs::read(list).with_context(|| unreadable(list))?;
+    let lines = text.split(|&byte| byte == b'\n').map(|it| it.strip_suffix(b"\r").unwrap_or(it));
+    Ok(lines.filter(|line| !line.is_empty()).map(|line| OsStr::from_bytes(line).into()).collect())
+}
+
+/// A walk that follows links. Its paths are canonical.
+struct Walk {
+    own: Vec<PathBuf>,
+    above: Vec<PathBuf>,
+}
+
+impl Walk {
+    fn descend(&mut self, folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
+        let (real, name) = (resolve(folder), folder.display());
+        ensure!(!self.above.contains(&real), "{name} is a link to a folder that holds it");
+        if let Some(own) = self.own.iter().find(|own| own.starts_with(&real)) {
+            let own = own.display();
+            anyhow::bail!(
+                "the job would read its own {own} in the input folder {name}: put it elsewhere"
+            );
+        }
+        self.above.push(real);
+        for entry in fs::read_dir(folder).with_context(|| unreadable(folder))? {
+            let entry = entry.with_context(|| unreadable(folder))?;
+            let path = entry.path();
+            // A listing tells most entries' kinds, so they cost no request.
+            match entry.file_type() {
+                Ok(kind) if kind.is_file() => files.push(path),
+                _ if path.is_dir() => self.descend(&path, files)?,
+                _ => files.push(path),
+            }
+        }
+        self.above.pop();
+        Ok(())
+    }
+}
+
+/// The canonical form of a path whose last steps need not exist.
+fn resolve(path: &Path) -> PathBuf {
+    let path = path::absolute(path).unwrap_or(path.to_owned());
+    let through =
+        |known: &Path| Some(known.canonicalize().ok()?.join(path.strip_prefix(known).ok()?));
+    path.ancestors().find_map(through).unwrap_or(path.clone())
+}

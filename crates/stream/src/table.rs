@@ -1,0 +1,160 @@
+//! The table of files and tasks that every host holds. It is read in place, because a task must not
+//! pay for the number of tasks.
+//!
+//! It starts with little-endian words: a [`Header`], a [`Row`] for each file, each task's first byte
+//! if tasks are cut by lines, and a [`Mark`] for each bookmark. Paths and bookmarks follow.
+
+use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path};
+
+use anyhow::{Context as _, Result};
+use logstep_api::{FileStamp, TaskId};
+use logstep_compressed::Bookmark;
+
+const DAMAGED: &str = "the plan is damaged";
+
+type Word = [u8; 8];
+/// The numbers of files, of bytes in a task, of starts and of marks.
+type Header = [Word; 4];
+/// The fields of a [`File`], with its tasks first, and where its path lies.
+type Row = [Word; 9];
+/// A bookmark's file, its place in the text, and where it is encoded.
+type Mark = [Word; 3];
+
+pub struct Table<'a> {
+    task_bytes: u64,
+    rows: &'a [Row],
+    starts: &'a [Word],
+    marks: &'a [Mark],
+    heap: &'a [u8],
+}
+
+/// One input file.
+pub struct File<'a> {
+    pub index: usize,
+    pub path: &'a Path,
+    pub stamp: FileStamp,
+    /// Tiny files share a task. An empty file may have none.
+    pub tasks: Range<u64>,
+    pub text_bytes: u64,
+    pub is_compressed: bool,
+    /// Whether it opens in the middle of an earlier file's last line.
+    pub opens_mid_line: bool,
+}
+
+/// Makes a table, file by file.
+#[derive(Default)]
+pub struct Builder {
+    rows: Vec<[u64; 9]>,
+    starts: Vec<u64>,
+    marks: Vec<[u64; 3]>,
+    heap: Vec<u8>,
+}
+
+impl<'a> Table<'a> {
+    pub fn new(mut data: &'a [u8]) -> Result<Self> {
+        let mut take = |count: u64, bytes: usize| {
+            data.split_off(..(count as usize).checked_mul(bytes)?).map(|taken| taken.as_chunks().0)
+        };
+        let mut parse = || {
+            let header: &Header = take(1, size_of::<Header>())?.first_chunk()?;
+            let [files, task_bytes, starts, marks] = header.map(u64::from_le_bytes);
+            let rows = take(files, size_of::<Row>())?.as_chunks().0;
+            let starts = take(starts, size_of::<Word>())?;
+            let marks = take(marks, size_of::<Mark>())?.as_chunks().0;
+            Some(Self { task_bytes, rows, starts, marks, heap: &[] })
+        };
+        let table = parse().context(DAMAGED)?;
+        Ok(Self { heap: data, ..table })
+    }
+
+    /// The files from number `first` on.
+    pub fn files(&self, first: usize) -> impl Iterator<Item = File<'a>> {
+        (first..).map_while(|index| self.file(index))
+    }
+
+    /// A task's first file, and the bytes of its text in which the task's lines start.
+    pub fn task(&self, TaskId(task): TaskId) -> Option<(File<'a>, Range<u64>)> {
+        let index = self.rows.partition_point(|[_, end, ..]| u64::from_le_bytes(*end) <= task);
+        let file = self.file(index)?;
+        let start = |task: u64| match self.task_bytes {
+            _ if task == file.tasks.start => Some(0),
+            _ if task == file.tasks.end => Some(file.text_bytes),
+            0 => self.starts.get(task as usize).copied().map(u64::from_le_bytes),
+            bytes => Some((task - file.tasks.start) * bytes),
+        };
+        let bytes = start(task)?..start(task + 1)?;
+        Some((file, bytes))
+    }
+
+    /// The files that a task reads whole, after its `first`.
+    pub fn batched_with(
+        &self,
+        first: &File,
+        task: TaskId,
+    ) -> impl Iterator<Item = File<'a>> + use<'a, '_> {
+        self.files(first.index + 1).take_while(move |file| file.tasks.end == task.0 + 1)
+    }
+
+    /// A compressed file's last bookmark at or before `text_offset`.
+    pub fn bookmark(&self, file: &File, text_offset: u64) -> Result<Bookmark> {
+        let index = file.index as u64;
+        let words = |mark: &Mark| mark.map(u64::from_le_bytes);
+        let later = self.marks.partition_point(|mark| words(mark)[..2] <= [index, text_offset][..]);
+        match self.marks[..later].last().map(words) {
+            Some([of, _, at]) if of == index => {
+                postcard::from_bytes(self.heap.get(at as usize..).unwrap_or_default())
+                    .context(DAMAGED)
+            }
+            _ => Ok(Bookmark::default()),
+        }
+    }
+
+    fn file(&self, index: usize) -> Option<File<'a>> {
+        let [first, end, bytes, modified_ns, text_bytes, is_compressed, mid_line, path, path_end] =
+            self.rows.get(index)?.map(u64::from_le_bytes);
+        Some(File {
+            index,
+            path: OsStr::from_bytes(self.heap.get(path as usize..path_end as usize)?).as_ref(),
+            stamp: FileStamp { bytes, modified_ns: modified_ns as i64 },
+            tasks: first..end,
+            text_bytes,
+            is_compressed: is_compressed != 0,
+            opens_mid_line: mid_line != 0,
+        })
+    }
+}
+
+impl Builder {
+    /// Adds the next file, with the first byte of each of its tasks if they are cut by lines.
+    pub fn push(&mut self, file: &File, starts: &[u64], bookmarks: &[Bookmark]) -> Result<()> {
+        let File { index, path, stamp, ref tasks, text_bytes, is_compressed, opens_mid_line } =
+            *file;
+        let path_start = self.heap.len() as u64;
+        self.heap.extend_from_slice(path.as_os_str().as_bytes());
+        self.rows.push([
+            tasks.start,
+            tasks.end,
+            stamp.bytes,
+            stamp.modified_ns as u64,
+            text_bytes,
+            is_compressed.into(),
+            opens_mid_line.into(),
+            path_start,
+            self.heap.len() as u64,
+        ]);
+        self.starts.extend(starts);
+        for bookmark in bookmarks {
+            self.marks.push([index as u64, bookmark.text_offset(), self.heap.len() as u64]);
+            postcard::to_io(bookmark, &mut self.heap)?;
+        }
+        Ok(())
+    }
+
+    /// `task_bytes` is 0 unless tasks are cut by size.
+    pub fn finish(self, task_bytes: u64) -> Vec<u8> {
+        let Self { rows, starts, marks, heap } = self;
+        let header = [rows.len() as u64, task_bytes, starts.len() as u64, marks.len() as u64];
+        let words = [&header[..], rows.as_flattened(), &starts, marks.as_flattened()];
+        words.into_iter().flatten().flat_map(|word| word.to_le_bytes()).chain(heap).collect()
+    }
+}

@@ -64,13 +64,15 @@ impl Annotations {
     /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
     pub fn of(variant: &Variant) -> Self {
         let (mut reads, mut squares, mut strands) = (0, 0, [[0; 2]; 2]);
-        let carriers = variant.samples().filter(|(_, call)| call.is_carrier());
-        for &(number, support) in carriers.flat_map(|(observation, _)| &observation.alleles) {
-            reads += u64::from(support.reads);
-            squares += u64::from(support.mapq_squares);
-            let [forward, reverse] = &mut strands[usize::from(number > 0)];
-            *forward += u64::from(support.forward);
-            *reverse += u64::from(support.reverse);
+        for (class, _) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
+            let of_all = |count: u32| u64::from(count) * u64::from(class.samples);
+            for &(number, support) in &class.reads.alleles {
+                reads += of_all(support.reads);
+                squares += of_all(support.mapq_squares);
+                let [forward, reverse] = &mut strands[usize::from(number > 0)];
+                *forward += of_all(support.forward);
+                *reverse += of_all(support.reverse);
+            }
         }
         let known: u64 = strands.as_flattened().iter().sum();
         let rounded = |value: f64| (value * 100.0).round() / 100.0;

@@ -14,7 +14,7 @@ use std::ops::Range;
 
 pub use self::{
     findings::Findings,
-    observation::{Locus, Observation},
+    observation::{Locus, Observation, Plain},
     site::{Site, Support, genotype_index, genotypes},
     weight::Weight,
 };
@@ -64,7 +64,7 @@ pub struct Step {
 }
 
 /// The reads over one position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Depth {
     pub sure: u32,
     pub unsure: u32,

@@ -4,6 +4,7 @@
 //! sample's reads for as many of them as fit in memory.
 
 mod candidate;
+mod census;
 mod model;
 mod spool;
 mod variant;
@@ -14,15 +15,15 @@ use anyhow::{Context, Result};
 use logstep_align::Genome;
 use logstep_api::Values;
 
-use self::spool::Spool;
 pub use self::{
-    candidate::{Call, Candidate, Genotypes},
+    candidate::{Call, Candidate, Class, Genotypes},
     model::call_builtin,
     variant::Variant,
 };
+use self::{census::Census, spool::Spool};
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Evidence, Locus, Observation},
+    evidence::{Evidence, Locus},
     grid::{self, Blocks},
     study::Study,
 };
@@ -103,19 +104,16 @@ impl<'a> Genotyper<'a> {
 
     fn finish_window(&mut self, window: u32, sink: &mut impl Sink) -> Result<()> {
         let origin = grid::window_start(window);
-        let mut first_new = self.batch.len();
+        let mut censuses = Vec::new();
         for ((offset, kind), alleles) in mem::take(&mut self.suggestions) {
-            let Some(locus) = self.shortlist(origin + u64::from(offset), kind, alleles) else {
-                continue;
-            };
-            let observations = vec![Observation::empty(); self.study.samples.len()];
-            self.batch.push(Candidate { locus, observations });
-            if self.batch.len() == self.batch_size {
-                self.observe(origin, mem::take(&mut first_new))?;
+            let locus = self.shortlist(origin + u64::from(offset), kind, alleles);
+            censuses.extend(locus.map(|locus| Census::new(locus, self.study)));
+            if self.batch.len() + censuses.len() == self.batch_size {
+                self.observe(origin, mem::take(&mut censuses))?;
                 self.call_batch(sink)?;
             }
         }
-        self.observe(origin, first_new)?;
+        self.observe(origin, censuses)?;
         self.spool.clear();
         self.spooled.clear();
         Ok(())
@@ -128,30 +126,35 @@ impl<'a> Genotyper<'a> {
             return None;
         }
         strong.sort_by_key(|&(_, sum)| Reverse(sum));
+        let decibels: f64 = strong.iter().map(|&(_, sum)| f64::from(sum)).sum();
         let alternates = strong.into_iter().map(|(allele, _)| allele);
         let alleles = [Allele::Reference].into_iter().chain(alternates).collect();
         let end = self.genome.contig_at(position).span.end.min(position + Locus::CONTEXT);
         let mut reference = Vec::new();
         self.genome.fetch(position..end, &mut reference);
-        Some(Locus { position, kind, alleles, reference })
+        let locus = Locus::new(position, kind, alleles, reference);
+
+        // Samples that suggest nothing can only speak against it. In a large cohort, most loci are
+        // errors that fail this test before any sample has to be asked.
+        let chromosomes = 2 * self.study.samples.len() as u32;
+        let is_affordable = |allele| model::price(&locus, allele, chromosomes) < decibels + MARGIN;
+        locus.alleles[1..].iter().any(is_affordable).then_some(locus)
     }
 
-    /// Asks each sample about the batch from `first` on, which lies in the window at `origin`.
-    fn observe(&mut self, origin: u64, first: usize) -> Result<()> {
-        let (candidates, evidence) = (&mut self.batch[first..], &mut self.evidence);
-        if candidates.is_empty() {
+    /// Asks each sample about some loci of the window at `origin`, and adds them to the batch.
+    fn observe(&mut self, origin: u64, mut censuses: Vec<Census>) -> Result<()> {
+        if censuses.is_empty() {
             return Ok(());
         }
         let mut samples = self.spooled.iter();
         self.spool.for_each(|bytes| {
             let &sample = samples.next().context("evidence of no sample")?;
-            evidence.decode(bytes)?;
-            for Candidate { locus, observations } in &mut *candidates {
-                let offset = (locus.position - origin) as u32;
-                observations[sample] = evidence.observe(offset, locus);
-            }
+            self.evidence.decode(bytes)?;
+            censuses.iter_mut().for_each(|census| census.count(sample, &self.evidence, origin));
             Ok(())
-        })
+        })?;
+        self.batch.extend(censuses.into_iter().map(Census::finish));
+        Ok(())
     }
 
     fn call_batch(&mut self, sink: &mut impl Sink) -> Result<()> {
@@ -164,3 +167,6 @@ impl<'a> Genotyper<'a> {
 
 /// Less than this many decibels, over all samples, cannot outweigh the prior against a variant.
 const WORTH_A_LOOK: u32 = 8;
+
+/// What strays, which suggest nothing, may yet add to a locus where the depth is low.
+const MARGIN: f64 = 5.0;

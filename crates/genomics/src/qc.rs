@@ -41,7 +41,7 @@ impl Summary {
 
     /// Takes a variant that has passed the filters.
     pub fn add_variant(&mut self, variant: &Variant, study: &Study) {
-        self.genotypes.resize_with(variant.calls.len(), GenotypeCounts::default);
+        self.genotypes.resize_with(variant.class_of.len(), GenotypeCounts::default);
         GenotypeCounts::add_variant(&mut self.genotypes, variant, study);
     }
 

@@ -84,12 +84,6 @@ impl Study {
         self.targets.as_ref().map_or(Ok("none".into()), describe)
     }
 
-    /// Each sample's ploidy at `position`.
-    pub fn ploidies(&self, position: u64) -> impl Iterator<Item = Ploidy> {
-        let inheritance = self.karyotype.at(position);
-        self.samples.iter().map(move |sample| inheritance.ploidy(sample.sex))
-    }
-
     /// How many positions of `span` are to be called.
     pub fn targeted(&self, span: Range<u64>) -> u64 {
         self.targets.as_ref().map_or(span.end - span.start, |targets| targets.overlap(span))

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use super::process::{self, Bcftools};
 use crate::{
     evidence::{Observation, genotypes},
-    genotype::{Call, Candidate, Genotypes},
+    genotype::{Call, Candidate, Class, Genotypes},
     study::{Inheritance, Ploidy, Study},
 };
 
@@ -39,7 +39,7 @@ pub fn call(batch: &[Candidate], study: &Study) -> Result<Vec<Option<Genotypes>>
         let line = line?;
         if !line.starts_with('#') {
             let unclear = || format!("bcftools wrote a record that is not understood: {line:.200}");
-            read_answer(&line, &queries, study, &mut settled).with_context(unclear)?;
+            read_answer(&line, &queries, &mut settled).with_context(unclear)?;
         }
     }
     bcftools.wait()?;
@@ -73,7 +73,7 @@ impl<'a> Query<'a> {
     fn all(index: usize, candidate: &'a Candidate) -> impl Iterator<Item = Self> {
         let sets: BTreeSet<Vec<u32>> = match candidate.locus.alleles.len() as u32 {
             count @ ..=3 => [(0..count).collect()].into(),
-            _ => candidate.observations.iter().map(likeliest_alleles).collect(),
+            _ => candidate.classes.iter().map(|class| likeliest_alleles(&class.reads)).collect(),
         };
         let sets = sets.into_iter().filter(|alleles| alleles.len() > 1);
         sets.map(move |alleles| Self { index, candidate, alleles })
@@ -90,18 +90,20 @@ impl<'a> Query<'a> {
     }
 
     fn write(&self, out: &mut impl Write) -> Result<()> {
-        let observations = &self.candidate.observations;
+        let Candidate { classes, class_of, .. } = self.candidate;
         // QS, from which bcftools takes the frequencies, sums each allele's share of each sample.
         let mut shares = vec![0.0; self.alleles.len()];
-        for reads in observations.iter().filter(|reads| self.includes(reads)) {
+        for Class { reads, samples, .. } in classes.iter().filter(|it| self.includes(&it.reads)) {
             for (share, &allele) in shares.iter_mut().zip(&self.alleles) {
-                *share += f64::from(reads.support(allele).reads) / f64::from(reads.reads());
+                *share +=
+                    f64::from(samples * reads.support(allele).reads) / f64::from(reads.reads());
             }
         }
         let shares: Vec<_> = shares.iter().map(|share| format!("{share:.4}")).collect();
         let alternates = if self.alleles.len() == 2 { "C" } else { "C,G" };
         write!(out, "\t.\tA\t{alternates}\t0\t.\tQS={}\tPL", shares.join(","))?;
-        for reads in observations {
+        for &class in class_of {
+            let reads = &classes[class as usize].reads;
             let included = self.includes(reads);
             let all = genotypes(self.alleles.len()).map(|pair| match included {
                 true => reads.likelihood(pair.map(|allele| self.alleles[allele])),
@@ -152,24 +154,20 @@ fn write_vcf(queries: &[Query], study: &Study) -> Result<File> {
 
 /// Gives each sample of a query the genotype that bcftools found, unless it has been given an
 /// alternate allele by another.
-fn read_answer(
-    line: &str,
-    queries: &[Query],
-    study: &Study,
-    settled: &mut [Option<Genotypes>],
-) -> Option<()> {
+fn read_answer(line: &str, queries: &[Query], settled: &mut [Option<Genotypes>]) -> Option<()> {
     let mut fields = line.split('\t');
     let query = queries.get(fields.nth(1)?.parse::<usize>().ok()?.checked_sub(1)?)?;
     let quality: f64 = fields.nth(3)?.parse().ok()?;
     let quality_at = fields.nth(2)?.split(':').position(|key| key == "GQ");
 
-    let Candidate { locus, observations } = query.candidate;
+    let Candidate { classes, class_of, .. } = query.candidate;
     let genotypes = settled[query.index].get_or_insert_with(|| Genotypes {
         quality,
-        calls: study.ploidies(locus.position).map(Call::missing).collect(),
+        calls: classes.iter().map(|class| Call::missing(class.ploidy)).collect(),
     });
     genotypes.quality = genotypes.quality.max(quality);
-    for ((call, reads), field) in genotypes.calls.iter_mut().zip(observations).zip(fields) {
+    for (&class, field) in class_of.iter().zip(fields) {
+        let (call, reads) = (&mut genotypes.calls[class as usize], &classes[class as usize].reads);
         let is_its_own = || query.is_whole() || likeliest_alleles(reads) == query.alleles;
         if !query.includes(reads)
             || call.ploidy == Ploidy::Absent

@@ -48,6 +48,7 @@ impl<'a> Reader<'a> {
         Self { bytes, position: 0 }
     }
 
+    #[inline]
     pub fn fixed(&mut self, bits: u32) -> Result<u32> {
         let value = self.peek() & ((1 << bits) - 1);
         self.position += bits as usize;
@@ -55,14 +56,29 @@ impl<'a> Reader<'a> {
         Ok(value as u32)
     }
 
+    #[inline(always)]
     pub fn number(&mut self, order: u32) -> Result<u32> {
-        let zeros = self.peek().trailing_zeros();
+        let word = self.peek();
+        let zeros = word.trailing_zeros();
+        let end = self.position + (2 * zeros + order + 1) as usize;
+        if zeros + order > 24 || end > self.bytes.len() * 8 {
+            return self.long_number(zeros, order);
+        }
+        self.position = end;
+        let top = 1 << (zeros + order);
+        Ok(((word >> (zeros + 1)) as u32 & (top - 1) | top) - (1 << order))
+    }
+
+    /// One that may not fit in a single [`peek`](Self::peek), or is damaged.
+    #[cold]
+    fn long_number(&mut self, zeros: u32, order: u32) -> Result<u32> {
         ensure!(zeros + order < 32, DAMAGED);
         self.position += zeros as usize + 1;
         Ok((self.fixed(zeros + order)? | 1 << (zeros + order)) - (1 << order))
     }
 
     /// At least the next 57 bits, with zeros past the end.
+    #[inline]
     fn peek(&self) -> u64 {
         let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
         let word = match rest.first_chunk() {

@@ -20,10 +20,12 @@ pub struct Locus {
     pub alleles: Vec<Allele>,
     /// The reference from `position` on, for [`CONTEXT`](Self::CONTEXT) bases or to its contig's end.
     pub reference: Vec<u8>,
+    /// How many positions after its own a read must cover to tell all its alleles apart.
+    reach: u32,
 }
 
 /// One sample's reads at a [`Locus`]. Its size follows the sample's alleles, not the cohort's.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Observation {
     /// All reads, including those that show none of the locus's alleles.
     pub depth: u32,
@@ -33,8 +35,29 @@ pub struct Observation {
     pub likelihoods: SmallVec<[u16; 6]>,
 }
 
+/// All that decides the [`Observation`] of a sample whose reads show only the reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Plain {
+    depth: u32,
+    crossing: Depth,
+}
+
 impl Locus {
     pub const CONTEXT: u64 = 300;
+
+    pub fn new(position: u64, kind: Kind, alleles: Vec<Allele>, reference: Vec<u8>) -> Self {
+        let after = reference.get(1..).unwrap_or_default();
+        let indels = alleles.iter().filter(|allele| allele.change() != 0);
+        // An aligner needs a few bases past the repeat, or it would not have shown a gap.
+        let reach = |allele| Repeat::of(allele, after).tract.saturating_sub(allele.deleted()) + 3;
+        let reach = indels.map(reach).max().unwrap_or(0) as u32;
+        Self { position, kind, alleles, reference, reach }
+    }
+
+    /// Keeps the alleles that have these numbers.
+    pub fn keep_alleles(&mut self, numbers: &[u32]) {
+        self.alleles = numbers.iter().map(|&old| self.alleles[old as usize].clone()).collect();
+    }
 
     /// The chance that two chromosomes differ here by `allele`, before any read is seen. A repeat's
     /// length may have arisen from that of an allele which comes before it here.
@@ -44,26 +67,12 @@ impl Locus {
         chance(via.fold(prior::decibels(allele, &self.reference), f64::min))
     }
 
-    /// How many positions after its own a read must cover to tell all its alleles apart.
-    fn reach(&self) -> u32 {
-        let after = self.reference.get(1..).unwrap_or_default();
-        let indels = self.alleles.iter().filter(|allele| allele.change() != 0);
-        // An aligner needs a few bases past the repeat, or it would not have shown a gap.
-        let reach = |allele| Repeat::of(allele, after).tract.saturating_sub(allele.deleted()) + 3;
-        indels.map(reach).max().unwrap_or(0) as u32
-    }
-
     fn number(&self, allele: &Allele) -> Option<u32> {
         self.alleles.iter().position(|known| known == allele).map(|number| number as u32)
     }
 }
 
 impl Observation {
-    /// That of a sample without reads.
-    pub fn empty() -> Self {
-        Self::new(0, [(Some(0), Support::default())].into_iter(), &[0; 3])
-    }
-
     /// The local index of allele `number`, or else that of the allele that stands for the rest.
     pub fn local(&self, number: u32) -> usize {
         let found = self.alleles.iter().position(|&(known, _)| known == number);
@@ -140,6 +149,22 @@ impl Evidence {
         }
     }
 
+    /// A summary of what [`observe`](Self::observe) would say, which is much quicker to get, unless
+    /// some read differs from the reference there.
+    pub fn plain(&self, offset: u32, locus: &Locus) -> Option<Plain> {
+        let has_strays = match locus.kind {
+            Kind::Snp => self.strays_at(offset).next().is_some(),
+            Kind::Indel => self.stray_gaps.iter().any(|gap| gap.offset == offset),
+        };
+        (!has_strays && self.site(offset, locus.kind).is_none()).then(|| self.depths(offset, locus))
+    }
+
+    fn depths(&self, offset: u32, locus: &Locus) -> Plain {
+        let at = self.depth_at(offset);
+        let crossing = if locus.reach == 0 { at } else { self.depth_across(offset, locus.reach) };
+        Plain { depth: at.sure + at.unsure, crossing }
+    }
+
     /// Where the reads were not weighed, every one that crosses the locus and is not a stray shows
     /// the reference.
     fn infer(&self, offset: u32, locus: &Locus) -> Observation {
@@ -169,21 +194,16 @@ impl Evidence {
         }
 
         let strays: u32 = weights.iter().map(|weight| weight.reads).sum();
-        let Depth { sure, unsure } = self.depth_at(offset);
-        let reach = locus.reach();
-        let crossing = self.depth_across(offset, reach);
+        let Plain { depth, crossing } = self.depths(offset, locus);
         let matching = (crossing.sure + crossing.unsure).saturating_sub(strays);
         let doubtful = crossing.unsure.min(matching);
-        weights[0] += Depth { sure: matching - doubtful, unsure: doubtful }.weight_across(reach);
+        weights[0] +=
+            Depth { sure: matching - doubtful, unsure: doubtful }.weight_across(locus.reach);
 
         let likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
         let supports =
             weights.iter().map(|weight| Support { reads: weight.reads, ..Support::default() });
-        Observation::new(
-            (sure + unsure).max(strays),
-            numbers.into_iter().zip(supports),
-            &likelihoods,
-        )
+        Observation::new(depth.max(strays), numbers.into_iter().zip(supports), &likelihoods)
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Site {
 }
 
 /// The reads of one sample that show one allele.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Support {
     pub reads: u32,
     /// These two count only the reads that were looked at, and not those inferred from the depth.

@@ -8,7 +8,19 @@ use crate::{
 /// Every sample's reads at one locus.
 pub struct Candidate {
     pub locus: Locus,
-    pub observations: Vec<Observation>,
+    /// In order of their first samples.
+    pub classes: Vec<Class>,
+    /// For each sample, its place among the classes.
+    pub class_of: Vec<u32>,
+}
+
+/// Samples that a locus cannot tell apart, so that one verdict does for all. A thousand samples
+/// mostly fall into fewer than a hundred classes.
+#[derive(Clone, Debug)]
+pub struct Class {
+    pub reads: Observation,
+    pub ploidy: Ploidy,
+    pub samples: u32,
 }
 
 /// A model's verdict on a [`Candidate`].
@@ -16,7 +28,7 @@ pub struct Candidate {
 pub struct Genotypes {
     /// The Phred-scaled chance that no sample carries an alternate allele.
     pub quality: f64,
-    /// One for each sample.
+    /// One for each class.
     pub calls: Vec<Call>,
 }
 
@@ -31,9 +43,9 @@ pub struct Call {
 }
 
 impl Candidate {
-    /// About what one takes while it is genotyped.
+    /// About the most that one takes while it is genotyped.
     pub fn bytes(samples: usize) -> usize {
-        512 + samples * (size_of::<Observation>() + size_of::<Call>() + 32)
+        512 + samples * (size_of::<Class>() + size_of::<Call>() + 64)
     }
 }
 

@@ -10,16 +10,22 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use smallvec::SmallVec;
 
-use super::{Call, Candidate, Genotypes};
+use super::{Call, Candidate, Class, Genotypes};
 use crate::{
+    allele::Allele,
     evidence::{Locus, Observation, genotypes},
     study::{Ploidy, Study},
 };
 
 /// A [`Model`](super::Model).
-pub fn call_builtin(batch: &[Candidate], study: &Study) -> Result<Vec<Option<Genotypes>>> {
-    let ploidies = |candidate: &Candidate| study.ploidies(candidate.locus.position).collect();
-    Ok(batch.iter().map(|candidate| call(candidate, ploidies(candidate))).collect())
+pub fn call_builtin(batch: &[Candidate], _: &Study) -> Result<Vec<Option<Genotypes>>> {
+    Ok(batch.iter().map(call).collect())
+}
+
+/// The decibels against an allele's being in so many chromosomes, after Watterson.
+pub fn price(locus: &Locus, allele: &Allele, chromosomes: u32) -> f64 {
+    let harmonic = libm::log(chromosomes.max(2).into()) + 0.5772;
+    -10.0 * libm::log10((locus.prior(allele) * harmonic).min(1.0))
 }
 
 /// A locus of lower quality is not written, even as filtered.
@@ -30,41 +36,38 @@ const INBREEDING: f64 = 0.1;
 
 const ROUNDS: usize = 12;
 
-fn call(candidate: &Candidate, ploidies: Vec<Ploidy>) -> Option<Genotypes> {
-    let Candidate { locus, observations } = candidate;
-    let all = observations.iter().zip(&ploidies);
-    let samples: Vec<_> =
-        all.clone().filter_map(|(reads, &ploidy)| Sample::new(reads, ploidy)).collect();
-    let chromosomes: usize = samples.iter().map(|sample| sample.ploidy.copies()).sum();
-    // The decibels against each allele's being in so many chromosomes, after Watterson.
-    let harmonic = libm::log(chromosomes.max(2) as f64) + 0.5772;
-    let price = |allele| -10.0 * libm::log10((locus.prior(allele) * harmonic).min(1.0));
-    let prices: Vec<_> = locus.alleles.iter().map(price).collect();
+fn call(Candidate { locus, classes, .. }: &Candidate) -> Option<Genotypes> {
+    let samples: Vec<_> = classes.iter().filter_map(Sample::new).collect();
+    let speaking = classes.iter().filter(|class| Sample::new(class).is_some());
+    let chromosomes = speaking.map(|class| class.samples * class.ploidy.copies() as u32).sum();
+    let prices: Vec<_> = locus.alleles.iter().map(|it| price(locus, it, chromosomes)).collect();
 
     let fit = Fit::new(&samples, vec![1.0; prices.len()]).without_weak_alleles(&prices);
-    let null: f64 = samples.iter().map(|sample| -f64::from(sample.reads.likelihoods[0])).sum();
+    let null: f64 = samples.iter().map(|it| -it.count * f64::from(it.reads.likelihoods[0])).sum();
     let price = fit.alternates().map(|allele| prices[allele]).reduce(f64::min)?;
     let quality = fit.decibels - null - price;
     if quality < LEAST_QUALITY {
         return None;
     }
     let chooser = Chooser::new(&fit, locus);
-    let call = |(reads, &ploidy)| {
-        Sample::new(reads, ploidy).map_or(Call::missing(ploidy), |sample| chooser.choose(&sample))
+    let call = |class: &Class| {
+        Sample::new(class).map_or(Call::missing(class.ploidy), |sample| chooser.choose(&sample))
     };
-    Some(Genotypes { quality, calls: all.map(call).collect() })
+    Some(Genotypes { quality, calls: classes.iter().map(call).collect() })
 }
 
-/// A sample that has something to say.
+/// A sample that has something to say, and stands for its whole class.
 #[derive(Clone, Copy)]
 struct Sample<'a> {
     reads: &'a Observation,
     ploidy: Ploidy,
+    count: f64,
 }
 
 impl<'a> Sample<'a> {
-    fn new(reads: &'a Observation, ploidy: Ploidy) -> Option<Self> {
-        (reads.reads() > 0 && ploidy != Ploidy::Absent).then_some(Self { reads, ploidy })
+    fn new(&Class { ref reads, ploidy, samples }: &'a Class) -> Option<Self> {
+        let sample = Self { reads, ploidy, count: samples.into() };
+        (reads.reads() > 0 && ploidy != Ploidy::Absent).then_some(sample)
     }
 
     /// The frequency of each local allele, and then that of all the rest.
@@ -135,7 +138,7 @@ impl<'a> Fit<'a> {
         for sample in samples {
             let local = sample.local_frequencies(&frequencies);
             let chance: f64 = sample.weigh_at(&local).map(|(_, weight)| weight).sum();
-            fit.decibels += 10.0 * libm::log10(chance);
+            fit.decibels += sample.count * 10.0 * libm::log10(chance);
         }
         fit
     }
@@ -178,9 +181,9 @@ impl<'a> Fit<'a> {
             let expected = sample.expected_copies(&local);
             let rest = local.len() - 1;
             let share = if local[rest] > 1e-12 { expected[rest] / local[rest] } else { 0.0 };
-            shared += share;
+            shared += sample.count * share;
             for (index, &(number, _)) in sample.reads.alleles.iter().enumerate() {
-                copies[number as usize] += expected[index] - share * local[index];
+                copies[number as usize] += sample.count * (expected[index] - share * local[index]);
             }
         }
         let mut moved = 0.0;

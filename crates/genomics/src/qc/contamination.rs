@@ -22,14 +22,14 @@ const SHARES: [f64; 7] = [0.001, 0.005, 0.015, 0.04, 0.1, 0.2, 0.4];
 const UNITS: f64 = 8.0;
 
 impl Contamination {
-    /// Takes a diploid sample's reads at a SNP whose one alternate allele has this `frequency`.
-    pub fn add(&mut self, reads: &Observation, frequency: f64) {
+    /// Those of a diploid sample's reads at a SNP whose one alternate allele has this `frequency`.
+    pub fn of(reads: &Observation, frequency: f64) -> Option<Self> {
         let counts = [0, 1].map(|allele| reads.support(allele).reads as i32);
         let own = usize::from(counts[1] > counts[0]);
         let (major, minor) = (counts[own], counts[1 - own]);
         let other = if own == 0 { frequency } else { 1.0 - frequency };
         if other < 0.05 || !(1..500).contains(&major) {
-            return;
+            return None;
         }
         let odds =
             if minor > 0 { odds_of_a_minor_read(reads, own as u32, major, minor) } else { 1.0 };
@@ -46,14 +46,15 @@ impl Contamination {
         let [none, one, two] =
             [(1.0 - other) * (1.0 - other), 2.0 * other * (1.0 - other), other * other];
         let unchanged = one + none * none * likelihood(0.0);
-        for (sum, share) in self.slopes.iter_mut().zip(SHARES) {
+        let slopes = SHARES.map(|share| {
             let (half, whole) =
                 (none * one * likelihood(share / 2.0), none * two * likelihood(share));
             let rise = half * slope(share / 2.0) / 2.0 + whole * slope(share);
-            *sum += (UNITS * rise / (unchanged + half + whole)).round() as i64;
-        }
+            (UNITS * rise / (unchanged + half + whole)).round() as i64
+        });
         let homozygous = none * likelihood(0.0) / (one + none * likelihood(0.0));
-        self.telltales += (UNITS * homozygous * other * f64::from(major + minor)).round() as u64;
+        let telltales = (UNITS * homozygous * other * f64::from(major + minor)).round() as u64;
+        Some(Self { slopes, telltales })
     }
 
     pub fn merge(&mut self, other: &Self) {

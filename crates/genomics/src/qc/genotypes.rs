@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::contamination::Contamination;
 use crate::{
     allele::{Allele, Kind},
-    genotype::Variant,
+    evidence::Locus,
+    genotype::{Call, Class, Variant},
     study::{Inheritance, Ploidy, Study},
 };
 
@@ -23,31 +24,41 @@ pub struct GenotypeCounts {
 impl GenotypeCounts {
     /// Adds `variant` to the counts of every sample.
     pub fn add_variant(all: &mut [Self], variant: &Variant, study: &Study) {
-        let Variant { locus, copies, .. } = variant;
-        let is_snp = locus.kind == Kind::Snp;
-        for (counts, call) in
-            all.iter_mut().zip(&variant.calls).filter(|(_, call)| call.is_carrier())
-        {
-            counts.variants += 1;
-            let Some([low, high]) = call.alleles.filter(|_| is_snp) else { continue };
-            for number in (low != high && low > 0).then_some(low).into_iter().chain([high]) {
-                let transition = is_transition(locus.reference[0], &locus.alleles[number as usize]);
-                counts.transitions += u64::from(transition);
-                counts.transversions += u64::from(!transition);
-            }
-            if call.ploidy == Ploidy::Diploid {
-                counts.heterozygous += u64::from(low != high);
-                counts.homozygous += u64::from(low == high);
-            }
-        }
+        let Variant { locus, copies, classes, class_of, .. } = variant;
         let is_autosomal = study.karyotype.at(locus.position) == Inheritance::Autosomal;
-        if let (true, &[reference, alternate]) = (is_snp && is_autosomal, &copies[..]) {
+        let frequency = match copies[..] {
             // The reference is one more chromosome, which matters in a cohort of one or two.
-            let frequency = f64::from(alternate) / f64::from(reference + alternate + 1);
-            for (counts, reads) in all.iter_mut().zip(&variant.observations) {
-                counts.contamination.add(reads, frequency);
+            [reference, alternate] if locus.kind == Kind::Snp && is_autosomal => {
+                Some(f64::from(alternate) / f64::from(reference + alternate + 1))
             }
+            _ => None,
+        };
+        let of_class = |(class, call): &(Class, Call)| {
+            let contamination = frequency.and_then(|it| Contamination::of(&class.reads, it));
+            (call.is_carrier() || contamination.is_some()).then(|| Self {
+                contamination: contamination.unwrap_or_default(),
+                ..Self::of_call(locus, call)
+            })
+        };
+        let each: Vec<_> = classes.iter().map(of_class).collect();
+        for (counts, &class) in all.iter_mut().zip(class_of) {
+            each[class as usize].iter().for_each(|more| counts.merge(more));
         }
+    }
+
+    fn of_call(locus: &Locus, call: &Call) -> Self {
+        let mut counts = Self { variants: call.is_carrier().into(), ..Self::default() };
+        let is_counted = call.is_carrier() && locus.kind == Kind::Snp;
+        let Some([low, high]) = call.alleles.filter(|_| is_counted) else { return counts };
+        for number in (low != high && low > 0).then_some(low).into_iter().chain([high]) {
+            let transition = is_transition(locus.reference[0], &locus.alleles[number as usize]);
+            counts.transitions += u64::from(transition);
+            counts.transversions += u64::from(!transition);
+        }
+        if call.ploidy == Ploidy::Diploid {
+            (counts.heterozygous, counts.homozygous) = ((low != high).into(), (low == high).into());
+        }
+        counts
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -29,7 +29,7 @@ pub enum Inheritance {
 }
 
 /// The copies that one sample has of one position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ploidy {
     Absent,
     Haploid,

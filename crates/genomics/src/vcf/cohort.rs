@@ -60,34 +60,52 @@ impl<'a> Record<'a> {
 
             let is_local = self.needs_local_alleles();
             fields.text(if is_local { "\tGT:DP:AD:GQ:LAA:LPL" } else { "\tGT:DP:AD:GQ:PL" });
-            let mut indexes = Vec::new();
-            for (reads, call) in self.variant.samples() {
-                self.sample(&mut fields, reads, call, is_local, &mut indexes);
-                // A record of many samples and alleles is never held whole.
-                if fields.0.len() > 16 << 10 {
-                    out.write_all(&fields.0)?;
-                    fields.0.clear();
-                }
-            }
-            out.write_all(&fields.0)
+            self.samples(fields, is_local, out)
         })
+    }
+
+    /// Writes `line`, and each sample's column after it. A long record is never held whole.
+    fn samples(&self, mut line: Fields, is_local: bool, out: &mut dyn Write) -> io::Result<()> {
+        let Variant { classes, class_of, .. } = self.variant;
+        // Each class's column is made once, as long as they are small enough to keep.
+        let (mut made, mut places) = (Vec::new(), vec![0..0; classes.len()]);
+        let mut indexes = Vec::new();
+        for &class in class_of {
+            let (place, start) = (&mut places[class as usize], line.0.len());
+            if place.end == 0 {
+                let (class, call) = &classes[class as usize];
+                self.sample(&mut line, &class.reads, call, is_local, &mut indexes);
+                if class.samples > 1 && made.len() < 64 << 10 {
+                    *place = made.len()..made.len() + line.0.len() - start;
+                    made.extend_from_slice(&line.0[start..]);
+                }
+            } else {
+                line.0.extend_from_slice(&made[place.clone()]);
+            }
+            if line.0.len() > 16 << 10 {
+                out.write_all(&line.0)?;
+                line.0.clear();
+            }
+        }
+        out.write_all(&line.0)
     }
 
     /// PL grows with the square of the alleles: 50 of them in 1,000 samples would take 5 MB.
     fn needs_local_alleles(&self) -> bool {
-        let (alleles, samples) = (self.variant.locus.alleles.len(), self.variant.calls.len());
+        let (alleles, samples) = (self.variant.locus.alleles.len(), self.variant.class_of.len());
         alleles > 16 && alleles * (alleles + 1) / 2 * samples > 100_000
     }
 
     fn info(&self, fields: &mut Fields) -> io::Result<()> {
-        let Variant { copies, observations, .. } = self.variant;
+        let Variant { copies, classes, .. } = self.variant;
         let total: u32 = copies.iter().sum();
         fields.text("AC=").numbers(copies[1..].iter().copied());
         for (index, &count) in copies[1..].iter().enumerate() {
             let frequency = (f64::from(count) / f64::from(total) * 1e6).round() / 1e6;
             write!(fields.0, "{}{frequency}", if index == 0 { ";AF=" } else { "," })?;
         }
-        let depth: u64 = observations.iter().map(|reads| u64::from(reads.depth)).sum();
+        let depth: u64 =
+            classes.iter().map(|(it, _)| u64::from(it.reads.depth) * u64::from(it.samples)).sum();
         let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
         write!(fields.0, ";AN={total};DP={depth};FS={strand_bias}")?;
         mapping_quality.map_or(Ok(()), |quality| write!(fields.0, ";MQ={quality}"))?;

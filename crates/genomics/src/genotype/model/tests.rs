@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    allele::{Allele, Kind},
+    allele::Kind,
     evidence::{Evidence, Locus, Site, Support, Weight},
 };
 
@@ -8,7 +8,7 @@ use crate::{
 fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<String>> {
     let deletions = (1..samples[0].as_ref().len() as u32).map(Allele::Deletion);
     let alleles: Vec<_> = [Allele::Reference].into_iter().chain(deletions).collect();
-    let locus = Locus { position: 0, kind: Kind::Snp, alleles, reference: b"ACGT".into() };
+    let locus = Locus::new(0, Kind::Snp, alleles, b"ACGT".into());
     let observe = |reads: &[u32]| {
         let all = locus.alleles.iter().cloned().zip(reads.iter().copied());
         let seen = all.filter(|(allele, reads)| *reads > 0 || *allele == Allele::Reference);
@@ -18,8 +18,9 @@ fn genotypes_of(samples: &[impl AsRef<[u32]>], ploidy: Ploidy) -> Option<Vec<Str
         let sites = vec![Site::from_weights(0, locus.kind, seen.map(weigh))];
         Evidence { sites, ..Evidence::default() }.observe(0, &locus)
     };
-    let observations = samples.iter().map(|reads| observe(reads.as_ref())).collect();
-    let called = call(&Candidate { locus, observations }, vec![ploidy; samples.len()])?;
+    let class = |reads: &[u32]| Class { reads: observe(reads), ploidy, samples: 1 };
+    let classes = samples.iter().map(|reads| class(reads.as_ref())).collect();
+    let called = call(&Candidate { locus, classes, class_of: Vec::new() })?;
     let show = |call: &Call| match call.copies() {
         [] => "./.".into(),
         copies => copies.iter().map(u32::to_string).collect::<Vec<_>>().join("/"),

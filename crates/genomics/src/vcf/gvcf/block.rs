@@ -57,7 +57,7 @@ impl Confidence {
     /// Where some read does not.
     pub fn at(evidence: &Evidence, offset: u32) -> Self {
         let alleles = [Allele::Reference].into_iter().chain(BASES.map(Allele::Base)).collect();
-        let any_snp = Locus { position: 0, kind: Kind::Snp, alleles, reference: Vec::new() };
+        let any_snp = Locus::new(0, Kind::Snp, alleles, Vec::new());
         let reads = evidence.observe(offset, &any_snp);
         let mut least = Self::of_table(reads.depth, reads.alleles.len(), &reads.likelihoods);
         if let Some(site) = evidence.site(offset, Kind::Indel) {

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use logstep_engine::status::{State, Status};
 use logstep_io::traits::Exit;
 
 use crate::{
@@ -71,6 +72,8 @@ pub struct Excuses {
     pub may_fail: bool,
     /// A command may save and stop.
     pub may_stop: bool,
+    /// Work has been held up, so the engine may take it for stalled.
+    pub may_stall: bool,
     /// Files have been damaged, so saved work may have to be done again.
     pub may_lose_saved_work: bool,
     /// The user has moved the output away.
@@ -100,6 +103,19 @@ impl Checker {
         self.blind.insert(machine);
         // What it saves elsewhere is lost, and two blind hosts confirm each other's word.
         self.excuses.may_lose_saved_work |= kind == BadMount::Elsewhere || self.blind.len() > 1;
+    }
+
+    /// When the latest phase was announced.
+    pub fn last_progress(&self) -> Duration {
+        self.phases.last_key_value().map_or(Duration::ZERO, |(_, &(when, _))| when)
+    }
+
+    /// Holds what `logstep status` says of the finished job against what was announced.
+    pub fn check_status(&self, status: &Status) {
+        let announced = self.phases.last_key_value().map_or(0, |(&phase, _)| phase);
+        if status.state != State::Complete || status.saved_phases < announced {
+            violation(format!("after {announced} phases and the commit, the status is {status:?}"));
+        }
     }
 
     /// Judges an event.
@@ -215,6 +231,13 @@ impl Checker {
     fn printed(&mut self, pid: Pid, line: &str) {
         if line.contains("remove the state folder") && !self.excuses.may_lose_saved_work {
             violation(format!("the user is told to throw sound work away: {line}"));
+        }
+        // The engine gets past a stall by itself, which would hide a hang of its own making.
+        if line.contains("made no progress") {
+            trace::count("stalls", 1);
+            if !self.excuses.may_stall {
+                violation(format!("hang: nothing was held up, and yet {line}"));
+            }
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);

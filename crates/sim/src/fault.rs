@@ -94,6 +94,7 @@ impl Fault {
         note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
         trace::count(&format!("fault: {self:?}"), 1);
         site(|site| site.last_fault = executor::now());
+        checker(|checker| checker.excuses.may_stall |= self.holds_work_up());
         let everyone = site(|site| site.machines());
         let others = everyone.iter().copied().filter(|&other| other != machine).collect();
         match self {
@@ -190,6 +191,24 @@ impl Fault {
             self,
             Self::StuckWrite | Self::MapMishap(Mishap::Hangs) | Self::ReduceMishap(Mishap::Hangs)
         )
+    }
+
+    /// Whether it can keep work from going on while every host still answers.
+    fn holds_work_up(self) -> bool {
+        use Fault::{
+            PauseHost, PauseProcess, SlowLink, SlowProcessor, SlowStorage, StorageCut, StorageStall,
+        };
+        self.is_stall()
+            || matches!(
+                self,
+                PauseHost
+                    | PauseProcess
+                    | SlowLink
+                    | SlowProcessor
+                    | SlowStorage
+                    | StorageCut
+                    | StorageStall
+            )
     }
 
     /// Around the time after which a host is given up, since that is where the races are.

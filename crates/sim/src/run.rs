@@ -3,16 +3,16 @@
 //! The user never restarts a machine to get a job unstuck. Once the faults have ended, whatever is
 //! still running must finish by itself.
 
-use std::{mem, time::Duration};
+use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
 use crate::{
     chance,
     check::{Checker, checker},
-    cluster::{Cluster, MAX_HOSTS},
+    cluster::{Cluster, MAX_HOSTS, STATE},
     executor,
     fake::{
         self, event, network, processes,
-        storage::{Caching, server},
+        storage::{Caching, Server, server},
     },
     fault::{self, schedule},
     job::{Spec, attempts, reference},
@@ -21,8 +21,11 @@ use crate::{
     verdict::{self, violation},
 };
 
-/// A job that has not ended this long after its last fault has hung. The longest take two minutes.
+/// A job has hung if it has neither ended nor saved a phase for this long, with no new fault.
 const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Nor may it go on saving phases for ever. The longest jobs take ten minutes.
+const LIFETIME: Duration = Duration::from_secs(3600);
 
 /// How long processes may outlive the last command.
 const CLEAN_UP: Duration = Duration::from_secs(10);
@@ -137,6 +140,22 @@ fn finish(job: &Spec) {
     if attempts::all().len() > attempts_before {
         violation("a finished job has run tasks again");
     }
+    if !is_taken {
+        ask_for_status();
+        wait_until("the status has not been told", || !has_commands());
+    }
+}
+
+fn ask_for_status() {
+    server(Server::drop_caches);
+    let program = || match logstep_engine::status::read(STATE.as_ref()) {
+        Ok(status) => {
+            checker(|checker| checker.check_status(&status));
+            ExitCode::SUCCESS
+        }
+        Err(error) => violation(format!("there is no status: {error:#}")),
+    };
+    processes::start(0, Rc::new(program));
 }
 
 fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
@@ -144,8 +163,12 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
     const EVERY: Duration = Duration::from_millis(50);
     while !done() {
         executor::run_until(EVERY, || false);
-        if executor::now() > site(|site| site.last_fault) + PATIENCE && !replace_the_only_thread() {
-            violation(format!("hang: {complaint}, {PATIENCE:?} after the last fault"));
+        let last_news =
+            site(|site| site.last_fault).max(checker(|checker| checker.last_progress()));
+        if executor::now() > LIFETIME.min(last_news + PATIENCE) && !replace_the_only_thread() {
+            violation(format!(
+                "hang: {complaint}, and has had no fault and no phase since {last_news:.0?}"
+            ));
         }
     }
 }

@@ -1,10 +1,12 @@
 //! What a careless user or a bad disk does to a job's files.
 //!
-//! The guide says that damage after the output's last check goes unnoticed. That check follows the
-//! sync of the staging folder, so nothing here touches a folder that has been synced for its seal.
+//! The guide says that damage after the output's last check goes unnoticed. That check begins
+//! when a file is opened in a staging folder that has been synced for its seal. From then on,
+//! nothing here touches the job's files.
 
 use std::{
     cell::RefCell,
+    collections::BTreeMap,
     path::{Path, PathBuf},
 };
 
@@ -12,25 +14,38 @@ use crate::{
     chance,
     check::checker,
     cluster::{OUTPUT, STATE},
-    fake::storage::{Damage, Server, server},
+    fake::{
+        event::Call,
+        storage::{Damage, Server, server},
+    },
     trace::{self, note},
 };
 
-thread_local!(static SEALED: RefCell<Vec<PathBuf>> = RefCell::default());
+thread_local! {
+    /// The staging folders that have been synced, and whether each one's last check has begun.
+    static SEALED: RefCell<BTreeMap<PathBuf, bool>> = RefCell::default();
+}
 
 /// Whether a path is that of a folder which may become the output.
 pub fn is_staging(path: &Path) -> bool {
     path.extension().is_some_and(|it| it == "staging")
 }
 
-/// Notes that a staging folder is about to be sealed.
-pub fn spare(staging: &Path) {
-    SEALED.with_borrow_mut(|sealed| sealed.push(staging.to_owned()));
+/// Follows the staging folders up to their last check.
+pub fn observe(call: Call, path: &Path) {
+    SEALED.with_borrow_mut(|sealed| match call {
+        Call::Sync if is_staging(path) => _ = sealed.entry(path.to_owned()).or_default(),
+        Call::Open => {
+            let around = sealed.iter_mut().filter(|(it, _)| path.starts_with(it) && path != *it);
+            around.for_each(|(_, is_checked)| *is_checked = true);
+        }
+        _ => {}
+    });
 }
 
 pub fn damage() {
     let kind = chance::among(["spill", "pack", "large", "part", "part"]);
-    let mut files = unsealed_files();
+    let mut files = unchecked_files();
     files.retain(|file| {
         ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)))
     });
@@ -46,10 +61,12 @@ pub fn damage() {
 
 /// Gives the way to take the file away again, if there was a staging folder to leave it in.
 pub fn leave_stray() -> Option<impl FnOnce()> {
-    let files = unsealed_files();
+    let files = unchecked_files();
     let staging = files.iter().find_map(|file| file.ancestors().find(|it| is_staging(it)))?;
     let stray = staging.join("part-99999");
     server(|server| server.put(&stray, b"stray\n".into()));
+    // A file that a cached listing hides has as good as come after the last check.
+    server(Server::drop_caches);
     Some(move || {
         server(|server| server.damage(&stray, Damage::Deleted));
         server(Server::drop_caches);
@@ -66,11 +83,13 @@ pub fn take_output() {
     }
 }
 
-/// None while a seal may stand, since a part's bytes have a second name in the sealed folder.
-fn unsealed_files() -> Vec<PathBuf> {
+/// None from a last check on, since a part's bytes have a second name in the sealed folder.
+fn unchecked_files() -> Vec<PathBuf> {
     server(|server| {
-        let is_sealed = SEALED.with_borrow(|sealed| sealed.iter().any(|it| server.exists(it)));
-        if is_sealed || server.exists(OUTPUT.as_ref()) {
+        let is_checked = SEALED.with_borrow(|sealed| {
+            sealed.iter().any(|(it, &is_checked)| is_checked && server.exists(it))
+        });
+        if is_checked || server.exists(OUTPUT.as_ref()) {
             Vec::new()
         } else {
             server.files(STATE.as_ref())

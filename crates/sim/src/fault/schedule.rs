@@ -78,6 +78,8 @@ enum Moment {
     Staging,
     /// The staging folder has been synced, and is about to be sealed.
     Seal,
+    /// The report is being written, between the seal and the last check.
+    Report,
     /// The output has been renamed into place.
     Commit,
 }
@@ -121,6 +123,9 @@ pub fn observe(event: Event<'_>) {
     | Event::Sent(pid, _)
     | Event::MapStarted(pid)
     | Event::ReduceStarted(pid)) = event;
+    if let Event::Stored(_, call, path) = event {
+        files::observe(call, path);
+    }
     let is_due = |ambush: &mut Ambush| {
         ambush.moment.matches(event)
             && ambush.passes.checked_sub(1).map(|left| ambush.passes = left).is_none()
@@ -133,11 +138,6 @@ pub fn observe(event: Event<'_>) {
         } else {
             spring(&ambush, pid);
         }
-    }
-    if let Event::Stored(_, Call::Sync, path) = event
-        && files::is_staging(path)
-    {
-        files::spare(path);
     }
 }
 
@@ -168,8 +168,8 @@ impl Moment {
         use Moment::*;
         match fault {
             Fault::TakeOutput => Commit,
-            Fault::StrayFile => chance::among([Staging, Seal]),
-            Fault::Damage => chance::among([Sync, Record, ReduceStart, Staging, Seal]),
+            Fault::StrayFile => chance::among([Staging, Seal, Report]),
+            Fault::Damage => chance::among([Sync, Record, ReduceStart, Staging, Seal, Report]),
             Fault::PowerCut if chance::one_in(2) => Announcement,
             Fault::OneWayCut if chance::one_in(2) => BulkSend,
             _ => chance::among([
@@ -186,6 +186,7 @@ impl Moment {
                 ReduceStart,
                 Staging,
                 Seal,
+                Report,
                 Commit,
             ]),
         }
@@ -200,7 +201,7 @@ impl Moment {
             Self::BulkSend => 8,
             Self::Record | Self::ReduceStart => 4,
             Self::Announcement => 2,
-            Self::Seal | Self::Commit => 0,
+            Self::Seal | Self::Report | Self::Commit => 0,
         }
     }
 
@@ -213,6 +214,7 @@ impl Moment {
             (Self::BulkSend, Event::Sent(_, bytes)) => bytes > 500,
             (Self::Staging, Event::Stored(_, _, path)) => path.ancestors().any(files::is_staging),
             (Self::Seal, Event::Stored(_, Call::Sync, path)) => files::is_staging(path),
+            (Self::Report, Event::Stored(_, Call::Rename, path)) => path.ends_with("report.html"),
             (Self::Commit, Event::Stored(_, Call::Rename, path)) => path == OUTPUT,
             (Self::AnyCall, Event::Stored(..))
             | (Self::Write, Event::Stored(_, Call::Write, _))

@@ -348,7 +348,12 @@ impl Coordinator {
     /// Gives the request for a new epoch, once a failure calls for one.
     pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
         // A job that is ending has no use for one, unless its last save has stalled.
-        self.health.poll_renewal(now).filter(|it| self.ending.is_none() || !it.stalls.is_empty())
+        let renewal = self.health.poll_renewal(now)?;
+        if self.ending.is_some() && renewal.stalls.is_empty() {
+            self.health.withdraw_renewal();
+            return None;
+        }
+        Some(renewal)
     }
 
     /// Takes what came of the last effect.

@@ -138,6 +138,11 @@ impl Health {
             })
     }
 
+    /// Takes in that the epoch goes on after all, so that stalls are looked for again.
+    pub fn withdraw_renewal(&mut self) {
+        (self.renewal, self.has_asked) = (None, false);
+    }
+
     /// Whether the epoch is about to end, so that nothing is worth starting.
     pub fn is_renewing(&self) -> bool {
         self.renewal.is_some()

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Puts the bugs of crates/sim/old-bugs.toml back, one at a time, and prints a seed that catches each.
+
+It works on a copy of the committed tree, in target/old-bugs, where a seed can then be replayed.
+"""
+
+import argparse
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+COPY = ROOT / "target/old-bugs"
+
+
+def copy_tree():
+    COPY.mkdir(parents=True, exist_ok=True)
+    archive = subprocess.run(["git", "archive", "HEAD"], cwd=ROOT, check=True, capture_output=True)
+    subprocess.run(["tar", "-x"], cwd=COPY, input=archive.stdout, check=True)
+
+
+def planted(source, bug):
+    for old, new in [(bug["from"], bug["to"]), *bug.get("also", [])]:
+        if source.count(old) != 1:
+            raise ValueError(f"{bug['file']} no longer has exactly one {old!r}")
+        source = source.replace(old, new)
+    return source
+
+
+def first_failure(seeds):
+    """The line of the lowest seed that fails, if any does."""
+    build = subprocess.run(["cargo", "build", "-q", "-p", "logstep-sim"], cwd=COPY, capture_output=True, text=True)
+    if build.returncode != 0:
+        raise ValueError(f"it does not build:\n{build.stderr}")
+    simulator = [COPY / "target/debug/logstep-sim", "seeds", str(seeds), "--fail-fast"]
+    lines = subprocess.run(simulator, capture_output=True, text=True).stdout.splitlines()
+    failures = [line for line in lines if line.startswith("seed ")]
+    return min(failures, key=lambda line: int(line.split()[1].rstrip(":")), default=None)
+
+
+def is_caught(name, bug, seeds):
+    path = COPY / bug["file"]
+    sound = path.read_text()
+    try:
+        path.write_text(planted(sound, bug))
+        failure = first_failure(seeds)
+        print(f"{name}: {failure or f'NOT CAUGHT by {seeds} seeds'}", flush=True)
+        return failure is not None
+    except ValueError as error:
+        print(f"{name}: CANNOT BE PLANTED: {error}", flush=True)
+        return False
+    finally:
+        path.write_text(sound)
+
+
+def main():
+    bugs = tomllib.loads((ROOT / "crates/sim/old-bugs.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the bugs to plant [default: all]")
+    parser.add_argument("--seeds", type=int, default=20_000, help="the most to run for each")
+    options = parser.parse_args()
+    copy_tree()
+    caught = [is_caught(name, bugs[name], options.seeds) for name in options.names or bugs]
+    print(f"{sum(caught)} of {len(caught)} caught")
+    return 0 if all(caught) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

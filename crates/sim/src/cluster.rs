@@ -40,11 +40,10 @@ impl Cluster {
         }
         let addresses: Vec<_> =
             machines.clone().map(|it| machines::address(it).to_string()).collect();
-        let least_memory = if job.has_large_pairs { 512 << 10 } else { 0 };
         let options = ClusterOptions {
             hosts: Some(addresses.join(",")),
             memory: Some(
-                chance::among([256 << 10, 256 << 10, 1 << 20, 16 << 20]).max(least_memory),
+                chance::among([256 << 10, 256 << 10, 1 << 20, 16 << 20]).max(job.least_memory()),
             ),
             threads: Some(chance::among([1, 1, 2])),
             radix: chance::among(["auto", "auto", "2", "3", "gateways"]).parse().expect("a radix"),

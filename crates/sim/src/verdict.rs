@@ -1,6 +1,10 @@
 //! How a run ends. Its last lines are read by [`batch`](crate::batch).
 
-use std::{fmt::Display, panic, process, thread};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    panic, process, thread,
+};
 
 use crate::{executor, trace};
 
@@ -21,7 +25,8 @@ pub fn watch_for_panics() {
 
 /// Ends the run, since a promise has been broken.
 pub fn violation(what: impl Display) -> ! {
-    println!("{VIOLATION}{what}");
+    // A panic of `println!` itself, on a closed pipe, ends up here too.
+    _ = writeln!(io::stdout(), "{VIOLATION}{what}");
     conclude(1)
 }
 
@@ -34,7 +39,7 @@ pub fn pass() -> ! {
 
 /// Nothing is dropped: simulated processes have no more use for their destructors than killed ones.
 fn conclude(status: i32) -> ! {
-    println!("fingerprint: {:016x}", trace::fingerprint());
+    _ = writeln!(io::stdout(), "fingerprint: {:016x}", trace::fingerprint());
     // Exiting drops the caller's thread-local values, so it is left to a thread that has none.
     _ = thread::spawn(move || process::exit(status)).join();
     unreachable!("the process has exited")

@@ -19,6 +19,9 @@ const LONG_KEY_BYTES: usize = 33 << 10;
 /// A value of this size makes a large pair.
 const LARGE_VALUE_BYTES: usize = 65 << 10;
 
+/// The usual size of a value in a job with a giant key.
+const GIANT_VALUE_BYTES: usize = 8000;
+
 /// One job.
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -33,7 +36,7 @@ pub struct Spec {
     pub reduce_time: Duration,
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
-    pub has_large_pairs: bool,
+    has_large_pairs: bool,
     /// Who finds the tasks, unless the plan has them.
     pub lister: Option<Lister>,
     /// Whether each task of a stretch needs a cursor from the one before.
@@ -103,9 +106,19 @@ impl Spec {
         // One key of several megabytes, which is parked if the cluster is small.
         let giant = Self { pairs_a_task: 1000 / tasks.max(1), hot_percent: 90, ..usual.clone() };
         if chance::one_in(100) {
-            Self { value_bytes: 8000, combines: false, ..giant }
+            Self { value_bytes: GIANT_VALUE_BYTES, combines: false, ..giant }
         } else {
             usual
+        }
+    }
+
+    /// The least memory that its nodes are given.
+    pub fn least_memory(&self) -> u64 {
+        match (self.value_bytes, self.has_large_pairs) {
+            // With less, the router's windows are so small that megabytes take minutes.
+            (GIANT_VALUE_BYTES, _) => 16 << 20,
+            (_, true) => 512 << 10,
+            (_, false) => 0,
         }
     }
 

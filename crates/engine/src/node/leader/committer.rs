@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use logstep_collective::view::View;
+use logstep_io::process;
 use logstep_protocol::{
     coordinator::{Effect, Outcome},
     ledger::Ledger,
@@ -17,7 +18,6 @@ use logstep_protocol::{
     },
     snapshot::PhaseWriter,
 };
-
 use logstep_store::run;
 
 use super::publication::{Asked, Next, Publication};
@@ -99,6 +99,10 @@ impl Committer {
 
     /// Ends the launch, even if storage will not take the record.
     pub fn halt(&mut self, halt: Halt) {
+        // A node whose host has been killed fails for want of the shared files. The job need not.
+        if !process::shows_its_files(self.node_state.host_pid) {
+            return;
+        }
         let record = Record::Halt(halt.clone());
         let won =
             self.commit_log().and_then(|commit_log| commit_log.append_last(self.next, &record));

@@ -33,6 +33,7 @@ simulate:
 	cargo run --locked -p logstep-sim -- seeds 100000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
+	cargo test --locked -p logstep-engine --test commit_protocol -- --include-ignored --nocapture
 
 lint:
 	cargo fmt --all --check

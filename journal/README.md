@@ -42,5 +42,6 @@ names a commit on main, which is often where the option that lost can still be b
 ## Testing
 
 - [Simulating whole jobs](simulator.md): seeded faults that can be replayed, and fuzzing.
+- [Checking the commit protocol exhaustively](model-checking.md): every interleaving of three hosts.
 - [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.

@@ -7,7 +7,7 @@ work=$PWD/target/wheel
 machine=$(uname -m)
 target=$machine-unknown-linux-gnu
 /usr/bin/python3 -m venv "$work/tools"
-"$work/tools/bin/pip" install --quiet 'ziglang==0.14.*' cargo-zigbuild hatchling wheel
+"$work/tools/bin/pip" install --quiet ziglang cargo-zigbuild hatchling wheel
 
 # zig links against an old glibc, but sees none of the system's libraries. minibwa needs zlib.
 zlib=$work/zlib

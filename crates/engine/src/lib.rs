@@ -27,6 +27,20 @@ pub mod shared;
 pub mod state;
 pub mod status;
 
+/// The parts of the commit protocol that its model checker drives.
+#[doc(hidden)]
+pub mod internals {
+    pub use crate::{
+        host::epoch_log::{EpochLog, LoggedEpoch, Next},
+        output::{Fate, finish_for_leader, is_withdrawn, publish},
+        state::{
+            cleanup::sweep,
+            commit_log::CommitLog,
+            files::{Folders, staging_name},
+        },
+    };
+}
+
 pub use job_spec::JobSpec;
 pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};

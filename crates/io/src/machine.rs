@@ -22,6 +22,13 @@ pub struct Machine {
     pub processes: &'static dyn Processes,
 }
 
+impl Machine {
+    /// Linux and tokio, for a simulator that replaces only some of the five.
+    pub fn real() -> Self {
+        LINUX
+    }
+}
+
 static LINUX: Machine =
     Machine { files: &Linux, transport: &Linux, clock: &Linux, threads: &Linux, processes: &Linux };
 

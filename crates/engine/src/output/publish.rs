@@ -81,7 +81,11 @@ pub fn publish_if(
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         if is_withdrawn(sealed) {
-            folders.sync_staging()?;
+            // While this process was paused, a later epoch may have finished and cleared up.
+            folders.sync_staging().or_else(|error| match exists(parent(staging)) {
+                true => Err(error),
+                false => Ok(()),
+            })?;
             files::delete_all(&files::list(&withdrawn(sealed), |_| true));
             return Ok(Fate::Withdrawn(error.to_string()));
         }

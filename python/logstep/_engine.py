@@ -78,7 +78,10 @@ def run_step(arguments: list[str]) -> None:
         with _forwarding_signals(engine) as signals:
             for line in engine.stderr or ():
                 said = [*said[-200:], line.decode(errors="replace")]
-                if line.startswith(b"logstep: warning:") or time.monotonic() > started + _QUIET_SECONDS:
+                if (
+                    line.startswith(b"logstep: warning:")
+                    or time.monotonic() > started + _QUIET_SECONDS
+                ):
                     print(said[-1], end="", file=sys.stderr)
             status = engine.wait()
     if status == STOPPED or signals:

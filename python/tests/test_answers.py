@@ -68,7 +68,9 @@ def test_large_arrays_are_values_and_a_shared_one_is_mapped_not_copied():
 
     table = np.arange(500_000)
     with logstep.Job("out", nodes=2, threads=1, memory="64MiB") as job:
-        sums = job.run(range(6), map=scaled, reduce=lambda _, it, __: sum(it), shared={"table": table})
+        sums = job.run(
+            range(6), map=scaled, reduce=lambda _, it, __: sum(it), shared={"table": table}
+        )
         (_, even), (key, odd) = sums
     assert type(key) is int and (even == 6 * table).all() and (odd == 9 * table).all()
 

@@ -50,11 +50,15 @@ def processes_in_this_folder():
         except OSError:
             return False
 
-    return [it for it in Path("/proc").glob("[0-9]*") if is_here(it) and int(it.name) != os.getpid()]
+    return [
+        it for it in Path("/proc").glob("[0-9]*") if is_here(it) and int(it.name) != os.getpid()
+    ]
 
 
 @pytest.mark.parametrize("stop, status", [(signal.SIGINT, 75), (signal.SIGKILL, -9)])
-def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(start, run, stop, status):
+def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(
+    start, run, stop, status
+):
     script = start(TWO_STEPS)
     await_waiting_task()
     script.send_signal(stop)
@@ -66,7 +70,9 @@ def test_a_stopped_script_leaves_no_process_and_goes_on_after_its_last_step(star
 
 
 def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
-    hosts = "hosts=" + ",".join(f"127.{random.randrange(1, 255)}.{os.getpid() % 255}.{n}" for n in (1, 2))
+    hosts = "hosts=" + ",".join(
+        f"127.{random.randrange(1, 255)}.{os.getpid() % 255}.{n}" for n in (1, 2)
+    )
     first, second = (start(TWO_STEPS, hosts, f"host_index={index}") for index in (0, 1))
     await_waiting_task()
     first.kill()
@@ -77,7 +83,12 @@ def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
 
 @pytest.mark.parametrize(
     "old, new, named",
-    [("n + len", "n - len", "map"), ('"c"', '"d"', "map"), ("sum(v)", "max(v)", "reduce"), ("40", "41", "tasks")],
+    [
+        ("n + len", "n - len", "map"),
+        ('"c"', '"d"', "map"),
+        ("sum(v)", "max(v)", "reduce"),
+        ("40", "41", "tasks"),
+    ],
 )
 def test_a_change_is_refused_by_name_but_a_comment_is_no_change(run, old, new, named):
     Path("go").touch()

@@ -7,6 +7,10 @@ use logstep_io::traits::*;
 pub struct NoProcesses;
 
 impl Processes for NoProcesses {
+    fn command_line(&self) -> Vec<std::ffi::OsString> {
+        Vec::new()
+    }
+
     fn channel_to_parent(&self) -> io::Result<Option<Channel>> {
         unreachable!()
     }

@@ -11,6 +11,10 @@ use super::{
 /// further apart than this are no sign of one.
 const CLUSTER: i32 = 6;
 
+/// Alignments that are shifted by less than this lie in the same place. The caller, which realigns
+/// reads, can tell them apart better than a mapping quality could.
+const SAME_PLACE: u64 = 24;
+
 /// Where a read's first base would be, as the genome runs, and which strand matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Diagonal {
@@ -126,18 +130,18 @@ impl Place {
             && (self.origins[0] == diagonal.origin || self.origins[1] == diagonal.origin)
     }
 
-    /// Whether the two put the same bases of the read in different places. They do not if they
-    /// share a diagonal, or if they are the two parts of a chimeric read.
+    /// Whether the two put the same bases of the read in different places. They do not if they are
+    /// the two parts of a chimeric read, or two ways through one short tandem repeat.
     #[inline(always)]
     pub fn rivals(&self, other: &Self) -> bool {
-        let shares = |origin| other.lies_on(Diagonal { origin, reverse: self.reverse });
+        let is_near = |end: usize| self.origins[end].abs_diff(other.origins[end]) < SAME_PLACE;
         let (ours, mut theirs) = (self.aligned(), other.aligned());
         if self.reverse != other.reverse {
             theirs = self.len - theirs.end..self.len - theirs.start;
         }
         let overlap = ours.end.min(theirs.end) - ours.start.max(theirs.start);
         let shorter = (ours.end - ours.start).min(theirs.end - theirs.start);
-        !shares(self.origins[0]) && !shares(self.origins[1]) && 2 * overlap > shorter
+        2 * overlap > shorter && !(self.reverse == other.reverse && (is_near(0) || is_near(1)))
     }
 }
 

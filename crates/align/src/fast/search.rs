@@ -104,8 +104,11 @@ impl<'a> Search<'a> {
                 break;
             }
         }
-        self.copies =
-            if self.pairs.len() > 1 || !self.verdict.proper { copies(reads) } else { None };
+        self.copies = if !self.verdict.proper || self.pairs_elsewhere(UNPAIRED + DECISIVE) > 0 {
+            copies(reads)
+        } else {
+            None
+        };
         self.is_sound().then_some(if reads[0].is_dense { Method::Search } else { Method::Proof })
     }
 
@@ -221,7 +224,7 @@ impl<'a> Search<'a> {
                 return;
             };
             // Only a mate that is about as good as the best so far matters.
-            let paired = self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE);
+            let paired = self.best_pair();
             let anchor = &mut self.mates[mate].places[index];
             anchor.searched = true;
             let differences = ((paired + DECISIVE - anchor.penalty()).max(0) / MISMATCH) as usize;
@@ -250,7 +253,7 @@ impl<'a> Search<'a> {
     /// could rival the best there is. Without a proper pair, any good place is worth a look.
     #[inline(always)]
     fn most_promising(&self) -> Option<(usize, usize)> {
-        let paired = self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE);
+        let paired = self.best_pair();
         let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
         let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
         for (number, mate) in self.mates.iter().enumerate() {
@@ -282,7 +285,29 @@ impl<'a> Search<'a> {
         let is_common = |read: &Seeds| {
             2 * read.seeds.iter().filter(|seed| seed.list.len() > COMMON).count() > read.seeds.len()
         };
-        self.pairs.len() >= 3 && reads.iter().all(is_common)
+        self.pairs_elsewhere(INFINITE) >= 2 && reads.iter().all(is_common)
+    }
+
+    /// How many proper pairs there are in which neither mate overlaps its chosen place, and which are
+    /// less than `margin` behind the best.
+    #[inline(always)]
+    fn pairs_elsewhere(&self, margin: i32) -> usize {
+        let has_moved = |pair: &Pair, number: usize| {
+            let places = &self.mates[number].places;
+            self.verdict.choices[number].is_some_and(|choice| {
+                let (chosen, other) = (&places[choice.place], &places[pair.places[number]]);
+                chosen.origins[0].abs_diff(other.origins[0]) >= chosen.len as u64
+            })
+        };
+        let limit = self.best_pair() + margin;
+        let close = self.pairs.iter().filter(|pair| pair.penalty < limit);
+        close.filter(|pair| has_moved(pair, 0) && has_moved(pair, 1)).count()
+    }
+
+    /// The least penalty of a proper pair.
+    #[inline(always)]
+    fn best_pair(&self) -> i32 {
+        self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE)
     }
 
     /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off

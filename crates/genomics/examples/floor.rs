@@ -11,7 +11,7 @@ use std::{
 
 use clap::Parser;
 use logstep_api::{
-    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, Stage, TaskId, WrittenPart,
+    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId, WrittenPart,
 };
 use logstep_engine::{ClusterOptions, JobSpec, serial};
 use logstep_genomics::{Campaign, Options};
@@ -92,6 +92,10 @@ impl Job for Timed {
 
     fn plan(&self) -> Result<Plan> {
         self.campaign.plan()
+    }
+
+    fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
+        self.campaign.list(source, add)
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {

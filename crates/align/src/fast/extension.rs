@@ -191,7 +191,7 @@ impl Sequences {
         let whole = reaching_end
             .max_by_key(|&(bases, faced)| (matrix.get(bases, faced), !bases.abs_diff(faced)));
         let (whole, local) = (whole.unwrap_or_default(), matrix.find_best(best_of_lane));
-        let is_whole = matrix.get(whole.0, whole.1) + CLIP > matrix.get(local.0, local.1);
+        let is_whole = matrix.get(whole.0, whole.1) + CLIP >= matrix.get(local.0, local.1);
         let (bases, faced) = if is_whole { whole } else { local };
         matrix.trace(self, bases, faced, path);
 

@@ -50,8 +50,7 @@ impl Mate {
         reference: Reference,
     ) {
         let (len, limit) = (read.len(), self.limit(rescued));
-        let mismatches = read.strands[usize::from(diagonal.reverse)]
-            .mismatches(&reference.table.planes(diagonal.origin));
+        let mismatches = mismatches(diagonal, read, reference);
         // Even with a gap, a good place has one end that is good on this diagonal.
         let better_end = mismatches
             .within(0..len / 3)
@@ -96,13 +95,7 @@ impl Mate {
             );
             self.least = self.least.min(place.penalty());
             if !place.cigar.is_empty() {
-                // Its other diagonals would only lead to the same alignment.
-                let gapped = self.places.swap_remove(index);
-                let is_part = |other: &Place| {
-                    gapped.lies_on(Diagonal { origin: other.origins[0], reverse: other.reverse })
-                };
-                self.places.retain(|other| other.penalty() < gapped.penalty() || !is_part(other));
-                self.places.push(gapped);
+                self.absorb(index, read, reference);
             }
         }
         let unseen = match self.places.iter().find(|place| place.penalty() == self.least) {
@@ -114,6 +107,25 @@ impl Mate {
             _ => 0,
         };
         self.unseen = unseen.min(self.crowded_out);
+    }
+
+    /// Drops the places that are only a part of the one at `index`, which has gaps. But if its anchor
+    /// lay in a tandem repeat, the diagonal of one of its ends may do better on its own.
+    #[inline(always)]
+    fn absorb(&mut self, index: usize, read: &Seeds, reference: Reference) {
+        let mut best = self.places.swap_remove(index);
+        let (reverse, rescued) = (best.reverse, best.rescued);
+        for origin in best.origins {
+            let diagonal = Diagonal { origin, reverse };
+            self.places
+                .retain(|other| other.penalty() < best.penalty() || !other.lies_on(diagonal));
+            let plain = Place::ungapped(diagonal, mismatches(diagonal, read, reference), best.len);
+            if plain.penalty() < best.penalty() {
+                best = Place { rescued, ..plain };
+            }
+        }
+        self.least = self.least.min(best.penalty());
+        self.places.push(best);
     }
 
     #[inline(always)]
@@ -152,6 +164,11 @@ impl Mate {
     fn limit(&self, rescued: bool) -> i32 {
         self.least + DECISIVE + if rescued { UNPAIRED } else { 0 }
     }
+}
+
+#[inline(always)]
+fn mismatches(diagonal: Diagonal, read: &Seeds, reference: Reference) -> Bits {
+    read.strands[usize::from(diagonal.reverse)].mismatches(&reference.table.planes(diagonal.origin))
 }
 
 /// The penalty of the best place that no checked seed leads to, judged from the `best` that one did.

@@ -160,7 +160,7 @@ impl Side {
             }
             (paid, previous) = (paid + MISMATCH, lost);
         }
-        if paid < best.penalty {
+        if paid <= best.penalty {
             (best.clipped, best.penalty) = (0, paid);
         }
         Self { hope: best.hope.min(best.penalty), ..best }

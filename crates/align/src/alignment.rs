@@ -76,12 +76,14 @@ pub enum Operation {
 
 impl Alignments {
     /// Where read number `read` lies, if anywhere.
+    #[inline]
     pub fn get(&self, read: usize) -> Option<Hit<'_>> {
         let (hit, cigar) = self.hits.get(read)?.clone()?;
         Some(Hit { cigar: &self.operations[cigar], ..hit })
     }
 
     /// What decided about read number `read`, which must exist. Mates have the same method.
+    #[inline]
     pub fn method(&self, read: usize) -> Method {
         self.methods[read]
     }

@@ -8,7 +8,7 @@
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use std::env;
+use std::{env, sync::LazyLock};
 
 /// A set of instructions that this processor has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,11 @@ enum Level {
 impl Simd {
     /// The widest that the processor has. `LOGSTEP_SIMD=portable` or `avx2` picks a narrower one.
     pub fn detect() -> Self {
+        static CHOSEN: LazyLock<Simd> = LazyLock::new(Simd::choose);
+        *CHOSEN
+    }
+
+    fn choose() -> Self {
         let wanted = env::var("LOGSTEP_SIMD").unwrap_or_default();
         let available = Self::available();
         let named = available.iter().find(|simd| simd.name() == wanted);
@@ -96,17 +101,30 @@ impl Simd {
         }
     }
 
-    /// For each of `letters`, a bit for each byte of `text` that equals it.
+    /// A vector with the bytes of `text` from `at` on, and how many others come before those. Near
+    /// the end it starts early, and only a text that is too short is padded, with zeros.
     #[inline(always)]
-    pub(crate) fn find(self, text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
+    pub(crate) fn load(text: &[u8], at: usize) -> ([u8; 64], usize) {
+        let start = at.min(text.len().saturating_sub(64));
+        let mut vector = [0; 64];
+        match text[start..].first_chunk() {
+            Some(whole) => vector = *whole,
+            None => vector[..text.len()].copy_from_slice(text),
+        }
+        (vector, at - start)
+    }
+
+    /// A bit for each byte that is the same in both.
+    #[inline(always)]
+    pub(crate) fn equal(self, one: &[u8; 64], two: &[u8; 64]) -> u64 {
         match self.0 {
-            Level::Portable => letters.map(|letter| find_portably(text, letter)),
+            Level::Portable => equal_portably(one, two),
             // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { x86::find_with_avx2(text, letters) },
+            Level::Avx2 => unsafe { x86::equal_with_avx2(one, two) },
             // SAFETY: As in `specialize`.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => unsafe { x86::find_with_avx512(text, letters) },
+            Level::Avx512 => unsafe { x86::equal_with_avx512(one, two) },
         }
     }
 }
@@ -129,12 +147,17 @@ pub(crate) fn prefetch(bytes: &[u8], at: usize) {
 
 /// Eight bytes at a time: marks the top bit of each that differs, then gathers those by multiplying.
 #[inline(always)]
-fn find_portably(text: &[u8; 64], letter: u8) -> u64 {
+fn equal_portably(one: &[u8; 64], two: &[u8; 64]) -> u64 {
     const EACH: u64 = u64::from_le_bytes([1; 8]);
-    let gather = |eight: &[u8; 8]| {
-        let difference = u64::from_le_bytes(*eight) ^ (EACH * u64::from(letter));
+    let gather = |(one, two): (&[u8; 8], &[u8; 8])| {
+        let difference = u64::from_le_bytes(*one) ^ u64::from_le_bytes(*two);
         let differs = (((difference & (EACH * 0x7f)) + EACH * 0x7f) | difference) >> 7;
         (!differs & EACH).wrapping_mul(0x0102_0408_1020_4080) >> 56
     };
-    text.as_chunks().0.iter().rev().fold(0, |bits, eight| bits << 8 | gather(eight))
+    one.as_chunks()
+        .0
+        .iter()
+        .zip(two.as_chunks().0)
+        .rev()
+        .fold(0, |bits, eight| bits << 8 | gather(eight))
 }

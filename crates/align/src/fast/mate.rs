@@ -27,6 +27,8 @@ pub struct Mate {
     pub least: i32,
     /// The least penalty that a place not in `places` could have.
     pub unseen: i32,
+    /// How many disjoint seeds that have been checked lead to the best place.
+    pub support: i32,
     /// The least penalty among the good places that there was no room for.
     crowded_out: i32,
 }
@@ -36,7 +38,7 @@ impl Mate {
     pub fn reset(&mut self) {
         self.places.clear();
         self.cigars.clear();
-        (self.least, self.unseen, self.crowded_out) = (INFINITE, 0, INFINITE);
+        (self.least, self.unseen, self.support, self.crowded_out) = (INFINITE, 0, 0, INFINITE);
     }
 
     /// Compares the read with the genome on `diagonal`, and keeps the place if it could matter.
@@ -99,7 +101,11 @@ impl Mate {
             }
         }
         let unseen = match self.places.iter().find(|place| place.penalty() == self.least) {
-            Some(best) if read.is_dense => estimate_unseen(best, read),
+            Some(best) if read.is_dense => {
+                let (support, exposed) = weigh_seeds(best, read);
+                self.support = support;
+                best.penalty() + MISMATCH * (support - exposed)
+            }
             // It must differ in each window whose places have all been checked.
             _ if !read.is_dense => {
                 MISMATCH * read.seeds.iter().filter(|seed| seed.checked).count() as i32
@@ -171,14 +177,15 @@ fn mismatches(diagonal: Diagonal, read: &Seeds, reference: Reference) -> Bits {
     read.strands[usize::from(diagonal.reverse)].mismatches(&reference.table.planes(diagonal.origin))
 }
 
-/// The penalty of the best place that no checked seed leads to, judged from the `best` that one did.
+/// How many times a place that no checked seed leads to must differ from the read where the `best`
+/// that was found does not, and how many times it might match where `best` differs.
 ///
-/// That place lacks each checked seed that `best` has. It may do better where `best` differs from
+/// It lacks each checked seed that `best` has. It may do better where `best` differs from
 /// the read, but only if the read's version is in the genome at all: that is, if the seeds there are
 /// common ones, which have not been checked. Otherwise the difference is a variant or an error,
 /// and costs every place alike.
 #[inline(always)]
-fn estimate_unseen(best: &Place, read: &Seeds) -> i32 {
+fn weigh_seeds(best: &Place, read: &Seeds) -> (i32, i32) {
     let (mut shared, mut checked, mut unchecked) =
         (Bits::default(), Bits::default(), Bits::default());
     let aligned = best.aligned().start as usize..best.aligned().end as usize;
@@ -200,5 +207,5 @@ fn estimate_unseen(best: &Place, read: &Seeds) -> i32 {
     // A clip counts as one difference.
     let mut differences = best.differences.within(aligned.start.saturating_sub(1)..aligned.end + 1);
     differences = differences.zip(unchecked, |a, b| a & b).zip(checked, |a, b| a & !b);
-    best.penalty() + MISMATCH * (disjoint - differences.count())
+    (disjoint, differences.count())
 }

@@ -119,20 +119,17 @@ impl Strand {
     pub fn both(letters: &[u8], simd: Simd) -> [Self; 2] {
         let (len, extent) = (letters.len(), Bits::span(0..letters.len()));
         let [mut low, mut high, mut unknown] = [Bits::default(); 3];
-        let mut add = |word: usize, text: &[u8; 64], skipped: usize| {
-            let [a, c, g, t] = simd.find(text, *b"ACGT");
+        for word in 0..len.div_ceil(64).min(WORDS) {
+            let (text, skipped) = Simd::load(letters, 64 * word);
+            let [a, c, g, t] = [
+                simd.equal(&text, &[b'A'; 64]),
+                simd.equal(&text, &[b'C'; 64]),
+                simd.equal(&text, &[b'G'; 64]),
+                simd.equal(&text, &[b'T'; 64]),
+            ];
             low.0[word] = (c | t) >> skipped;
             high.0[word] = (g | t) >> skipped;
             unknown.0[word] = !(a | c | g | t) >> skipped & extent.0[word];
-        };
-        let (whole, rest) = letters.as_chunks();
-        for (word, text) in whole.iter().enumerate() {
-            add(word, text, 0);
-        }
-        match letters.last_chunk() {
-            _ if rest.is_empty() => {}
-            Some(text) => add(whole.len(), text, 64 - rest.len()),
-            None => add(0, &array::from_fn(|at| *rest.get(at).unwrap_or(&0)), 0),
         }
 
         let complement =

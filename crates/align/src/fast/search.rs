@@ -104,11 +104,10 @@ impl<'a> Search<'a> {
                 break;
             }
         }
-        self.copies = if !self.verdict.proper || self.pairs_elsewhere(UNPAIRED + DECISIVE) > 0 {
-            copies(reads)
-        } else {
-            None
-        };
+        let is_distinct = self.verdict.proper
+            && (!reads[0].is_dense || self.mates[0].support + self.mates[1].support > 0)
+            && self.pairs_elsewhere(UNPAIRED + DECISIVE) == 0;
+        self.copies = if is_distinct { None } else { copies(reads) };
         self.is_sound().then_some(if reads[0].is_dense { Method::Search } else { Method::Proof })
     }
 

@@ -29,29 +29,21 @@ pub fn with_avx512<T>(work: impl FnOnce(Simd) -> T) -> T {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-pub fn find_with_avx2(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
-    let mut found = [0; 4];
-    for half in [0, 32] {
-        // SAFETY: The 32 bytes lie in `text`.
-        let bytes = unsafe { _mm256_loadu_si256(text[half..].as_ptr().cast()) };
-        for (bits, letter) in found.iter_mut().zip(letters) {
-            let equal = _mm256_cmpeq_epi8(bytes, _mm256_set1_epi8(letter as i8));
-            *bits |= u64::from(_mm256_movemask_epi8(equal) as u32) << half;
-        }
-    }
-    found
+pub fn equal_with_avx2(one: &[u8; 64], two: &[u8; 64]) -> u64 {
+    // SAFETY: Both types are 64 bytes of integers.
+    let [one, two] = unsafe { transmute::<[[u8; 64]; 2], [[__m256i; 2]; 2]>([*one, *two]) };
+    let bits = |half: usize| {
+        u64::from(_mm256_movemask_epi8(_mm256_cmpeq_epi8(one[half], two[half])) as u32)
+    };
+    bits(0) | bits(1) << 32
 }
 
 #[inline]
 #[target_feature(enable = "avx512bw")]
-pub fn find_with_avx512(text: &[u8; 64], letters: [u8; 4]) -> [u64; 4] {
-    // SAFETY: `text` has 64 bytes.
-    let bytes = unsafe { _mm512_loadu_si512(text.as_ptr().cast()) };
-    let mut found = [0; 4];
-    for (bits, letter) in found.iter_mut().zip(letters) {
-        *bits = _mm512_cmpeq_epi8_mask(bytes, _mm512_set1_epi8(letter as i8));
-    }
-    found
+pub fn equal_with_avx512(one: &[u8; 64], two: &[u8; 64]) -> u64 {
+    // SAFETY: Both types are 64 bytes of integers.
+    let [one, two] = unsafe { transmute::<[[u8; 64]; 2], [__m512i; 2]>([*one, *two]) };
+    _mm512_cmpeq_epi8_mask(one, two)
 }
 
 #[inline]

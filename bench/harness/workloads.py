@@ -87,7 +87,7 @@ def _art(options, folder, number):
 
 
 def _real(options, folder, number):
-    """A copy of one of the real sets, in gzip. They cover only 100 kb, which caches do hold."""
+    """A copy of one of the real sets. They cover only 100 kb, which caches do hold."""
     name, source = f"real{number}", options.data / human.REAL_SETS[number % 2]
     files = [folder / f"{name}_R{mate}.fq.gz" for mate in (1, 2)]
     for mate, file in enumerate(files, 1):

@@ -11,7 +11,8 @@ use std::{
 
 use clap::Parser;
 use logstep_api::{
-    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId, WrittenPart,
+    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId,
+    WrittenPart,
 };
 use logstep_engine::{ClusterOptions, JobSpec, serial};
 use logstep_genomics::{Campaign, Options};

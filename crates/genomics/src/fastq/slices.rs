@@ -7,7 +7,7 @@
 
 use std::{
     fs::File,
-    io,
+    io::{self, Read},
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -16,6 +16,7 @@ use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, FileStamp, Handover, SequenceId};
 use logstep_compressed::{Bookmark, Reader};
 use memchr::memchr_iter;
+use memmap2::{Advice, MmapMut};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -116,8 +117,8 @@ impl<'a> Skim<'_, 'a> {
         }
         let mut keeper = Keeper::new(self.cx.scratch_bytes() / 3);
         let next = self.advance(&start, end, self.slice.index + 1, &mut keeper)?;
-        let text = match keeper.text {
-            Some(text) => Text::Kept(io::Cursor::new(text)),
+        let text = match keeper.room {
+            Some(room) => Text::Kept(io::Cursor::new(room).take(keeper.bytes as u64)),
             None => Text::Cached {
                 reader: self.reader(&start)?,
                 left: next.bookmark.text_offset() - start.bookmark.text_offset(),
@@ -172,22 +173,26 @@ impl<'a> Skim<'_, 'a> {
 
 /// Keeps skimmed text if there is room for all of it, which saves inflating it again.
 struct Keeper {
-    text: Option<Vec<u8>>,
-    limit_bytes: usize,
+    /// In huge pages if the kernel will: faulting in small ones took half as long as inflating.
+    room: Option<MmapMut>,
+    bytes: usize,
 }
 
 impl Keeper {
     fn new(limit_bytes: usize) -> Self {
-        Self { text: Some(Vec::new()), limit_bytes }
+        let room = MmapMut::map_anon(limit_bytes).ok();
+        Self { room: room.inspect(|room| drop(room.advise(Advice::HugePage))), bytes: 0 }
     }
 
     /// Takes the next text, and gives its size.
     fn keep(&mut self, text: &[u8], cx: &Context) -> Result<usize> {
         ensure!(!cx.is_cancelled(), "the task was cancelled");
-        self.text.take_if(|kept| kept.len() + text.len() > self.limit_bytes);
-        if let Some(kept) = &mut self.text {
-            kept.extend_from_slice(text);
+        match self.room.as_mut().and_then(|room| room.get_mut(self.bytes..self.bytes + text.len()))
+        {
+            Some(free) => free.copy_from_slice(text),
+            None => self.room = None,
         }
+        self.bytes += text.len();
         Ok(text.len())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Cursor, Read},
+    io::{self, Cursor, Read, Take},
     num::NonZero,
     ops::Range,
     os::unix::fs::FileExt,
@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, FileStamp};
 use logstep_compressed::Reader;
+use memmap2::MmapMut;
 use rustix::fs::{Advice, fadvise};
 
 /// The room in which [`Source::read`] is quickest: one BGZF block.
@@ -33,7 +34,7 @@ pub enum Text<'a> {
     /// So many bytes that have just been read, and are to be decoded again from the kernel's cache.
     Cached { reader: Reader, left: u64 },
     /// Bytes that were kept.
-    Kept(Cursor<Vec<u8>>),
+    Kept(Take<Cursor<MmapMut>>),
 }
 
 impl<'a> Source<'a> {

@@ -4,7 +4,8 @@
 //!    assemble into (`assembly`).
 //! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
 //!    likelihood that allows for slips (`diplotypes`).
-//! 3. The neighbours of the best pair, one event away, join the haplotypes, and step 2 is repeated.
+//! 3. The neighbours of the best pair join the haplotypes, and step 2 is repeated. They differ from
+//!    it by one known event, or by one gap that a misfitting read needs (`realignment`).
 //! 4. The pairs are projected onto single sites (`sites`).
 
 mod alignment;
@@ -13,6 +14,7 @@ mod candidates;
 mod diplotypes;
 mod event;
 mod proposals;
+mod realignment;
 mod sites;
 
 use std::ops::Range;
@@ -70,6 +72,7 @@ impl Window {
                 (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
             if explored.replace(best) != Some(best) {
                 add_neighbours(&mut candidates, best, &common);
+                realignment::explain_misfits(&mut candidates, best);
             }
             if candidates.haplotypes.len() == known {
                 break;

@@ -100,6 +100,11 @@ impl Pile {
         }
     }
 
+    /// Takes no matching base to be better than `quality`.
+    pub fn limit_quality(&mut self, quality: u8) {
+        self.reads.iter_mut().for_each(|read| read.quality = read.quality.min(quality));
+    }
+
     /// Forgets the reads that end before `position`.
     pub fn drop_before(&mut self, position: i32) {
         let mut end = 0;

@@ -90,6 +90,7 @@ impl<'a> Pileup<'a> {
         self.columns.load(&self.pile);
         let indels = Indel::all(&self.pile);
         let model = self.training.learn(&self.pile, span.clone(), &self.columns, &indels);
+        self.pile.limit_quality(model.calibration.usual);
         Batch { pile: &self.pile, columns: &self.columns, indels, model, span }.weigh(findings);
     }
 }

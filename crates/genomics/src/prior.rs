@@ -24,13 +24,13 @@ pub fn decibels(allele: &Allele, reference: &[u8]) -> f64 {
 
 /// The odds in decibels against `repeat`'s being longer or shorter by so many steps.
 pub fn of_repeat(Repeat { unit, tract }: Repeat, steps: usize) -> f64 {
-    // Each further base makes a repeat more mutable, until half of all people differ there.
+    // Each further base makes a repeat more mutable, until about a third of all chromosomes differ.
     let relief = match unit {
-        1 => 3.3 * tract.saturating_sub(2) as f64,
-        2..=Repeat::LONGEST_UNIT => 1.7 * tract.saturating_sub(unit) as f64,
+        1 => 4.3 * tract.saturating_sub(2) as f64,
+        2..=Repeat::LONGEST_UNIT => 2.1 * tract.saturating_sub(unit) as f64,
         _ => 0.0,
     };
-    (46.0 - relief).max(10.0) + 12.0 * libm::log10(steps.max(1) as f64)
+    (46.0 - relief).max(11.0) + 12.0 * libm::log10(steps.max(1) as f64)
 }
 
 /// The odds in decibels against one length of a repeat, given that another is found there too.

@@ -1,7 +1,7 @@
 //! How often the bases of each reported quality are wrong.
 
 use super::{chance, phred};
-use crate::read::packed::Call;
+use crate::read::packed::{Call, POOR_QUALITY};
 
 /// Bases and errors, by their reported quality.
 #[derive(Clone, Default)]
@@ -12,7 +12,12 @@ pub struct BaseCounts {
 
 /// The observed quality for each reported one.
 #[derive(Clone)]
-pub struct Calibration([u8; QUALITIES]);
+pub struct Calibration {
+    observed: [u8; QUALITIES],
+    /// The reported quality that errs as often as all bases do that are not poor, taken together.
+    /// A packed read has lost their own scores, and the mean of those would flatter them.
+    pub usual: u8,
+}
 
 impl BaseCounts {
     /// Counts a read of `length` bases, one of which was drawn at random and has `quality`.
@@ -31,19 +36,25 @@ impl BaseCounts {
             let foretold = self.bases[bin] * chance(trusted((bin * BIN_WIDTH + 1) as u8) + 0.5);
             phred((self.errors[bin] + PRIOR_ERRORS) / (foretold + PRIOR_ERRORS))
         });
-        Calibration(std::array::from_fn(|quality| match quality as u8 {
+        let observed: [u8; QUALITIES] = std::array::from_fn(|quality| match quality as u8 {
             // These mark a base as unusable, whatever its errors.
             quality @ 0..=2 => quality,
             quality => {
                 (trusted(quality) + corrections[bin(quality)]).clamp(2.0, 55.0).round() as u8
             }
-        }))
+        });
+        let good = bin(POOR_QUALITY + 1)..BINS;
+        let [errors, bases] =
+            [self.errors, self.bases].map(|all| all[good.clone()].iter().sum::<f64>());
+        let overall = phred((errors + 1.0) / (bases + 1.0 / chance(trusted(u8::MAX))));
+        let usual = observed.iter().rposition(|&it| f64::from(it) <= overall).unwrap_or(0) as u8;
+        Calibration { observed, usual }
     }
 }
 
 impl Calibration {
     pub fn quality(&self, reported: u8) -> u8 {
-        self.0[usize::from(reported.min(Call::BEST_QUALITY))]
+        self.observed[usize::from(reported.min(Call::BEST_QUALITY))]
     }
 }
 
@@ -52,7 +63,7 @@ const BIN_WIDTH: usize = 4;
 const BINS: usize = QUALITIES / BIN_WIDTH;
 
 /// The reported qualities are believed as much as this many errors.
-const PRIOR_ERRORS: f64 = 4.0;
+const PRIOR_ERRORS: f64 = 3.0;
 
 /// A sequencer knows nothing of the errors that were made in the library, so its best scores are
 /// believed only once the reads have borne them out.

@@ -183,7 +183,7 @@ fn curve(exponent: u32, slips: &Table, reads: &Table) -> Table {
         });
         // Runs of one base are the commonest. They are drawn to the usual rate, and others to them.
         for unit in 0..UNITS {
-            let (expected, weight) = if unit == 0 { (USUAL_RATE, 1.0) } else { (scales[0], 2.0) };
+            let (expected, weight) = if unit == 0 { (USUAL_RATE, 0.25) } else { (scales[0], 2.0) };
             scales[unit] =
                 (seen[unit] + weight) / (foretold[unit] / scales[unit] + weight / expected);
         }

@@ -52,8 +52,8 @@ pub fn differing<'a>(a: &'a [u8], b: &'a [u8]) -> (usize, [&'a [u8]; 2]) {
     (start, [&a[start..], &b[start..]])
 }
 
-/// Roughly the odds against each difference, in decibels.
-const MISMATCH: u32 = 30;
+/// Roughly the odds against each difference in decibels, given that there is another nearby.
+const MISMATCH: u32 = 22;
 const GAP_OPENING: u32 = 36;
 const GAP_EXTENSION: u32 = 1;
 

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use memchr::memmem::Finder;
-
 use super::event::Event;
 use crate::{
     allele::{self, BASES},
@@ -100,7 +98,7 @@ fn grow(mut contig: Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> 
         let before = contig.len();
         extend(&mut contig, reads);
         let tip = contig.last_chunk::<TIP>()?;
-        let mut places = places(&Finder::new(tip), reference).into_iter();
+        let mut places = places(tip, reference).into_iter();
         match (places.next(), places.next()) {
             (Some(place), None) => {
                 return Some(
@@ -117,10 +115,10 @@ fn grow(mut contig: Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> 
 /// Adds up to a [`STRIDE`] of bases, as far as any read reaches.
 fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
     let Some(tip) = contig.last_chunk::<TIP>() else { return };
-    let (tip, mut votes) = (Finder::new(tip), [[0u64; 4]; STRIDE]);
+    let mut votes = [[0u64; 4]; STRIDE];
     for read in reads {
         // In a repeat, the longest overlap that agrees is the likeliest.
-        let ends = places(&tip, &read.bases).into_iter().rev().map(|place| place + TIP);
+        let ends = places(tip, &read.bases).into_iter().rev().map(|place| place + TIP);
         let overlap = |end: usize| end.min(contig.len());
         let agrees =
             |&end: &usize| read.agrees(end - overlap(end), &contig[contig.len() - overlap(end)..]);
@@ -135,8 +133,9 @@ fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
     contig.extend(votes.into_iter().map_while(winner).map(|(_, base)| base));
 }
 
-/// Every index at which the needle starts, even where two overlap.
-fn places(needle: &Finder, text: &[u8]) -> Vec<usize> {
-    let after = |&last: &usize| Some(last + 1 + needle.find(&text[last + 1..])?);
-    std::iter::successors(needle.find(text), after).collect()
+/// Every index at which `word`, of eight bases or more, starts in `text`, even where two overlap.
+pub fn places(word: &[u8], text: &[u8]) -> Vec<usize> {
+    let starts = text.array_windows::<8>().enumerate();
+    let likely = starts.filter(|&(_, start)| Some(start) == word.first_chunk());
+    likely.map(|(index, _)| index).filter(|&index| text[index..].starts_with(word)).collect()
 }

@@ -98,6 +98,12 @@ impl<'a> Candidates<'a> {
         self.haplotypes.push(Haplotype { bases, events, priors, misfits });
     }
 
+    /// A read's bases, and the cost of each if it is wrong.
+    pub fn text(&self, read: usize) -> (&[u8], &[u8]) {
+        let bases = self.reads[read].bases.clone();
+        (&self.bases[bases.clone()], &self.costs[bases])
+    }
+
     fn misfit(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> u16 {
         let (bases, costs) = (&self.bases[read.bases.clone()], &self.costs[read.bases.clone()]);
         let mut least = u16::MAX;

@@ -40,22 +40,29 @@ impl Diplotypes {
 
     /// Each pair of haplotypes, with its Phred-scaled likelihood times its prior.
     pub fn posteriors(&self, haplotypes: &[Haplotype]) -> Vec<([usize; 2], f64)> {
-        let alone = |index: usize| haplotypes[index].priors.iter().sum::<f64>();
+        // In a tangled repeat, haplotypes that are one slip apart may share none of their events.
+        // Such a pair, and each of the two, is likelier than its events make it seem.
+        let sites = |index: usize| haplotypes[index].events.iter().map(Event::site);
+        let kin = self.slips.iter().filter(|slip| slip.from != 0 && slip.to != 0);
+        let kin = kin.filter(|slip| !sites(slip.from).eq(sites(slip.to)));
+        let by_events = |index: usize| haplotypes[index].priors.iter().sum::<f64>();
+        let mut relief = vec![0.0; self.haplotypes];
+        for &Slip { from, to, prior, .. } in kin.clone() {
+            relief[to] = f64::max(relief[to], by_events(to) - by_events(from) - prior);
+        }
+
         let prior = |[a, b]: [usize; 2]| {
             let second = haplotypes[b].events.iter().zip(&haplotypes[b].priors);
             let is_shared = |event| haplotypes[a].events.contains(event);
             let second =
                 second.map(|(event, &odds)| if is_shared(event) { SECOND_COPY } else { odds });
-            alone(a) + second.sum::<f64>()
+            by_events(a) + second.sum::<f64>() - relief[a].max(relief[b])
         };
         let mut priors: Vec<f64> = genotypes(self.haplotypes).map(prior).collect();
-        // In a tangled repeat, two haplotypes that are one slip apart may share none of their events.
-        for &Slip { from, to, prior, .. } in &self.slips {
-            let sites = |index: usize| haplotypes[index].events.iter().map(Event::site);
-            if from != 0 && to != 0 && !sites(from).eq(sites(to)) {
-                let pair = &mut priors[genotype_index([from, to])];
-                *pair = pair.min(alone(from) + prior + SECOND_COPY * sites(from).len() as f64);
-            }
+        for &Slip { from, to, prior, .. } in kin {
+            let by_slip = priors[genotype_index([from, from])] + prior;
+            let pair = &mut priors[genotype_index([from, to])];
+            *pair = pair.min(by_slip);
         }
         let each =
             priors.iter().zip(&self.likelihoods).map(|(prior, likelihood)| prior + likelihood);
@@ -73,7 +80,7 @@ impl Diplotypes {
 pub const SECOND_COPY: f64 = 3.0;
 
 /// Multiples of the fitted rate of slips, and the share of repeats that has each.
-const SCALES: [(f64, f64); 3] = [(0.5, 0.2), (1.0, 0.7), (2.5, 0.1)];
+const SCALES: [(f64, f64); 3] = [(0.6, 0.2), (1.0, 0.7), (2.0, 0.1)];
 
 /// No one read is believed more, in decibels.
 const MOST_BELIEF: u32 = 50;

@@ -57,7 +57,17 @@ pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
         reference.at(start - 1 - step) == reference.at(start - 1 - step + shift)
     });
     let right = resemblance(|step| reference.at(end + step) == reference.at(end + step - shift));
-    event.position - left..end + right + 1
+    let (start, end) = (event.position - left, end + right + 1);
+
+    // A read that ends in a neighbouring repeat cannot show how long that is, nor so where the gap is.
+    let repeat_beyond = |edge: i32, direction: i32| {
+        let lengths = (1..=Repeat::LONGEST_UNIT as i32).map(|unit| {
+            let at = |step: i32| reference.at(edge + direction * step);
+            resemblance(|step| at(step) == at(step + unit))
+        });
+        lengths.max().filter(|&length| length >= 10).unwrap_or(0)
+    };
+    start - repeat_beyond(start, -1)..end + repeat_beyond(end, 1)
 }
 
 /// The length of the best run of matches, if a mismatch cancels three.

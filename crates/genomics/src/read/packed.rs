@@ -250,7 +250,7 @@ impl Call {
 }
 
 /// Below this, a matching base is too likely an error to pass for its read's mean.
-const POOR_QUALITY: u8 = 15;
+pub const POOR_QUALITY: u8 = 15;
 
 const LEGIBLE_QUALITY: u8 = 8;
 const LONGEST_CLIP: usize = 250;

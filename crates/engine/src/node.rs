@@ -13,6 +13,7 @@ mod inbox;
 mod leader;
 mod lister;
 mod local_runs;
+mod losses;
 mod map_output;
 mod mapper;
 mod member;

@@ -16,6 +16,7 @@ mod cell_waves;
 mod damage;
 mod health;
 mod members;
+mod pacing;
 mod planner;
 mod save;
 mod scheduler;
@@ -40,6 +41,8 @@ use logstep_api::Stage;
 use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
+pub use pacing::Losses;
+use pacing::Pacing;
 use planner::Planner;
 use save::{Save, Saved};
 use scheduler::Scheduler;
@@ -66,9 +69,6 @@ const MAX_REPAIRS: u32 = 20;
 /// How long a stop waits for a task that does not heed its cancellation.
 const DRAIN: Duration = Duration::from_secs(2);
 
-/// A node this full of unsaved pairs, in percent, calls for a wave.
-const CROWDED: u8 = 40;
-
 /// Every node hears of this many stretches of consumed units. Its copies of later ones only wait
 /// a little longer, and give way to whatever needs the room.
 const CONSUMED_STRETCHES: usize = 16;
@@ -84,6 +84,7 @@ pub struct Coordinator {
     planner: Planner,
     scheduler: Scheduler,
     throttle: Throttle,
+    pacing: Pacing,
     save: Option<Save>,
     /// When a save last ended without the silent nodes.
     last_partial_save: Option<Duration>,
@@ -195,6 +196,7 @@ impl Coordinator {
             announced: Progress::default(),
             scheduler,
             throttle: Throttle::new(0),
+            pacing: Pacing::new(save_every),
             save: None,
             last_partial_save: None,
             work: Activity::Nothing,
@@ -227,6 +229,13 @@ impl Coordinator {
     #[must_use]
     pub fn with_cells(self, cells: &Cells, view: &View) -> Self {
         Self { cells: CellWaves::new(cells, view, self.ledger.shape()), ..self }
+    }
+
+    /// Keeps waves short if hosts have been lost often. It is `now` by the clock of the losses.
+    #[must_use]
+    pub fn after(mut self, losses: &Losses, now: Duration) -> Self {
+        self.pacing.handle_losses(losses, now);
+        self
     }
 
     /// Starts gently, since each task reads about this much from storage.
@@ -540,6 +549,7 @@ impl Coordinator {
                         &self.members,
                         now,
                     );
+                    let wave = wave.limited_to(self.pacing.limit(stage, now), self.ledger.shape());
                     self.commands.push(Command::Step(step));
                     (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
                 } else if self.is_map_over() && self.complete_groups(Stage::FIRST).is_empty() {
@@ -593,9 +603,9 @@ impl Coordinator {
         let is_cluster_due = || self.silent == 0 && self.ripe_groups(now).is_some();
         let is_held_back = self.health.is_judging(now) || self.must_save_first(now);
         if self.cells.is_on() && self.may_cells_start() && !is_held_back && !is_cluster_due() {
-            let (is_over, save_every) = (self.is_map_over(), self.save_every);
+            let (is_over, pacing) = (self.is_map_over(), &self.pacing);
             let is_due =
-                |last: Duration, fullest| is_over || is_wave_due(now - last, fullest, save_every);
+                |last: Duration, fullest| is_over || pacing.is_wave_due(now - last, fullest, now);
             let (complete, held) = (self.complete_groups(Stage::FIRST), self.scheduler.held());
             let work = (&self.ledger, held, &self.members);
             self.commands.extend(self.cells.start_waves(&complete, is_due, work, now));
@@ -616,7 +626,7 @@ impl Coordinator {
             Some(start) => now - start,
             None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
         };
-        let is_due = self.is_map_over() || is_wave_due(since_a_wave, self.fullest, self.save_every);
+        let is_due = self.is_map_over() || self.pacing.is_wave_due(since_a_wave, self.fullest, now);
         let shape = self.ledger.shape();
         shape.stages().find_map(|stage| {
             if let Some((group, _)) = self.ledger.open(stage) {
@@ -673,6 +683,8 @@ impl Coordinator {
                         self.work = Activity::Wave(wave);
                     }
                     Next::Commit(reduced) => {
+                        let took = now - self.last_wave.unwrap_or_default();
+                        self.pacing.handle_wave(reduced.stage, reduced.measures.bytes, took);
                         let change = Change::Reduced(reduced);
                         if wave.is_partial() {
                             self.work = Activity::AwaitingSave(change, wave.unsaved().clone());
@@ -749,11 +761,6 @@ impl Coordinator {
             (self.effect, self.work) = (Some(Effect::Halt(halt)), Activity::Over);
         }
     }
-}
-
-/// Waves cost little but their files, and a group that is reduced in time need never be saved.
-fn is_wave_due(since_the_last: Duration, fullest: u8, save_every: Duration) -> bool {
-    fullest >= CROWDED || since_the_last >= save_every / 4
 }
 
 fn audit_failed(what: &str) -> Halt {

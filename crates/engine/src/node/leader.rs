@@ -90,9 +90,11 @@ impl Leader {
         let (committer, Some(ledger)) = blocking(move || committer.catch_up()).await else {
             return pending().await;
         };
+        let (losses, now) = node_state.losses.lock().read();
         self.coordinator = Some(
             Coordinator::new(members, ledger, node_state.spec.options.save_every)
                 .with_cells(cells, committer.view())
+                .after(&losses, now)
                 .reading(task_bytes)
                 .keeping_going(node_state.spec.options.keep_going),
         );

@@ -54,6 +54,7 @@ pub async fn take_part(
     let view = &opening.view;
     let Some(me) = view.rank_of(node_state.id) else { return pending().await };
     let resumable = node_state.resumable.handle_epoch(&opening);
+    node_state.losses.lock().handle_epoch(view);
     node_state.enter(view.epoch, resumable.is_some());
     // A paused peer is for its own host to find, which should be the first to speak.
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
@@ -308,6 +309,7 @@ impl Member<'_> {
                 Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
                 Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
+                    self.node_state.checked_parts.clear();
                     let tasks = map_output.tasks_in(&files);
                     task_queue.handle_lost(&tasks);
                     map_output.release(&tasks);

@@ -24,13 +24,15 @@ use logstep_store::run::Traffic;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, monitor::Monitor,
-    pack::PendingWrites, resumable::ResumableSlot, runtime::JobRuntime, saved_pieces::OwnPieces,
+    handover::HandoverService, losses::LossHistory, map_output::MapOutputStore, mapper::Mapper,
+    monitor::Monitor, pack::PendingWrites, resumable::ResumableSlot, runtime::JobRuntime,
+    saved_pieces::OwnPieces,
 };
 use crate::{
     JobSpec,
     host::HostLine,
     listing::ItemTable,
+    output::assembly::CheckedParts,
     state::files::{self, SCRATCH},
 };
 
@@ -48,6 +50,8 @@ pub struct NodeState {
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
     pub resumable: ResumableSlot,
+    pub losses: Mutex<LossHistory>,
+    pub checked_parts: CheckedParts,
     pub items: Arc<ItemTable>,
     /// Set once the host has the shared files.
     pub runtime: SetOnce<Arc<JobRuntime>>,
@@ -88,6 +92,8 @@ impl NodeState {
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             resumable: ResumableSlot::default(),
+            losses: Mutex::new(LossHistory::new()),
+            checked_parts: CheckedParts::default(),
             items: Arc::new(ItemTable::new(files::listings(&spec.state))),
             runtime: SetOnce::new(),
             news: Notify::new(),

@@ -3,9 +3,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::{io::ErrorKind, ops::Range, time::SystemTime};
+use std::{collections::HashMap, io::ErrorKind, ops::Range, time::SystemTime};
 
-use logstep_io::fs;
+use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::message::{orders::AssemblyOp, saved::Content};
 use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 
@@ -20,6 +20,39 @@ const BATCH_BYTES: u64 = 4 << 20;
 
 /// File systems and `cat part-*` both cope badly with a folder of more.
 pub const MOST_PART_FILES: usize = 10_000;
+
+/// Reading a smaller part again is too quick to be worth avoiding.
+const REMEMBERED_BYTES: u64 = 1 << 20;
+
+/// The large parts that a node has read back and found sound, each with the date that it gave it.
+///
+/// A new epoch assembles the output afresh. If it also read every part afresh, an output that takes
+/// longer to read than the time between two failures would never be finished.
+#[derive(Default)]
+pub struct CheckedParts(Mutex<HashMap<String, SystemTime>>);
+
+impl CheckedParts {
+    /// Dates a part, and reads it unless it has not been written to since that was last done.
+    fn check(&self, part: &Content, file: &Reader, date: SystemTime) -> Result<(), Error> {
+        file.distrust_cache();
+        let checked = self.0.lock().remove(&part.file);
+        let is_unchanged = checked.is_some() && checked == Some(file.size_and_date()?.1);
+        file.set_date(date);
+        if !is_unchanged {
+            // However new it is, it lay on storage for as long as its reducer ran.
+            verify(part, file)?;
+        }
+        if part.bytes() >= REMEMBERED_BYTES {
+            self.0.lock().insert(part.file.clone(), date);
+        }
+        Ok(())
+    }
+
+    /// Trusts none any more, since damage has been found.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
 
 /// A file in the output for each part. If that would be over `most` files, some are joined from
 /// consecutive parts instead.
@@ -74,14 +107,16 @@ pub fn copies(name: &str, contents: &[Content], nodes: usize, stripe: u64) -> Ve
 }
 
 /// Does an operation, and gives what it has put in the staging folder.
-pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
+pub fn run(
+    op: AssemblyOp,
+    folders: &Folders,
+    staging: &Folder,
+    checked: &CheckedParts,
+) -> Result<Content, Error> {
     match op {
         AssemblyOp::Link { part, name, date } => {
             let file = folders.out.open(&part.file)?;
-            file.distrust_cache();
-            file.set_date(date);
-            // However new it is, it lay on storage for as long as its reducer ran.
-            verify(&part, &file)?;
+            checked.check(&part, &file, date)?;
             if file.size()? != part.bytes() {
                 return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.bytes())));
             }

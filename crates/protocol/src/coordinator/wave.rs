@@ -8,7 +8,7 @@ use logstep_store::{
     run::{KeyRange, Resolution},
 };
 
-use super::{Members, splitters};
+use super::{Members, pacing::Limit, splitters};
 use crate::{
     ledger::Ledger,
     manifest::{Manifest, ManifestId, Scan},
@@ -18,6 +18,7 @@ use crate::{
         saved::{Reduced, WaveMeasures},
         splitters::Splitters,
     },
+    shape::Shape,
 };
 
 /// Samples in the leader's sketch, about. Ranges are even to within one over the root of the
@@ -40,6 +41,7 @@ pub struct Wave {
     partial: bool,
     /// Whether it covers whole groups of a first stage that is not the last.
     resumable: bool,
+    limit: Option<Limit>,
     /// Where the next wave goes on in that group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
@@ -111,6 +113,7 @@ impl Wave {
                 resumable: stage == Stage::FIRST
                     && !ledger.shape().is_last(stage)
                     && ledger.open(stage).is_none(),
+                limit: None,
                 until: None,
                 unsaved,
                 pieces,
@@ -135,6 +138,7 @@ impl Wave {
             scope: Scope { stage: Stage::FIRST, groups, keys: KeyRange::ALL },
             partial: false,
             resumable: true,
+            limit: None,
             until: None,
             unsaved,
             pieces: 0,
@@ -143,6 +147,13 @@ impl Wave {
             measures: WaveMeasures { nodes, ..WaveMeasures::default() },
         };
         (resumed, Step::Resume { wave, write_id })
+    }
+
+    /// Keeps it smaller than memory requires. That is done only where it costs no extra save, and
+    /// where the groups themselves do not divide the stage.
+    pub fn limited_to(self, limit: Option<Limit>, shape: &Shape) -> Self {
+        let is_one_stored_group = self.unsaved.is_empty() && !shape.has_prefix(self.scope.stage);
+        Self { limit: limit.filter(|_| is_one_stored_group), ..self }
     }
 
     pub fn groups(&self) -> &RangeSet {
@@ -248,7 +259,8 @@ impl Wave {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let reducers = members.reducers().len() as u64;
         let share = members.bytes_a_reducer();
-        if let Some(end) = splitters::wave_end(&survey.sketch, reducers * share, share) {
+        let limit = self.limit.map_or(u64::MAX, |limit| limit.of(survey.sketch.weight()));
+        if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(reducers * share), share) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
             if whole.is_empty() {

@@ -1,4 +1,9 @@
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use logstep_store::run::Traffic;
 
 use super::*;
 
@@ -19,7 +24,7 @@ impl Bench {
     }
 
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
-        run(op, &self.folders, &self.staging)
+        run(op, &self.folders, &self.staging, &CheckedParts::default())
     }
 }
 
@@ -88,4 +93,20 @@ fn too_many_parts_are_joined_into_fewer_files_in_order() {
     let read = |op| fs::read(bench.staging.path().join(bench.run(op).unwrap().file)).unwrap();
     let files: Vec<_> = ops.into_iter().map(read).collect();
     assert_eq!(files, [vec![0], vec![1, 2], vec![3, 4], vec![5, 6]]);
+}
+
+#[test]
+fn a_large_part_is_read_again_for_a_second_folder_only_if_it_has_changed() {
+    let (bench, checked) = (Bench::new(), CheckedParts::default());
+    let (out, traffic) = (&bench.folders.out, Arc::new(Traffic::default()));
+    let part = write(out, "part", &vec![1; 2 << 20]);
+    let counted = Folder::new(out.path_of("part").parent().unwrap(), traffic.clone());
+    let check = |second| {
+        let date = UNIX_EPOCH + Duration::from_secs(second);
+        let is_sound = checked.check(&part, &counted.open("part").unwrap(), date).is_ok();
+        (is_sound, traffic.read.swap(0, Relaxed) > 0)
+    };
+    assert_eq!([check(1), check(2)], [(true, true), (true, false)]);
+    fs::write(out.path_of("part"), vec![2; 2 << 20]).unwrap();
+    assert_eq!(check(3), (false, true));
 }

@@ -1,0 +1,123 @@
+//! How often waves start, and how much they take.
+//!
+//! Large waves are cheapest, since each writes a file on every host. But a lost host takes with it
+//! the wave under way and its own unsaved tasks, and a wave that outlasts the time between two losses
+//! would never end. So where hosts are lost often, waves are kept short beside that time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use logstep_api::Stage;
+
+/// A node this full of unsaved pairs, in percent, calls for a wave.
+const CROWDED: u8 = 40;
+
+/// The part of the time between losses that a wave may take, or wait for.
+const WAVES_A_LOSS: u32 = 10;
+
+/// Below this, a wave's fixed costs would outweigh what a loss destroys.
+const SHORTEST: Duration = Duration::from_secs(2);
+
+/// Until a wave of a stage has been timed, one takes this part of what is left.
+const FIRST_SHARE: u64 = 8;
+
+/// When the last few epochs that lost a host began, by a node's own clock.
+#[derive(Clone, Debug, Default)]
+pub struct Losses(VecDeque<Duration>);
+
+/// The leader's rules, for one epoch.
+pub struct Pacing {
+    save_every: Duration,
+    /// How many gaps there have been between recent losses, and how long before this epoch the first
+    /// began.
+    losses: Option<(u32, Duration)>,
+    /// The stage of the last wave, and the bytes that it reduced in a second.
+    rate: Option<(Stage, f64)>,
+}
+
+/// The most that a wave is to take, though memory would hold more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    Bytes(u64),
+    /// Of all that is left.
+    OneIn(u64),
+}
+
+impl Losses {
+    /// Notes an epoch that lacks a host of the last.
+    pub fn add(&mut self, now: Duration) {
+        self.0.push_back(now);
+        if self.0.len() > 4 {
+            self.0.pop_front();
+        }
+    }
+}
+
+impl Pacing {
+    pub fn new(save_every: Duration) -> Self {
+        Self { save_every, losses: None, rate: None }
+    }
+
+    /// Takes the losses up to this epoch, which starts at `now` by their clock.
+    pub fn handle_losses(&mut self, Losses(times): &Losses, now: Duration) {
+        let first = times.front().filter(|_| times.len() > 1);
+        self.losses = first.map(|&first| (times.len() as u32 - 1, now.saturating_sub(first)));
+    }
+
+    /// Takes what a wave has reduced, and how long it took in all.
+    pub fn handle_wave(&mut self, stage: Stage, bytes: u64, took: Duration) {
+        self.rate = Some((stage, bytes as f64 / took.as_secs_f64().max(1e-3)));
+    }
+
+    /// Whether complete groups are to be reduced now. One that is reduced in time is never saved.
+    pub fn is_wave_due(&self, since_the_last: Duration, fullest: u8, now: Duration) -> bool {
+        let period = (self.save_every / 4).min(self.wave_time(now).unwrap_or(Duration::MAX));
+        fullest >= CROWDED || since_the_last >= period
+    }
+
+    pub fn limit(&self, stage: Stage, now: Duration) -> Option<Limit> {
+        let time = self.wave_time(now)?;
+        Some(match self.rate {
+            // The rate of a small wave is mostly that of its fixed costs, so waves grow by themselves.
+            Some((timed, rate)) if timed == stage => {
+                Limit::Bytes((2.0 * rate * time.as_secs_f64()) as u64)
+            }
+            _ => Limit::OneIn(FIRST_SHARE),
+        })
+    }
+
+    fn wave_time(&self, now: Duration) -> Option<Duration> {
+        let (gaps, before) = self.losses?;
+        Some(((before + now) / gaps / WAVES_A_LOSS).max(SHORTEST))
+    }
+}
+
+impl Limit {
+    /// The bytes for a wave, when `left` are left. It leaves no small remainder.
+    pub fn of(self, left: u64) -> u64 {
+        let bytes = match self {
+            Self::Bytes(bytes) => bytes.max(left / 1024),
+            Self::OneIn(parts) => left / parts,
+        };
+        if bytes >= left - left / 4 { u64::MAX } else { bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waves_are_short_only_while_hosts_are_lost_often() {
+        let (seconds, stage) = (Duration::from_secs, Stage::FIRST.next());
+        let (mut pacing, mut losses) = (Pacing::new(seconds(60)), Losses::default());
+        for (at, limit) in [(100, None), (130, Some(Limit::OneIn(8)))] {
+            losses.add(seconds(at));
+            pacing.handle_losses(&losses, seconds(at));
+            assert_eq!(pacing.limit(stage, Duration::ZERO), limit);
+            assert_eq!(pacing.is_wave_due(seconds(3), 0, Duration::ZERO), limit.is_some());
+        }
+        pacing.handle_wave(stage, 1000, seconds(2));
+        assert_eq!(pacing.limit(stage, Duration::ZERO), Some(Limit::Bytes(3000)));
+        assert!(!pacing.is_wave_due(seconds(14), 0, seconds(3600)));
+    }
+}

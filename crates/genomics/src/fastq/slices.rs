@@ -115,7 +115,8 @@ impl<'a> Skim<'_, 'a> {
             // Reading to the very end verifies the last checksum, and finds reads without mates.
             return Ok((Text::rest(self.reader(&start)?, self.cx), start.records..u64::MAX));
         }
-        let mut keeper = Keeper::new(self.cx.scratch_bytes() / 3);
+        let room = self.cx.scratch_bytes() / 3;
+        let mut keeper = Keeper::new(if self.slice.bytes < room as u64 { room } else { 0 });
         let next = self.advance(&start, end, self.slice.index + 1, &mut keeper)?;
         let text = match keeper.room {
             Some(room) => Text::Kept(io::Cursor::new(room).take(keeper.bytes as u64)),

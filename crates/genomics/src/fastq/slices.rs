@@ -40,9 +40,6 @@ pub fn open<'a>(
     };
     let handovers = (0..files.len()).map(join).collect::<Result<Vec<_>>>()?;
 
-    if slice.index == 0 && std::env::var("LOGSTEP_RIVAL").is_ok_and(|it| it == "scanner") {
-        scan_ahead(folder, files, slice, [join(0)?, join(1)?], cx)?;
-    }
     let (mut sources, mut records) = (Vec::new(), None);
     for ((path, stamp), handover) in files.iter().zip(handovers) {
         let (path, stamp) = (folder.join(path), *stamp);
@@ -58,35 +55,6 @@ pub fn open<'a>(
         records = Some(found);
     }
     Ok(sources)
-}
-
-/// A rival design, for measuring: the first task reads both files through, a thread for each, and
-/// publishes every cursor.
-fn scan_ahead(
-    folder: &Path,
-    files: &[(PathBuf, FileStamp)],
-    slice: Slice,
-    [first, second]: [Box<dyn Handover>; 2],
-    cx: &Context,
-) -> Result<()> {
-    let scan =
-        |number: usize, handover, ends: &mut dyn Iterator<Item = End>, found: &dyn Fn(u64)| {
-            let (path, stamp) = &files[number];
-            let file = source::open(&folder.join(path), *stamp)?;
-            let mut skim = Skim { file: &file, size: stamp.bytes, slice, handover, cx };
-            let mut start = Start::default();
-            for (position, end) in (1..).zip(ends) {
-                start = skim.advance(&start, end, position, &mut Keeper::new(0))?;
-                found(start.records);
-            }
-            anyhow::Ok(())
-        };
-    let (counts, counted) = std::sync::mpsc::channel();
-    std::thread::scope(|scope| {
-        scope.spawn(|| scan(1, second, &mut counted.into_iter().map(End::Records), &|_| ()));
-        let mut ends = (1..slice.count).map(|index| End::Offset(index * slice.bytes));
-        scan(0, first, &mut ends, &move |records| _ = counts.send(records))
-    })
 }
 
 /// Where a slice starts in one file: the state of its cursor.

@@ -45,14 +45,7 @@ impl Lane {
         let slices = self.first_slice(size).count;
         let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format))?;
-        Ok(Item {
-            files: self.files,
-            tasks,
-            is_sequence: tasks > 1
-                && !std::env::var("LOGSTEP_RIVAL")
-                    .is_ok_and(|it| it == "queued" || it == "scanner"),
-            data,
-        })
+        Ok(Item { files: self.files, tasks, is_sequence: tasks > 1, data })
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -57,16 +57,6 @@ pub fn new(
 
 impl Handover for Client {
     fn wait(&mut self, cx: &Context) -> Result<Cursor> {
-        let started = Instant::now();
-        while is_by_storage() && self.position > 0 && started.elapsed() < 3 * self.patience {
-            cx.check_wanted()?;
-            if let Some(cursor) =
-                self.archive.latest(self.sequence, self.position..self.position + 1)
-            {
-                return Ok(cursor);
-            }
-            logstep_io::thread::sleep(Duration::from_millis(20));
-        }
         let (mut heard, mut searched) = (Instant::now(), false);
         let known = loop {
             cx.check_wanted()?;
@@ -91,16 +81,8 @@ impl Handover for Client {
     }
 
     fn publish(&mut self, cursor: &Cursor) {
-        if is_by_storage() {
-            return self.archive.write(vec![(self.sequence, cursor.clone())]);
-        }
         let _ = self.requests.send(Request::Publish(cursor.clone()));
     }
-}
-
-/// A rival design, for measuring: tasks write their cursors to storage, and poll for them there.
-fn is_by_storage() -> bool {
-    std::env::var("LOGSTEP_RIVAL").is_ok_and(|it| it == "storage")
 }
 
 impl Client {

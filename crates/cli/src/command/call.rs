@@ -10,7 +10,8 @@ use logstep_genomics::{Campaign, Options};
 ///
 /// The sheet is nf-core/sarek's: patient,sample,lane,fastq_1,fastq_2, with paths that start from
 /// its own folder. A sample may have many rows, fastq_2 may be empty, and a path may be a pattern
-/// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF, of any size: large ones are spread over the cluster.
+/// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF, of any size: large ones are spread over
+/// the cluster. A column bam or cram may stand for the FASTQ columns: its reads are aligned afresh.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {

@@ -507,14 +507,20 @@ impl Coordinator {
     fn handle_save(&mut self, report: &mut Report, now: Duration) {
         let Some(save) = &mut self.save else { return };
         let Some(saved) = save.handle_report(report, self.members.nodes()) else { return };
-        let (write_id, is_void) = (save.id, save.is_void);
+        let (write_id, is_void, ordered) = (save.id, save.is_void, mem::take(&mut save.tasks));
         self.save = None;
         self.last_partial_save = matches!(saved, Saved::Part(_)).then_some(now);
         match saved {
             Saved::All(Answer { tasks, saved_runs, .. })
             | Saved::Part(Answer { tasks, saved_runs, .. }) => {
                 if !is_void && !tasks.is_empty() {
-                    self.changes.push_back(Change::Mapped { write_id, tasks, saved_runs });
+                    let left_out = ordered.minus(&tasks);
+                    self.changes.push_back(Change::Mapped {
+                        write_id,
+                        tasks,
+                        saved_runs,
+                        left_out,
+                    });
                 }
             }
             // The next epoch will save again.

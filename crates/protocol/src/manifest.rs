@@ -8,7 +8,7 @@
 //! | page of pieces | ... | page of pieces | files of large pairs | parts | directory |
 //! ```
 
-use std::{fmt, ops::Range};
+use std::{fmt, num::NonZeroUsize, ops::Range};
 
 use logstep_collective::view::Epoch;
 use logstep_store::{ranges::RangeSet, run::Extent};
@@ -21,6 +21,10 @@ use crate::{
 
 /// The pieces in one page.
 pub const PAGE_PIECES: u64 = 256;
+
+/// A save's tasks have a gap for each one that was still running. Kept exactly, they would make the
+/// ledger grow with nodes times phases after all.
+const UNIT_STRETCHES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// Names a manifest, and the folder of its phase's packs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,10 +42,12 @@ pub struct Manifest {
     pub id: ManifestId,
     /// Where its [`Directory`] lies in the file.
     pub directory: Extent,
-    /// The units that it lists pairs of.
-    pub listed: RangeSet,
-    /// Those whose pairs count. The others have been consumed or discarded since it was written.
+    /// A piece's pairs count only if they are of these units. That leaves out what has been consumed
+    /// or discarded since, and may take in units of which it never had pairs.
     pub units: RangeSet,
+    /// Tasks of its save whose nodes did not answer in time. They may have written pieces too, and
+    /// it does not list those.
+    pub left_out: RangeSet,
     /// The number of pieces.
     pub pieces: u64,
     /// The size of their records.
@@ -89,12 +95,12 @@ impl Manifest {
             large: append(&mut bytes, &runs.large),
             parts: append(&mut bytes, parts),
         };
-        let listed: RangeSet = runs.files().map(|(_, units)| units).collect();
+        let units: RangeSet = runs.files().map(|(_, units)| units).collect();
         let manifest = Self {
             id,
             directory: append(&mut bytes, &directory),
-            units: listed.clone(),
-            listed,
+            units: units.coarsened(UNIT_STRETCHES),
+            left_out: RangeSet::default(),
             pieces: runs.pieces.len() as u64,
             bytes: runs.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.run.bytes)),
             loose_files: files.iter().filter(|file| !is_pack(file)).count() as u64,

@@ -1,6 +1,6 @@
 //! Sets of numbers that come in stretches, such as the tasks that are done.
 
-use std::ops::Range;
+use std::{cmp::Reverse, num::NonZeroUsize, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,14 @@ impl RangeSet {
             }
         }
         Self { ranges }
+    }
+
+    /// The smallest set of at most `stretches` stretches that covers this one.
+    #[must_use]
+    pub fn coarsened(&self, stretches: NonZeroUsize) -> Self {
+        let mut gaps: Vec<_> = self.ranges.windows(2).map(|two| two[0].end..two[1].start).collect();
+        gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
+        self.ranges.iter().cloned().chain(gaps.into_iter().skip(stretches.get() - 1)).collect()
     }
 
     /// Adds the members of `other`.
@@ -211,6 +219,14 @@ mod tests {
 
     fn set_of<'a>(members: impl Iterator<Item = &'a u64>) -> RangeSet {
         members.map(|&n| n..n + 1).collect()
+    }
+
+    #[test]
+    fn coarsening_closes_the_narrowest_gaps() {
+        let set: RangeSet = [0..1, 2..3, 10..11, 13..14].into_iter().collect();
+        let coarsened = |stretches: usize| set.coarsened(stretches.try_into().unwrap());
+        assert_eq!(coarsened(2).ranges(), [0..3, 10..14]);
+        assert_eq!(coarsened(4), set);
     }
 
     proptest! {

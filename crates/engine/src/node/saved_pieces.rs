@@ -52,8 +52,7 @@ impl OwnPieces {
         let (mut share, mut errors) = (Share::default(), Vec::new());
         for manifest in manifests {
             let mut own = self.0.lock().get(&manifest.id).cloned().unwrap_or_default();
-            // A save may have been committed without this node's answer, and so without its tasks.
-            own.retain(|piece| manifest.listed.covers(&piece.units));
+            own.retain(|piece| !piece.units.meets(&manifest.left_out));
             share.add(own, manifest);
         }
         let members: HashSet<_> = members.filter(|_| !scans.is_empty()).collect();

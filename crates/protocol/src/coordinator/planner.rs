@@ -8,6 +8,7 @@ mod tests;
 
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
+use logstep_api::Source;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
@@ -27,7 +28,7 @@ const MOST_SOURCES_A_BATCH: u64 = 256;
 /// A source is tried on this many hosts before the job fails for it, in case one has a bad mount.
 const TRIES: u8 = 3;
 
-/// No batch is overdue sooner.
+/// No batch is overdue sooner. Until one has shown how long they take, it is four times as long.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Listings wait for each other this long, so that they take few records of the log.
@@ -52,8 +53,15 @@ pub struct Planner {
     sequences: Vec<Range<u64>>,
     next_serial: u32,
     next_rank: u32,
-    /// The sources and tasks found in this epoch, and the longest that a batch took.
-    history: (u64, u64, Duration),
+    experience: Experience,
+}
+
+/// What this epoch's batches have been like.
+#[derive(Clone, Copy, Default)]
+struct Experience {
+    sources: u64,
+    tasks: u64,
+    longest: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -84,7 +92,7 @@ impl Planner {
             sequences: ledger.shape().sequences().to_vec(),
             next_serial: 0,
             next_rank: 0,
-            history: Default::default(),
+            experience: Experience::default(),
         }
     }
 
@@ -132,13 +140,15 @@ impl Planner {
             Ok(mut listings) => {
                 listings.retain(|listing| self.unfound.contains(listing.source.into()));
                 self.unfound.remove(&sources_of(&listings));
-                let (sources, tasks, longest) = &mut self.history;
+                let Experience { sources, tasks, longest } = &mut self.experience;
                 *sources += listings.len() as u64;
                 *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.tasks));
-                *longest = (*longest).max(now - attempt.since);
+                *longest = (*longest).max(Some(now - attempt.since));
                 self.found.extend(listings);
+                // Another attempt at the same sources may never end.
+                self.attempts.retain(|_, other| other.sources.meets(&self.unfound));
+                self.retries.retain(|other| other.sources.meets(&self.unfound));
             }
-            Err(_) if !attempt.sources.meets(&self.unfound) => {}
             Err(message) if attempt.failures + 1 >= TRIES => return Err(message),
             Err(_) => self.retries.push(Attempt { failures: attempt.failures + 1, ..attempt }),
         }
@@ -180,7 +190,7 @@ impl Planner {
 
     /// A source may simply be large, so each further attempt is given four times as long.
     fn retry_the_overdue(&mut self, now: Duration) {
-        let patience = PATIENCE.max(4 * self.history.2);
+        let patience = PATIENCE.max(4 * self.experience.longest.unwrap_or(PATIENCE));
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
             if now - attempt.since > patience.saturating_mul(1 << (2 * attempt.stalls.min(8))) {
                 self.retries.push(Attempt { stalls: attempt.stalls + 1, ..attempt.clone() });
@@ -218,10 +228,10 @@ impl Planner {
 
     /// Those with work left come first, so that a resumed job soon has tasks to deal.
     fn take_sources(&mut self, settled: &RangeSet, batches: u64) -> Option<RangeSet> {
-        let (sources, tasks, _) = self.history;
+        let Experience { sources, tasks, .. } = self.experience;
         let count = (BATCH_TASKS * sources / tasks.max(1)).min(self.waiting.len() / batches);
         let with_work = numbers_of(&self.waiting).minus(settled);
-        let first = with_work.first().map_or(0, |task| task / reserved_for(0).end);
+        let first = with_work.first().map_or(0, |task| task / Source::MAX_TASKS);
         let taken =
             self.waiting.minus(&(0..first).into()).take(count.clamp(1, MOST_SOURCES_A_BATCH));
         self.waiting.remove(&taken);

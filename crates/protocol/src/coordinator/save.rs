@@ -13,7 +13,7 @@ pub struct Save {
     /// Of the orders that asked for it.
     sequence: u64,
     /// All that were held when it was ordered.
-    tasks: RangeSet,
+    pub tasks: RangeSet,
     answers: Answer,
     /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
     /// wave may have read the new pairs, so the old ones must not come to count.

@@ -27,6 +27,8 @@ pub enum Change {
         tasks: RangeSet,
         /// Their pairs.
         saved_runs: SavedRuns,
+        /// The tasks of nodes that did not answer in time.
+        left_out: RangeSet,
     },
     /// These sources are listed.
     Listed(Vec<Listing>),

@@ -1,4 +1,4 @@
-use logstep_api::{Plan, Source, Stage};
+use logstep_api::{Plan, Stage};
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_store::run::Extent;
 

@@ -11,11 +11,13 @@ names a commit on main, which is often where the option that lost can still be b
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
+- [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
 - [The last check of the output](last-check.md): damage between the seal and the rename.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
+- [Planning on the nodes](listing.md): millions of files, and no process that holds them all.
 - [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.

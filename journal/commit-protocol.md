@@ -18,7 +18,8 @@ a POSIX file system, and the ones that clusters have promise little:
 Record N is the file `log/N`. To append: write a draft under a unique name, sync it, link it to
 `log/N`, sync the name, and read the file back. Whoever's bytes are there has won. After any error
 the file is read too, and a new try writes a new draft. Records carry their number and a checksum.
-None is ever deleted, or a sleeper could win a number for the second time.
+None is ever deleted, or a sleeper could win a number for the second time. [Snapshots](manifests.md)
+keep a new leader from having to read them all.
 
 An Epoch record takes the next number, which is the one that the old leader would write. That is
 the whole fence. "Not found" decides nothing: a writer that is behind just loses its link.

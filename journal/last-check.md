@@ -59,6 +59,23 @@ and up to 2 s.
 That check also had a stray file published, since the folder was listed before the report was written; it
 is now listed last. A part that is missing from that list counts as damage.
 
+## Thousands of parts
+The last check is a few requests for each part, and the leader made them all, 16 at a time. With over 64
+files, or over 256 MiB to read, the nodes now do it (`output/delegation.rs`). Each deletes the saved names of
+its share and looks at the files, and the leader only lists the folder and renames it. If a node finds anything
+amiss, the leader makes the whole check itself, so no one host's word withdraws a seal. The nodes also delete the
+work behind the output, a folder each.
+
+An output of 2,045 parts, from 4 hosts on MooseFS and a busy machine, alternately:
+
+| Who checks | From the seal to the last exit | Packets from the leader's host, in the whole job | From each other host |
+| --- | --- | --- | --- |
+| The leader | 3.33, 3.35, 3.52 s | 22,200 to 23,400 | 11,400 to 12,600 |
+| The nodes | 2.45, 2.86, 2.62 s | 15,600 to 15,900 | 13,400 to 14,400 |
+
+Two seconds of each are the wait for dates. Beyond 10,000 parts, consecutive ones are joined into one file,
+which writes them a second time. Whoever finishes for a dead leader still does it all alone.
+
 ## A third: that a deleted folder can be told from a removed output
 A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was
 still there. The next check then had the output committed twice, in 11 of 69 tries: a user may take it

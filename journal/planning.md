@@ -50,9 +50,9 @@ Planning is round trips, and the load fills the queue that they wait in. So plan
 until the load ends. With listings, overlap could hide part of the last second or so, at the price
 of an epoch without a plan. An earlier round, on an overloaded machine, gave 38.7 and 16.5 s.
 
-### Ten million tasks: not solved
+### Ten million tasks, as of 1202b75
 
-One process still holds a record for every file, and every host a short one. Measured on a million
+One process still held a record for every file, and every host a short one. Measured on a million
 files in memory, in 50 folders, with a pattern for each:
 
 | | Before | Now | Times twenty |
@@ -66,9 +66,7 @@ inputs twice; now it does so only while its launch has yet to add to an earlier 
 A resumed launch still compares two such lists, and `provenance.json` names every file. And each
 host that finds the job sealed plans it again, to check that it is the same job.
 
-The cure is to plan in the nodes: a first stage with a task for each sample, which lists its folder
-and writes its page of the table to storage. The plan would hold a count and a digest for each, and
-a resume would open only the pages whose digests differ.
+The cure was to [plan on the nodes](listing.md).
 
 ## A silent host
 

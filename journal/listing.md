@@ -1,0 +1,64 @@
+# Planning on the nodes
+
+Code: `crates/api/src/listing.rs`, `crates/engine/src/listing/`, `crates/protocol/src/coordinator/planner.rs`.
+
+## The problem
+One host looked at every input file before any task started, and held a record for each:
+[445 MB for a million files](planning.md), so 9 GB for the campaign. Every host that found the job
+finished did the same again. But that look is also what finds a missing file in the first minutes and
+not on the third day, and what refuses to resume when a file has changed. Both had to stay.
+
+## What we do
+A job's plan may name *sources*, such as a sheet's patterns, and leave their *items* to `Job::list`.
+The leader gives sources to nodes in batches. A node writes the items to storage in compressed pages,
+and reports a pointer and a count. The leader commits that to the log, and deals the source's tasks. A
+mapper reads the one page that its task is on.
+
+A resumed job lists every source again, those with work left first. The node streams the old listing past
+the new one, and refuses a difference in any item that saved work has read, by the file's name. No group
+is reduced before its sources have passed, and no output is sealed before all have.
+
+### How tasks are numbered
+A task's number decides the order of its values, so it must depend on the input alone.
+
+| Option | Outcome |
+| --- | --- |
+| List everything first, then number from 0 | Not built. No task could start until the last folder had been listed. |
+| Number each source once all before it are listed | Not built. One stalled source would hold up all after it, and the groups' borders would change while the job ran, in every node. |
+| **Set ten million numbers aside for each source** | The groups are known from the start. Sets of tasks are stored as stretches, so the unused numbers cost nothing. An error may name `task 9990000017`, but it names the file too. |
+
+### Small inputs
+The planning host first tries to list all sources itself, and gives up beyond 32,768 files. We doubted
+that the second path was worth having, and ran both (the limit is `MOST_FILES`, set to 0 for the second
+row). `bench/planning --hosts 4`: 27,800 files, a server at 100 Mbit/s, on a busy machine, alternately.
+
+| Who lists | Until the first epoch | The whole job | Served |
+| --- | --- | --- | --- |
+| The planning host | 1.36, 1.34, 1.60 s | 31.1, 32.0, 32.5 s | 313 to 314 MB |
+| The nodes | 0.50, 0.45, 0.54 s | 31.7, 31.5, 32.4 s | 320 to 323 MB |
+
+We had expected the nodes to be slower, and they are not. The first path stays for what the user sees: a
+mistake is refused before anything is written, tasks are numbered from 0, and their total is known at once.
+
+## Measured
+`bench/many-files` runs a sheet of 1,000 patterns over millions of empty files.
+
+## A rerun of a finished job
+It must refuse a changed input or script, on every host, and so somebody has to look at the files.
+
+| Option | Outcome |
+| --- | --- |
+| Only the first host looks | Not built. The others would exit 0 on a stale output, and so would any host that is run alone. |
+| Each host looks at its share | Not built. The same, for every share but one. |
+| Keep the last result for some seconds | Not built. An edit and a rerun fit in a second. |
+| **The hosts of one run share one look** | They meet in a folder, which each may join only once, so the next run gets a look of its own. A refusal needs a second host's word. |
+
+The look takes as long as listing does, so with millions of files "exits at once" is some seconds or more.
+
+## Limits
+- A source is listed by one process, and `call` holds its files while it sorts them. One pattern
+  over millions of files, or many patterns over one such folder, takes memory in proportion.
+- A sheet that names each file in a row of its own is held whole by the planning host.
+- `stream` still plans on one host, since its tasks must be numbered from 0 and lines run from file to file.
+- A listing that is damaged is not made again if saved work depends on it. It is the only record of what
+  that work read.

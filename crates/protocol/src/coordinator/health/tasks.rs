@@ -47,6 +47,8 @@ struct Case {
     next_attempt: Duration,
     /// Whether it has failed since it was last judged.
     has_news: bool,
+    /// Where it has been sent since it last failed. A node whose threads are hung gives it back.
+    offered_to: Vec<HostId>,
 }
 
 impl FailedTasks {
@@ -70,6 +72,7 @@ impl FailedTasks {
             case.next_attempt = now + Duration::from_millis(pause).saturating_sub(failure.age);
             case.failures.push(failure);
             case.has_news = true;
+            case.offered_to.clear();
         }
     }
 
@@ -108,16 +111,21 @@ impl FailedTasks {
         now: Duration,
     ) -> Vec<(Rank, Retry)> {
         let (hosts, mut retries) = (members.hosts(), Vec::new());
-        for (&task, case) in &self.unsettled {
+        for (&task, case) in &mut self.unsettled {
             if now < case.next_attempt || !scheduler.take_withheld(task) {
                 continue;
             }
             self.turn += 1;
             let in_turn = hosts.iter().cycle().skip(self.turn % hosts.len()).take(hosts.len());
-            let Some(host) = in_turn.min_by_key(|it| (case.failures_on(it.id), is_doubted(it.id)))
+            if hosts.iter().all(|it| case.offered_to.contains(&it.id)) {
+                case.offered_to.clear();
+            }
+            let untried = in_turn.filter(|it| !case.offered_to.contains(&it.id));
+            let Some(host) = untried.min_by_key(|it| (case.failures_on(it.id), is_doubted(it.id)))
             else {
                 continue;
             };
+            case.offered_to.push(host.id);
             let rank = host.ranks.start + (self.turn / hosts.len() % host.ranks.len()) as u32;
             let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
             retries.push((Rank(rank), Retry { task, mode }));

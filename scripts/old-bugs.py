@@ -5,6 +5,7 @@ It works on a copy of the committed tree, in target/old-bugs, where a seed can t
 """
 
 import argparse
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -12,6 +13,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "target/old-bugs"
+SOUND = COPY / "sound-simulator"
 
 
 def copy_tree():
@@ -28,15 +30,27 @@ def planted(source, bug):
     return source
 
 
+def build():
+    built = subprocess.run(["cargo", "build", "-q", "-p", "logstep-sim"], cwd=COPY, capture_output=True, text=True)
+    if built.returncode != 0:
+        raise ValueError(f"it does not build:\n{built.stderr}")
+    return COPY / "target/debug/logstep-sim"
+
+
 def first_failure(seeds):
-    """The line of the lowest seed that fails, if any does."""
-    build = subprocess.run(["cargo", "build", "-q", "-p", "logstep-sim"], cwd=COPY, capture_output=True, text=True)
-    if build.returncode != 0:
-        raise ValueError(f"it does not build:\n{build.stderr}")
-    simulator = [COPY / "target/debug/logstep-sim", "seeds", str(seeds), "--fail-fast"]
-    lines = subprocess.run(simulator, capture_output=True, text=True).stdout.splitlines()
-    failures = [line for line in lines if line.startswith("seed ")]
-    return min(failures, key=lambda line: int(line.split()[1].rstrip(":")), default=None)
+    """The line of the lowest seed that fails with the bug and passes without it, if there is one."""
+    simulator, first = build(), 0
+    while first < seeds:
+        batch = [simulator, "seeds", str(seeds - first), "--first", str(first), "--fail-fast"]
+        lines = subprocess.run(batch, capture_output=True, text=True).stdout.splitlines()
+        failures = {int(line.split()[1].rstrip(":")): line for line in lines if line.startswith("seed ")}
+        if not failures:
+            return None
+        seed = min(failures)
+        if subprocess.run([SOUND, "replay", str(seed)], capture_output=True).returncode == 0:
+            return failures[seed]
+        first = seed + 1
+    return None
 
 
 def is_caught(name, bug, seeds):
@@ -61,6 +75,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=20_000, help="the most to run for each")
     options = parser.parse_args()
     copy_tree()
+    shutil.copy(build(), SOUND)
     caught = [is_caught(name, bugs[name], options.seeds) for name in options.names or bugs]
     print(f"{sum(caught)} of {len(caught)} caught")
     return 0 if all(caught) else 1

@@ -221,6 +221,26 @@ fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
 }
 
 #[test]
+fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_it() {
+    let mut reads = sequence(6, 1000, UNIQUE, 0.01);
+    reads.iter_mut().zip((25..64).cycle()).for_each(|(read, length)| read.0.truncate(length));
+    let both = [fast(), Aligner::without_fast_path(&WORLD.index)];
+    let [ours, theirs] =
+        both.map(|aligner| align(aligner, reads.iter().map(|read| &read.0), Some(INSERT)));
+    for (number, (read, _)) in reads.iter().enumerate() {
+        let [ours, theirs] = [&ours, &theirs]
+            .map(|hits| hits.get(number).map_or(u32::MAX, |hit| penalty(hit, read)));
+        assert!(ours <= theirs, "read {number}");
+    }
+
+    let rng = &mut Rng::with_seed(7);
+    let foreign: Vec<_> = (0..1000).map(|_| random(rng, 150)).collect();
+    let hits = align(fast(), foreign.iter(), Some(INSERT));
+    assert!((0..1000).all(|read| hits.get(read).is_none()));
+    assert!((0..1000).filter(|&read| hits.method(read) == Method::Minibwa).count() < 10);
+}
+
+#[test]
 fn no_alignment_leaves_its_contig() {
     let (letters, border) = (&WORLD.letters, WORLD.letters.len() - 1000);
     let overhanging =

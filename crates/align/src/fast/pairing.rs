@@ -96,6 +96,11 @@ impl Choice {
     }
 
     #[inline(always)]
+    pub fn is_clear(self) -> bool {
+        self.seen_margin >= DECISIVE
+    }
+
+    #[inline(always)]
     pub fn is_tie(self) -> bool {
         self.seen_margin == 0
     }
@@ -114,7 +119,7 @@ impl Choice {
             Some(copies) => {
                 3 * (self.unseen_margin.min(4 * DECISIVE) - copies.max(1).ilog2() as i32)
             }
-            None => (3 * self.unseen_margin.min(DECISIVE)).max(30),
+            None => (3 * self.unseen_margin.min(DECISIVE)).max(if proper { 30 } else { 15 }),
         };
         seen.min(unseen).clamp(0, 60) as u8
     }
@@ -146,7 +151,9 @@ impl Choice {
         for place in other.places.iter().filter(|place| !place.searched) {
             unseen = unseen.min(place.penalty() + mate.unseen);
         }
-        Self { unseen_margin: unseen - best.penalty, ..choice }
+        // An unseen pair's fragment would on average be no likelier than this one's.
+        let differences = chosen.penalty() + other.places[best.places[1 - this]].penalty();
+        Self { unseen_margin: unseen - differences, ..choice }
     }
 
     /// The best place of `mate` on its own. A proper pair would be worse by `paired`.

@@ -7,12 +7,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     extension::{Extender, WIDEST_BAND},
     mate::Mate,
+    minimizer::WINDOW,
     pairing::{Pair, Verdict, list_pairs},
     penalty::{DECISIVE, INFINITE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
     reference::Reference,
     rescue,
     seeds::Seeds,
+    table::Entry,
 };
 use crate::{Hit, InsertSize, Method, Operation};
 
@@ -32,8 +34,8 @@ struct Effort {
 }
 
 const ROUNDS: [Effort; 5] = [
-    Effort { dense: false, longest_list: 2, places: 32, rescues: 1, sample: 0 },
-    Effort { dense: false, longest_list: 8, places: 32, rescues: 1, sample: 0 },
+    Effort { dense: false, longest_list: 2, places: 32, rescues: 2, sample: 0 },
+    Effort { dense: false, longest_list: 8, places: 32, rescues: 2, sample: 0 },
     Effort { dense: true, longest_list: 8, places: 128, rescues: 2, sample: 0 },
     Effort { dense: true, longest_list: 40, places: 80, rescues: 3, sample: 4 },
     Effort { dense: true, longest_list: COMMON, places: 1000, rescues: 8, sample: 64 },
@@ -41,6 +43,10 @@ const ROUNDS: [Effort; 5] = [
 
 /// A seed with more places than this is never checked in full.
 const COMMON: usize = 500;
+
+/// A shorter read has too few minimizers to be found with errors in it. It is placed by proof, or
+/// else by minibwa.
+const SHORTEST_TO_SEARCH: usize = 2 * WINDOW;
 
 /// One thread's search, which is used for pair after pair.
 pub struct Search<'a> {
@@ -90,6 +96,9 @@ impl<'a> Search<'a> {
         for (round, effort) in ROUNDS.iter().enumerate() {
             let is_first_dense = effort.dense && !reads[0].is_dense;
             if is_first_dense {
+                if reads.iter().any(|read| read.len() < SHORTEST_TO_SEARCH) {
+                    return None;
+                }
                 self.densify(reads);
             }
             let has_news =
@@ -104,11 +113,9 @@ impl<'a> Search<'a> {
                 break;
             }
         }
-        let is_distinct = self.verdict.proper
-            && (!reads[0].is_dense || self.mates[0].support + self.mates[1].support > 0)
-            && self.pairs_elsewhere(UNPAIRED + DECISIVE) == 0;
-        self.copies = if is_distinct { None } else { copies(reads) };
-        self.is_sound().then_some(if reads[0].is_dense { Method::Search } else { Method::Proof })
+        self.copies = if reads[0].is_dense && !self.is_distinct() { copies(reads) } else { None };
+        let method = if reads[0].is_dense { Method::Search } else { Method::Proof };
+        (self.is_sound() || self.is_foreign(reads)).then_some(method)
     }
 
     /// Where [`run`](Self::run) put mate number `mate`.
@@ -252,7 +259,12 @@ impl<'a> Search<'a> {
     /// could rival the best there is. Without a proper pair, any good place is worth a look.
     #[inline(always)]
     fn most_promising(&self) -> Option<(usize, usize)> {
-        let paired = self.best_pair();
+        let differences = |pair: &Pair| {
+            self.mates[0].places[pair.places[0]].penalty()
+                + self.mates[1].places[pair.places[1]].penalty()
+        };
+        let paired =
+            self.pairs.iter().min_by_key(|pair| pair.penalty).map_or(INFINITE, differences);
         let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
         let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
         for (number, mate) in self.mates.iter().enumerate() {
@@ -275,6 +287,18 @@ impl<'a> Search<'a> {
             .iter()
             .all(|choice| choice.is_some_and(|it| it.is_final() || is_perfect && it.is_tie()));
         is_final && (proper || mates == 1)
+    }
+
+    /// Whether checked seeds led to the verdict, and showed no copy that comes near it.
+    #[inline(always)]
+    fn is_distinct(&self) -> bool {
+        if self.verdict.proper {
+            return self.mates[0].support + self.mates[1].support > 0
+                && self.pairs_elsewhere(UNPAIRED + DECISIVE) == 0;
+        }
+        let mut mates = self.mates.iter().zip(self.verdict.choices);
+        mates
+            .all(|(mate, choice)| choice.is_none_or(|choice| mate.support > 0 && choice.is_clear()))
     }
 
     /// Whether the reads lie in a long array of one repeat: most of their seeds are common, and they
@@ -307,6 +331,18 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn best_pair(&self) -> i32 {
         self.pairs.iter().map(|pair| pair.penalty).min().unwrap_or(INFINITE)
+    }
+
+    /// Whether the reads come from something else than the genome: they have many seeds, all have
+    /// been checked, and none led to a place or to an ALT contig.
+    #[inline(always)]
+    fn is_foreign(&self, reads: &[Seeds]) -> bool {
+        const MANY: usize = 32;
+        let seeds = || reads.iter().flat_map(|read| &read.seeds);
+        let is_on_alt = |entry| self.reference.alt.contains(Entry::decode(entry).position().into());
+        self.mates.iter().all(|mate| mate.places.is_empty())
+            && seeds().count() >= MANY
+            && seeds().all(|seed| seed.checked && !seed.list.iter().any(is_on_alt))
     }
 
     /// Whether the verdict can stand. It cannot if nothing was found, if a read runs off

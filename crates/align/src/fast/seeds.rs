@@ -8,9 +8,6 @@ use super::{
     table::{Entries, Entry, Key, SeedTable},
 };
 
-/// A shorter read has too few seeds to be sure of.
-const SHORTEST_READ: usize = 2 * WINDOW;
-
 /// Windows this far apart have nearly all the minimizers that every window would.
 const DENSE_STEP: usize = 4;
 
@@ -43,7 +40,7 @@ impl<'a> Seeds<'a> {
     pub fn start(&mut self, letters: &[u8], reference: Reference) {
         self.seeds.clear();
         self.is_dense = false;
-        if !(SHORTEST_READ..=LONGEST_READ).contains(&letters.len()) {
+        if !(WINDOW..=LONGEST_READ).contains(&letters.len()) {
             self.strands = Default::default();
             return;
         }

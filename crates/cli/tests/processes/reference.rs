@@ -26,3 +26,40 @@ fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
     job.sh("gzip -dc out/cohort.vcf.gz | grep -v '^#' | cut -f1,2,4,5 >calls");
     job.sh("grep -v '^#' expected | cut -f1,2,4,5 | cmp - calls");
 }
+
+#[test]
+fn an_old_index_is_refused_and_one_without_the_fast_path_has_an_answer_of_its_own() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 2 --genome-size 100k");
+    let in_data = |script: &str| job.sh(&format!("cd '{}' && {script}", data.path().display()));
+    in_data(r#"sed -i 's/"format": [0-9]*/"format": 1/; /fast_path/d' ref.fa.logstep"#);
+    job.run("--nodes 2").assert_refused(&["older", "run `logstep index"]);
+
+    let said = in_data("logstep index --no-fast-path ref.fa 2>&1 && test ! -e ref.fa.seeds");
+    assert!(said.contains("of memory") && said.contains("100%"), "{said}");
+    job.run("--serial").assert_success();
+    job.sh("mv out/cohort.vcf.gz serial.vcf.gz");
+    job.reset();
+    job.run("--nodes 3").assert_success();
+    job.sh(r#"cmp serial.vcf.gz out/cohort.vcf.gz && grep -q '"reads_by_proof": 0' out.state/report.json"#);
+
+    // Work that was saved with one kind of index is not mixed with the other's.
+    in_data("logstep index ref.fa 2>&1 && test -e ref.fa.seeds");
+    job.run("--nodes 3").assert_refused(&["ref.fa"]);
+}
+
+#[test]
+fn the_answer_and_the_index_are_the_same_with_any_vector_instructions_and_threads() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 2 --genome-size 300k");
+    for level in ["portable", "avx2"] {
+        let setting = format!("LOGSTEP_SIMD={level}");
+        job.sh(&format!(
+            "cp '{0}/ref.fa' {level}.fa && {setting} RAYON_NUM_THREADS=3 logstep index {level}.fa 2>&1 &&
+             for file in l2b mbw kmers seeds; do cmp {level}.fa.$file '{0}'/ref.fa.$file || exit; done",
+            data.path().display()
+        ));
+        job.finish([job.start_under(&["env", &setting], "--nodes 2")]);
+        job.reset();
+    }
+}

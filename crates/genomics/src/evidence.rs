@@ -18,10 +18,7 @@ pub use self::{
     site::{Site, Support, genotype_index, genotypes},
     weight::Weight,
 };
-use crate::{
-    allele::{Allele, Kind},
-    grid::WINDOW,
-};
+use crate::allele::{Allele, Kind};
 
 /// One sample's evidence for one window. Offsets count from the window's start, and ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -132,18 +129,19 @@ impl Evidence {
 
     /// Those of them that also cover the next `reach` positions, as far as the steps can tell.
     fn depth_across(&self, offset: u32, reach: u32) -> Depth {
+        const READ: u32 = 150;
         let [sure, unsure] = self.depth.each_ref().map(|steps| {
             let (passed, later) =
                 steps.split_at(steps.partition_point(|step| u32::from(step.offset) <= offset));
-            let mut depth = passed.last().map_or(0, |step| step.depth);
-            let mut crossing = u32::from(depth);
+            let all = passed.last().map_or(0, |step| step.depth);
+            let (mut depth, mut crossing) = (all, u32::from(all));
             for step in later.iter().take_while(|step| u32::from(step.offset) <= offset + reach) {
                 crossing = crossing.saturating_sub(depth.saturating_sub(step.depth).into());
                 depth = step.depth;
             }
-            // Where the window ends, about one read in a hundred is taken to end at each position.
-            let unseen = (offset + reach + 1).saturating_sub(WINDOW as u32).min(100);
-            crossing - crossing * unseen / 100
+            // The steps hide a read that ends where another starts, or beyond the window.
+            let usual = (u32::from(all) * READ.saturating_sub(reach) + READ / 2) / READ;
+            crossing.min(usual)
         });
         Depth { sure, unsure }
     }

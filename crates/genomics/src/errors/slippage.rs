@@ -55,7 +55,7 @@ impl SlipCounts {
     pub fn fit(&self) -> Slippage {
         let plain = (self.plain_gaps + 1.0) / (self.bases + 1.0 / USUAL_PLAIN_RATE);
         // Starting high lets a sample that does slip show it. One that does not soon comes down.
-        let rates = [TRACTS.map(|tract| (0.002 * (tract - 5) as f64).min(0.1)); UNITS];
+        let rates = [TRACTS.map(|tract| (0.005 * (tract - 5) as f64).min(0.25)); UNITS];
         let start = Slippage { rates, shortening: 0.5, further: 0.2, plain };
         (0..ROUNDS).fold(start, |last, _| self.improve(&last))
     }
@@ -138,7 +138,7 @@ const TRACTS: [usize; 12] = [6, 7, 8, 9, 10, 12, 14, 17, 20, 24, 30, 40];
 const USUAL_RATE: f64 = 0.02;
 const USUAL_PLAIN_RATE: f64 = 2e-5;
 
-const ROUNDS: usize = 4;
+const ROUNDS: usize = 3;
 const MOST_DISPUTED: usize = 2000;
 
 /// No repeat is taken to slip in more of its reads.

@@ -148,7 +148,7 @@ impl Cohort {
     }
 }
 
-fn reverse_complement(bases: &str) -> String {
+pub fn reverse_complement(bases: &str) -> String {
     let complement = |base| char::from(b"TGCA"["ACGT".find(base).unwrap()]);
     bases.chars().rev().map(complement).collect()
 }

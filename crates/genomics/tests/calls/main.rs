@@ -6,6 +6,7 @@
 mod alt;
 mod cohort;
 mod gvcf;
+mod haplotypes;
 mod joint;
 mod qc;
 

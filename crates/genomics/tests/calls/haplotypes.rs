@@ -1,0 +1,125 @@
+//! What the built-in caller must get right where the aligner's gaps mislead or are missing.
+
+use fastrand::Rng;
+use logstep_genomics::Caller::Builtin;
+
+use crate::cohort::{Cohort, Edit, READ, reverse_complement};
+
+fn random_bases(length: usize, rng: &mut Rng) -> String {
+    (0..length).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])).collect()
+}
+
+/// Each record of the one sample as its position, its change in length and its genotype.
+fn changes(cohort: &Cohort) -> Vec<(usize, isize, String)> {
+    let brief = |fields: Vec<String>| {
+        let change = fields[4].len() as isize - fields[3].len() as isize;
+        (fields[1].parse().unwrap(), change, fields[9][..3].to_owned())
+    };
+    cohort.call(Builtin, "").into_iter().map(brief).collect()
+}
+
+#[test]
+fn indels_too_long_for_any_read_to_be_given_a_gap_are_assembled() {
+    let mut cohort = Cohort::new(&[6000], &[(1499, "TC"), (3499, "TC"), (3699, "AG")]);
+    let inserted = format!("G{}A", random_bases(109, &mut Rng::with_seed(3)));
+    cohort.tile("a", 1000..4500, &[(1500, 0, &inserted), (3500, 200, "")]);
+    cohort.tile("a", 1000..4500, &[]);
+    assert_eq!(changes(&cohort), [(1500, 111, "0/1".into()), (3500, -200, "0/1".into())]);
+    assert_eq!(cohort.call(Builtin, "")[0][4], format!("T{inserted}"));
+}
+
+#[test]
+fn two_lengths_of_a_long_repeat_make_no_snps() {
+    let repeat = format!("GT{}GG", "CA".repeat(20));
+    let mut cohort = Cohort::new(&[3000], &[(1498, &repeat)]);
+    cohort.tile("a", 1000..2000, &[(1500, 8, "")]);
+    cohort.tile("a", 1000..2000, &[(1500, 0, "CACA")]);
+    let records = cohort.call(Builtin, "");
+    assert_eq!(records.len(), 1, "{records:?}");
+    let mut lengths: Vec<_> = records[0][4].split(',').map(str::len).collect();
+    lengths.sort_unstable();
+    assert_eq!((&lengths[..], &records[0][9][..3]), (&[1, 13][..], "1/2"));
+}
+
+#[test]
+fn adapters_make_no_variants_even_where_all_reads_run_into_them_at_one_place() {
+    let mut cohort = Cohort::new(&[3000], &[(1095, "AGTTCCCC"), (2093, "AGTTCGGT")]);
+    let read = |insert: &str| format!("{insert}AGATCGGAAGAGC")[..READ].to_owned();
+    let (paired, single) = (cohort.chromosome(1000..1095, &[]), cohort.chromosome(2000..2093, &[]));
+    cohort.add_lane("a", &[vec![read(&paired); 40], vec![read(&reverse_complement(&paired)); 40]]);
+    cohort.add_lane("a", &[vec![read(&single); 40]]);
+    assert_eq!(cohort.call(Builtin, "--keep-duplicates"), Vec::<Vec<String>>::new());
+}
+
+/// The same five reads in twenty are a variant in a sample whose other repeats never slip, and
+/// slips in one where they all do.
+#[test]
+fn slippage_is_learnt_from_each_sample() {
+    let run = format!("G{}C", "T".repeat(16));
+    let places: Vec<usize> = (1..30).map(|number| 400 * number).collect();
+    let planted: Vec<_> = places.iter().map(|&place| (place, run.as_str())).collect();
+    let calls = |slipping: &[usize]| {
+        let mut cohort = Cohort::new(&[13_000], &planted);
+        let reads = places.iter().flat_map(|&place| (0..20).map(move |read| (place, read)));
+        let reads = reads.map(|(place, read)| {
+            let slip = (slipping.contains(&place) && read % 4 == 0).then_some((place + 1, 1, ""));
+            cohort.chromosome(place - 55 + read..place + 45 + read, slip.as_slice())
+        });
+        cohort.add_lane("a", &[reads.collect()]);
+        changes(&cohort)
+    };
+    assert_eq!(calls(&[4000]), [(4001, -1, "0/1".into())]);
+    assert_eq!(calls(&places), []);
+}
+
+#[test]
+fn reads_that_end_inside_a_repeat_say_nothing_about_another_samples_indel() {
+    let repeat = format!("GT{}GG", "CA".repeat(20));
+    let mut cohort = Cohort::new(&[3000], &[(1498, &repeat)]);
+    cohort.tile("carrier", 1000..2000, &[(1500, 2, "")]);
+    cohort.tile("short", 1000..1535, &[]);
+    cohort.tile("long", 1000..2000, &[]);
+    let record = cohort.call(Builtin, "").remove(0);
+    assert!(record[10].starts_with("./.:7:0,0:"), "{record:?}");
+    assert!(record[11].starts_with("0/0:20:15,0:"), "{record:?}");
+}
+
+/// Repeats, unknown bases, the ends of contigs, and reads that are as wrong as can be aligned.
+#[test]
+fn tangled_reads_cause_no_failure_and_only_records_that_fit_the_reference() {
+    let mut rng = Rng::with_seed(4);
+    let tangle = |rng: &mut Rng| match rng.usize(..8) {
+        0 => "N".repeat(rng.usize(1..9)),
+        _ => random_bases(rng.usize(1..8), rng).repeat(rng.usize(2..14)),
+    };
+    let tangles: Vec<_> =
+        (0..190).map(|step| (100 * step + rng.usize(..9), tangle(&mut rng))).collect();
+    let planted: Vec<_> = tangles.iter().map(|(place, bases)| (*place, bases.as_str())).collect();
+    let ends = [700, 5000, 5300, 20_000];
+    let mut cohort = Cohort::new(&ends, &planted);
+    for lane in 0..8 {
+        let (mut edits, mut place) = (Vec::new(), 0);
+        while place < 19_700 {
+            let [removed, added] =
+                [(); 2].map(|()| rng.usize(..60).saturating_sub(rng.usize(..90)));
+            edits.push((place, removed, random_bases(added, &mut rng)));
+            place += removed + rng.usize(1..150);
+        }
+        let edits: Vec<Edit> = edits.iter().map(|(at, gone, new)| (*at, *gone, &**new)).collect();
+        let chromosome = cohort.chromosome(0..20_000, &edits).replace('N', "A");
+        let fragment =
+            |_| &chromosome[rng.usize(..chromosome.len() - 260)..][..rng.usize(READ..260)];
+        cohort.sequence(["a", "b"][lane % 2], &(0..1500).map(fragment).collect::<Vec<_>>());
+    }
+    let records = cohort.call(Builtin, "");
+    assert!(records.len() > 100);
+    for record in records {
+        let contig: usize = record[0][1..].parse().unwrap();
+        let bases = &cohort.genome[contig.checked_sub(1).map_or(0, |it| ends[it])..ends[contig]];
+        assert!(
+            bases[record[1].parse::<usize>().unwrap() - 1..].starts_with(&record[3]),
+            "{record:?}"
+        );
+        assert!(record[4].split(',').all(|allele| allele != record[3]), "{record:?}");
+    }
+}

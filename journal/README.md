@@ -21,6 +21,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
+- [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.
 
 ## Genomics
 

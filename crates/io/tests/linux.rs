@@ -4,11 +4,11 @@ use std::{future::pending, net::IpAddr, time::Duration};
 
 use logstep_io::{
     fs::File,
-    net::{self, Listener},
+    net::{self},
     task::{self, JoinSet},
     time,
 };
-use tokio::{io::AsyncReadExt, net::TcpListener, sync::oneshot};
+use tokio::{net::TcpListener, sync::oneshot};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -18,20 +18,6 @@ async fn a_call_comes_from_the_callers_own_address() {
     let source = IpAddr::from([127, 0, 0, 3]);
     let _stream = net::connect(source, listener.local_addr().unwrap(), PATIENCE).await.unwrap();
     assert_eq!(listener.accept().await.unwrap().1.ip(), source);
-}
-
-#[tokio::test]
-async fn part_of_a_file_follows_its_head() {
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let address = listener.address().unwrap();
-    let (_, mut writer) = net::connect(address.ip(), address, PATIENCE).await.unwrap().into_split();
-    let (file, _) = File::create_in_memory(10).unwrap();
-    file.write_all_at(b"0123456789", 0).unwrap();
-    writer.send_file(b"head ", file.handle(), 2..6).await.unwrap();
-    drop(writer);
-    let mut received = String::new();
-    listener.accept().await.unwrap().read_to_string(&mut received).await.unwrap();
-    assert_eq!(received, "head 2345");
 }
 
 #[test]

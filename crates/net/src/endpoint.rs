@@ -76,11 +76,19 @@ impl Endpoint {
         let mut redials = 0;
         loop {
             // From our own address, so that a firewall sees which host is calling.
-            let mut stream = net::connect(self.address.ip(), address, patience).await?;
+            let stream = net::connect(self.address.ip(), address, patience).await?;
             stream.configure(socket_options(label.channel, patience))?;
-            let call = handshake::call(&mut stream, self.credentials, expected, label, patience);
+            let is_within_host = address.ip() == self.address.ip();
+            let call = handshake::call(
+                stream,
+                self.credentials,
+                expected,
+                label,
+                patience,
+                is_within_host,
+            );
             match timeout(HANDSHAKE_LIMIT, call).await.map_err(io::Error::from)? {
-                Ok(peer) => return Ok(Link { stream, peer }),
+                Ok(link) => return Ok(link),
                 Err(LinkError::Closed) if redials < REDIALS => redials += 1,
                 Err(error) => return Err(error),
             }
@@ -215,8 +223,7 @@ async fn answer(
         _ = displaced => return None,
     };
     stream.configure(socket_options(hello.label.channel, hello.patience())).ok()?;
-    let challenge = handshake::challenge(&mut stream, credentials, &hello);
-    timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?;
-    lobby.park(hello.label, Link { stream, peer: hello.caller });
+    let challenge = handshake::challenge(stream, credentials, &hello);
+    lobby.park(hello.label, timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?);
     Some(())
 }

@@ -1,9 +1,24 @@
-//! Frames on a byte stream: a length, a checksum and the payload.
+//! Frames on a byte stream: a length, a tag and the payload.
 //!
-//! TCP's own checksum misses about one damaged segment in 65,536, and a campaign moves petabytes.
+//! Between hosts, the payload is encrypted with AES-256-GCM, and the tag authenticates it. Each
+//! direction of each link has its own key, and counts its frames for a nonce. So a frame that is
+//! altered, replayed, reordered or moved to another link fails to open.
+//!
+//! Between the processes of one host, the bytes never leave the kernel, and the tag is a checksum.
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// The bytes that precede each payload.
-pub const HEADER_BYTES: usize = 8;
+pub const HEADER_BYTES: usize = 4 + size_of::<Tag>();
+
+type Tag = [u8; 16];
+
+/// One direction of a link. One end seals frames with it, and the other opens them in that order.
+#[derive(Debug)]
+pub struct Cipher {
+    key: Option<LessSafeKey>,
+    frames: u64,
+}
 
 /// Why the bytes of a stream are no frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,8 +31,8 @@ pub enum FrameError {
         /// The most that the link allows.
         limit: usize,
     },
-    /// The payload does not match its checksum.
-    #[error("a frame was damaged on its way")]
+    /// The payload does not match its tag.
+    #[error("a frame was damaged or tampered with on its way")]
     Damaged,
 }
 
@@ -30,31 +45,75 @@ pub enum Decoded<'a> {
     Needs(usize),
 }
 
-/// The header for a payload of under 4 GiB.
-pub fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
-    let mut header = [0; HEADER_BYTES];
-    header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-    // From the usual start, a stretch of zeros or of ones would pass for frames.
-    let mut checksum = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(*b"step"));
-    checksum.update(payload);
-    header[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
-    header
+impl Cipher {
+    /// For a link between hosts. The key must serve no other link or direction.
+    pub fn new(key: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, key).expect("the key has the right length");
+        Self { key: Some(LessSafeKey::new(key)), frames: 0 }
+    }
+
+    /// For a link within a host.
+    pub fn unencrypted() -> Self {
+        Self { key: None, frames: 0 }
+    }
+
+    /// Encrypts a payload of under 4 GiB in place, and gives its header.
+    pub fn seal(&mut self, payload: &mut [u8]) -> [u8; HEADER_BYTES] {
+        let (mut header, nonce) = ([0; HEADER_BYTES], self.next_nonce());
+        let (length, tag) = header.split_at_mut(4);
+        length.copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        match &self.key {
+            Some(key) => {
+                let sealed = key.seal_in_place_separate_tag(nonce, Aad::empty(), payload);
+                tag.copy_from_slice(sealed.expect("GCM takes up to 64 GiB").as_ref());
+            }
+            None => tag.copy_from_slice(&checksum(payload)),
+        }
+        header
+    }
+
+    /// Decrypts the first frame of `stream` in place, if it is whole. Its payload may be up to
+    /// `limit` bytes long.
+    pub fn open<'a>(
+        &mut self,
+        stream: &'a mut [u8],
+        limit: usize,
+    ) -> Result<Decoded<'a>, FrameError> {
+        let Some((&mut [a, b, c, d, ref tag @ ..], rest)) =
+            stream.split_first_chunk_mut::<HEADER_BYTES>()
+        else {
+            return Ok(Decoded::Needs(HEADER_BYTES));
+        };
+        let bytes = u32::from_le_bytes([a, b, c, d]) as usize;
+        if bytes > limit {
+            return Err(FrameError::Oversized { bytes, limit });
+        }
+        let Some(payload) = rest.get_mut(..bytes) else {
+            return Ok(Decoded::Needs(HEADER_BYTES + bytes));
+        };
+        let nonce = self.next_nonce();
+        let is_sound = match &self.key {
+            Some(key) => key
+                .open_in_place_separate_tag(nonce, Aad::empty(), (*tag).into(), payload, 0..)
+                .is_ok(),
+            None => checksum(payload) == *tag,
+        };
+        if is_sound { Ok(Decoded::Frame(payload)) } else { Err(FrameError::Damaged) }
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&self.frames.to_le_bytes());
+        self.frames += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
 }
 
-/// Reads the first frame of `stream`, whose payload may be up to `limit` bytes long.
-pub fn decode(stream: &[u8], limit: usize) -> Result<Decoded<'_>, FrameError> {
-    let Some((found, rest)) = stream.split_first_chunk::<HEADER_BYTES>() else {
-        return Ok(Decoded::Needs(HEADER_BYTES));
-    };
-    let bytes = u32::from_le_bytes([found[0], found[1], found[2], found[3]]) as usize;
-    if bytes > limit {
-        return Err(FrameError::Oversized { bytes, limit });
-    }
-    match rest.get(..bytes) {
-        None => Ok(Decoded::Needs(HEADER_BYTES + bytes)),
-        Some(payload) if header(payload) == *found => Ok(Decoded::Frame(payload)),
-        Some(_) => Err(FrameError::Damaged),
-    }
+fn checksum(payload: &[u8]) -> Tag {
+    // From the usual start, a stretch of zeros would pass for frames.
+    let mut checksum = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(*b"step"));
+    checksum.update(payload);
+    u128::from(checksum.finalize()).to_le_bytes()
 }
 
 #[cfg(test)]
@@ -63,25 +122,45 @@ mod tests {
 
     use super::*;
 
+    fn cipher(is_encrypted: bool) -> Cipher {
+        if is_encrypted { Cipher::new(&[7; 32]) } else { Cipher::unencrypted() }
+    }
+
+    fn frame(cipher: &mut Cipher, payload: &[u8]) -> Vec<u8> {
+        let mut payload = payload.to_vec();
+        [&cipher.seal(&mut payload)[..], &payload].concat()
+    }
+
     #[test]
     fn a_blank_stretch_is_no_frame() {
-        assert_eq!(decode(&[0; 8], 200), Err(FrameError::Damaged));
+        assert_eq!(cipher(false).open(&mut [0; HEADER_BYTES], 200), Err(FrameError::Damaged));
+    }
+
+    #[test]
+    fn a_frame_opens_only_once_in_its_turn_and_under_its_key() {
+        let (mut sender, mut receiver) = (cipher(true), cipher(true));
+        let [first, second] = [b"ACGTACGT"; 2].map(|payload| frame(&mut sender, payload));
+        assert!(!first.ends_with(b"ACGTACGT") && first != second);
+        assert_eq!(receiver.open(&mut first.clone(), 200), Ok(Decoded::Frame(b"ACGTACGT")));
+        assert_eq!(receiver.open(&mut first.clone(), 200), Err(FrameError::Damaged));
+        assert_eq!(cipher(true).open(&mut second.clone(), 200), Err(FrameError::Damaged));
+        assert_eq!(Cipher::new(&[8; 32]).open(&mut first.clone(), 200), Err(FrameError::Damaged));
     }
 
     proptest! {
         #[test]
-        fn a_frame_is_read_only_when_whole(payload in vec(any::<u8>(), 0..200), cut: Index) {
-            let stream = [&header(&payload)[..], &payload].concat();
-            prop_assert_eq!(decode(&stream, 200), Ok(Decoded::Frame(&payload)));
-            let part = &stream[..cut.index(stream.len())];
-            prop_assert!(matches!(decode(part, 200), Ok(Decoded::Needs(n)) if n > part.len()));
+        fn a_frame_is_read_only_when_whole(payload in vec(any::<u8>(), 0..200), cut: Index, is_encrypted: bool) {
+            let (mut stream, mut receiver) = (frame(&mut cipher(is_encrypted), &payload), cipher(is_encrypted));
+            let cut = cut.index(stream.len());
+            prop_assert!(matches!(receiver.open(&mut stream[..cut], 200), Ok(Decoded::Needs(n)) if n > cut));
+            prop_assert_eq!(receiver.open(&mut stream, 200), Ok(Decoded::Frame(&payload)));
         }
 
         #[test]
-        fn no_flipped_bit_passes(payload in vec(any::<u8>(), 0..200), at: Index, bit in 0..8) {
-            let mut stream = [&header(&payload)[..], &payload].concat();
+        fn no_flipped_bit_passes(payload in vec(any::<u8>(), 0..200), at: Index, bit in 0..8, is_encrypted: bool) {
+            let mut stream = frame(&mut cipher(is_encrypted), &payload);
             *at.get_mut(&mut stream) ^= 1u8 << bit;
-            prop_assert!(!matches!(decode(&stream, 200), Ok(Decoded::Frame(_))));
+            prop_assert!(!matches!(cipher(is_encrypted).open(&mut stream, 200), Ok(Decoded::Frame(_))));
         }
     }
 }

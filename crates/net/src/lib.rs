@@ -1,7 +1,8 @@
-//! Authenticated links, and the collectives driven over them.
+//! Encrypted links, and the collectives driven over them.
 //!
 //! Each process has one [`Endpoint`], which dials and answers. A [`Link`] exists only once both
-//! ends have proved that they know the job's [`Secret`]. Links are not encrypted.
+//! ends have proved that they know the job's [`Secret`]. Between hosts, every
+//! [`frame`] is then encrypted and authenticated with keys of that link alone.
 
 #![cfg_attr(
     not(test),

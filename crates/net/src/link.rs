@@ -1,24 +1,33 @@
 //! An authenticated connection, and whole frames over it.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    time::Duration,
+};
 
 use logstep_collective::view::Rank;
-use logstep_io::net::{ReadHalf, Stream, WriteHalf};
+use logstep_io::{
+    net::{ReadHalf, Stream, WriteHalf},
+    time::timeout,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::frame::{self, Decoded, FrameError, HEADER_BYTES};
+use crate::frame::{Cipher, Decoded, FrameError, HEADER_BYTES};
 
 /// A connection to a process that has proved that it knows the job's secret.
 #[derive(Debug)]
 pub struct Link {
     pub(crate) stream: Stream,
     pub(crate) peer: u64,
+    pub(crate) sending: Cipher,
+    pub(crate) receiving: Cipher,
 }
 
 /// The half of a link that writes frames. Dropping it ends the peer's stream.
 #[derive(Debug)]
 pub struct Sender {
     stream: WriteHalf,
+    cipher: Cipher,
     max_frame_bytes: usize,
 }
 
@@ -26,6 +35,7 @@ pub struct Sender {
 #[derive(Debug)]
 pub struct Receiver {
     stream: ReadHalf,
+    cipher: Cipher,
     max_frame_bytes: usize,
     buffer: Vec<u8>,
     /// How much of the buffer has been handed out already.
@@ -75,19 +85,33 @@ impl Link {
     pub fn split(self, max_frame_bytes: usize) -> (Sender, Receiver) {
         let max_frame_bytes = max_frame_bytes.min(u32::MAX as usize);
         let (reader, writer) = self.stream.into_split();
-        let sender = Sender { stream: writer, max_frame_bytes };
-        (sender, Receiver { stream: reader, max_frame_bytes, buffer: Vec::new(), taken: 0 })
+        let sender = Sender { stream: writer, cipher: self.sending, max_frame_bytes };
+        (
+            sender,
+            Receiver {
+                stream: reader,
+                cipher: self.receiving,
+                max_frame_bytes,
+                buffer: Vec::new(),
+                taken: 0,
+            },
+        )
     }
 }
 
 impl Sender {
     /// Sends one frame. If this is cancelled, the link is of no more use.
     pub async fn send(&mut self, payload: &[u8]) -> Result<(), LinkError> {
+        self.send_in_place(&mut payload.to_vec()).await
+    }
+
+    /// The same without a copy, but the payload is left encrypted.
+    pub(crate) async fn send_in_place(&mut self, payload: &mut [u8]) -> Result<(), LinkError> {
         if payload.len() > self.max_frame_bytes {
             let (bytes, limit) = (payload.len(), self.max_frame_bytes);
             return Err(FrameError::Oversized { bytes, limit }.into());
         }
-        let header = frame::header(payload);
+        let header = self.cipher.seal(payload);
         let mut parts = &mut [IoSlice::new(&header), IoSlice::new(payload)][..];
         while !parts.is_empty() {
             let written = self.stream.write_vectored(parts).await?;
@@ -100,19 +124,33 @@ impl Sender {
 impl Receiver {
     /// Waits for the next frame. Cancelling this loses nothing.
     pub async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {
+        self.recv_in_place(None).await.map(<[u8]>::to_vec)
+    }
+
+    /// The same without a copy. It fails if no byte comes for as long as `patience`.
+    pub(crate) async fn recv_in_place(
+        &mut self,
+        patience: Option<Duration>,
+    ) -> Result<&[u8], LinkError> {
         const READ_AHEAD_BYTES: usize = 4096;
         loop {
-            match frame::decode(&self.buffer[self.taken..], self.max_frame_bytes)? {
+            match self.cipher.open(&mut self.buffer[self.taken..], self.max_frame_bytes)? {
                 Decoded::Frame(payload) => {
-                    self.taken += HEADER_BYTES + payload.len();
-                    return Ok(payload.to_vec());
+                    let start = self.taken + HEADER_BYTES;
+                    self.taken = start + payload.len();
+                    return Ok(&self.buffer[start..self.taken]);
                 }
                 Decoded::Needs(bytes) => {
                     self.buffer.drain(..std::mem::take(&mut self.taken));
                     self.buffer.reserve_exact(bytes.max(READ_AHEAD_BYTES) - self.buffer.len());
                 }
             }
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+            let read = self.stream.read_buf(&mut self.buffer);
+            let read = match patience {
+                Some(patience) => timeout(patience, read).await.map_err(io::Error::from)?,
+                None => read.await,
+            };
+            if read? == 0 {
                 return Err(LinkError::Closed);
             }
         }

@@ -114,7 +114,7 @@ impl Mesh {
         sockets.look_again();
         let tally = loop {
             while let Some(transmit) = router.poll_transmit() {
-                sockets.send(&transmit)?;
+                sockets.send(transmit)?;
             }
             if let Some(tally) = router.poll_finished() {
                 break tally;

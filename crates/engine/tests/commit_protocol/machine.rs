@@ -4,7 +4,6 @@ use std::{
     cell::{Cell, RefCell},
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::BorrowedFd,
     panic::{self, AssertUnwindSafe},
     path::{Path, PathBuf},
     pin::Pin,
@@ -166,10 +165,6 @@ impl OpenFile for Handle {
 
     fn map_sealed(&self) -> io::Result<Mapping> {
         Err(ErrorKind::Unsupported.into())
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        None
     }
 }
 

@@ -96,11 +96,6 @@ impl File {
     pub fn map_sealed(&self) -> io::Result<Mapping> {
         self.0.map_sealed()
     }
-
-    /// The machine's own handle.
-    pub fn handle(&self) -> &dyn OpenFile {
-        &*self.0
-    }
 }
 
 macro_rules! flag_setters {

@@ -6,7 +6,7 @@ use std::{
     num::NonZero,
     ops::Range,
     os::{
-        fd::{AsFd, AsRawFd, BorrowedFd},
+        fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::{Path, PathBuf},
@@ -158,10 +158,6 @@ impl OpenFile for File {
         #[expect(unsafe_code)]
         // SAFETY: a sealed file can neither change nor shrink.
         Ok(Box::new(unsafe { Mmap::map(self) }?))
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.as_fd())
     }
 }
 

@@ -3,24 +3,17 @@
 use std::{
     io::{self, ErrorKind, IoSlice},
     net::{IpAddr, SocketAddr},
-    ops::Range,
-    pin::Pin,
     task::{Context, Poll},
     time::Duration,
 };
 
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
-use rustix::net::SendFlags;
 use socket2::SockRef;
-use tokio::{
-    io::Interest,
-    net::{TcpListener, TcpSocket, TcpStream, tcp::OwnedWriteHalf},
-};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::Linux;
 use crate::traits::{
-    BoxFuture, Connection, Listener, OpenFile, Outlet, ReadHalf, SocketOptions, Transport,
-    WriteHalf,
+    BoxFuture, Connection, Listener, ReadHalf, SocketOptions, Transport, WriteHalf,
 };
 
 /// A busy node's callers wait here. The kernel lowers it to `net.core.somaxconn`.
@@ -101,17 +94,6 @@ impl Connection for TcpStream {
     }
 }
 
-impl Outlet for OwnedWriteHalf {
-    fn send_file<'a>(
-        &'a mut self,
-        head: &'a [u8],
-        file: &'a dyn OpenFile,
-        bytes: Range<u64>,
-    ) -> Pin<Box<dyn Future<Output = io::Result<()>> + Send + 'a>> {
-        Box::pin(send_file((*self).as_ref(), head, file, bytes))
-    }
-}
-
 async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
     let socket = open(target)?;
     // The kernel keeps this time rather than a timer of ours, which a starved process would find
@@ -130,28 +112,6 @@ async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> io::
         return Err(ErrorKind::ConnectionRefused.into());
     }
     Ok(stream)
-}
-
-async fn send_file(
-    stream: &TcpStream,
-    mut head: &[u8],
-    file: &dyn OpenFile,
-    Range { start: mut at, end }: Range<u64>,
-) -> io::Result<()> {
-    let file = file.descriptor().ok_or(ErrorKind::Unsupported)?;
-    while !head.is_empty() {
-        // `MORE` lets the head share a packet with the bytes that follow.
-        let send = || Ok(rustix::net::send(stream, head, SendFlags::MORE | SendFlags::NOSIGNAL)?);
-        head = &head[stream.async_io(Interest::WRITABLE, send).await?..];
-    }
-    while at < end {
-        let bytes = (end - at) as usize;
-        let send = || Ok(rustix::fs::sendfile(stream, file, Some(&mut at), bytes)?);
-        if stream.async_io(Interest::WRITABLE, send).await? == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-    }
-    Ok(())
 }
 
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {

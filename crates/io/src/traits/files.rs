@@ -5,7 +5,6 @@ use std::{
     fmt::Debug,
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::BorrowedFd,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -111,9 +110,6 @@ pub trait OpenFile: Debug + Send + Sync {
 
     /// The bytes of a sealed file, without a copy.
     fn map_sealed(&self) -> io::Result<Mapping>;
-
-    /// The kernel's handle, if the file has one.
-    fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 }
 
 /// How to open a file. The flags are those of [`std::fs::OpenOptions`].

@@ -4,15 +4,12 @@ use std::{
     fmt::Debug,
     io::{self, IoSlice},
     net::{IpAddr, SocketAddr},
-    ops::Range,
     pin::Pin,
     task::{Context, Poll},
     time::Duration,
 };
 
 use tokio::io::{AsyncRead, AsyncWrite};
-
-use super::files::OpenFile;
 
 /// The half of a connection that reads.
 pub type ReadHalf = Box<dyn Inlet>;
@@ -74,15 +71,9 @@ pub trait Inlet: AsyncRead + Debug + Send + Sync + Unpin {}
 impl<T: AsyncRead + Debug + Send + Sync + Unpin> Inlet for T {}
 
 /// The half of a connection that writes.
-pub trait Outlet: AsyncWrite + Debug + Send + Sync + Unpin {
-    /// Sends `head`, and then some bytes of a file in memory, without copying those if it can.
-    fn send_file<'a>(
-        &'a mut self,
-        head: &'a [u8],
-        file: &'a dyn OpenFile,
-        bytes: Range<u64>,
-    ) -> Calling<'a, ()>;
-}
+pub trait Outlet: AsyncWrite + Debug + Send + Sync + Unpin {}
+
+impl<T: AsyncWrite + Debug + Send + Sync + Unpin> Outlet for T {}
 
 /// How a connection is to behave. What is `None` or `false` is left as it is.
 #[derive(Clone, Copy, Debug, Default)]

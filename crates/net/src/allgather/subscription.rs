@@ -7,16 +7,13 @@ use logstep_collective::{
     view::{HostId, View},
 };
 use logstep_io::{task::JoinSet, time::sleep};
-use tokio::{
-    io::AsyncWriteExt,
-    sync::{mpsc, watch},
-};
+use tokio::sync::{mpsc, watch};
 
 use super::{
     Context, Event, replica,
-    wire::{Inlet, Supplied, encode},
+    wire::{self, Supplied},
 };
-use crate::{LinkError, frame::FrameError};
+use crate::{LinkError, Receiver, frame::FrameError};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
@@ -62,33 +59,33 @@ async fn subscribe(
     while requests.try_recv().is_ok() {}
     context.tell(Event::Supplier { host, open: true });
 
-    let (inlet, mut outlet) = link.stream.into_split();
+    let (mut sender, receiver) = link.split(wire::MAX_FRAME_BYTES);
     let asking = async {
         while let Some(request) = requests.recv().await {
-            outlet.write_all(&encode(&request)).await?;
+            wire::send(&mut sender, &request).await?;
         }
         Ok(())
     };
     tokio::select! {
         ended = asking => ended,
-        ended = receive(host, Inlet::new(inlet, *patience), context) => ended,
+        ended = receive(host, receiver, context) => ended,
     }
 }
 
-async fn receive(host: HostId, mut inlet: Inlet, context: &Context) -> Result<(), LinkError> {
-    let mut buffer = Vec::new();
+async fn receive(host: HostId, mut receiver: Receiver, context: &Context) -> Result<(), LinkError> {
     loop {
-        let event = match inlet.message().await? {
+        let event = match wire::receive(&mut receiver, context.patience).await? {
             Supplied::Notice(notice) => Event::Notice(host, notice),
             Supplied::Chunk { chunk, checksum } => {
-                let place = context.replica.place(chunk);
-                buffer.resize(place.ok_or(LinkError::Protocol("an unknown chunk"))?.bytes, 0);
-                inlet.fill(&mut buffer).await?;
-                if replica::checksum(chunk, &buffer) != checksum {
+                let bytes = receiver.recv_in_place(Some(context.patience)).await?;
+                if context.replica.place(chunk).is_none_or(|place| place.bytes != bytes.len()) {
+                    return Err(LinkError::Protocol("an unknown chunk"));
+                }
+                if replica::checksum(chunk, bytes) != checksum {
                     return Err(FrameError::Damaged.into());
                 }
-                let stored = context.replica.store(chunk, &buffer, checksum);
-                stored.map_or_else(Event::Failed, |()| Event::Chunk(host, chunk, buffer.len()))
+                let stored = context.replica.store(chunk, bytes, checksum);
+                stored.map_or_else(Event::Failed, |()| Event::Chunk(host, chunk, bytes.len()))
             }
         };
         context.tell(event);

@@ -1,22 +1,17 @@
 //! The link from one subscriber: requests come in, notices and chunks go out.
 
-use std::io;
-
 use logstep_collective::{
     swarm::{Chunk, Notice},
     view::HostId,
 };
-use logstep_io::{
-    net::{SocketOptions, WriteHalf},
-    task::JoinSet,
-};
-use tokio::{io::AsyncWriteExt, sync::mpsc};
+use logstep_io::{net::SocketOptions, task::JoinSet};
+use tokio::sync::mpsc;
 
 use super::{
     CHUNK_BYTES, Context, Event, Replica,
-    wire::{Inlet, Supplied, encode},
+    wire::{self, Supplied},
 };
-use crate::{Link, LinkError};
+use crate::{Link, LinkError, Sender};
 
 /// Serves until the link fails or this is dropped.
 pub(super) struct Supply {
@@ -66,22 +61,23 @@ async fn serve(
         unsent_bytes: Some(CHUNK_BYTES as u32),
         ..SocketOptions::default()
     })?;
-    let (inlet, mut outlet) = stream.into_split();
-    let mut inlet = Inlet::new(inlet, 4 * context.patience);
+    let (mut sender, mut receiver) = Link { stream, ..link }.split(wire::MAX_FRAME_BYTES);
     let hearing = async {
         loop {
-            context.tell(Event::Request(host, inlet.message().await?));
+            let request = wire::receive(&mut receiver, 4 * context.patience).await?;
+            context.tell(Event::Request(host, request));
         }
     };
     let sending = async {
+        let mut buffer = Vec::new();
         loop {
             tokio::select! {
                 biased;
                 Some(notice) = notices.recv() => {
-                    outlet.write_all(&encode(&Supplied::Notice(notice))).await?;
+                    wire::send(&mut sender, &Supplied::Notice(notice)).await?;
                 }
                 Some(chunk) = chunks.recv() => {
-                    send_chunk(&mut outlet, &context.replica, chunk).await?;
+                    send_chunk(&mut sender, &context.replica, chunk, &mut buffer).await?;
                 }
                 else => return Ok(()),
             }
@@ -93,9 +89,15 @@ async fn serve(
     }
 }
 
-async fn send_chunk(outlet: &mut WriteHalf, replica: &Replica, chunk: Chunk) -> io::Result<()> {
+async fn send_chunk(
+    sender: &mut Sender,
+    replica: &Replica,
+    chunk: Chunk,
+    buffer: &mut Vec<u8>,
+) -> Result<(), LinkError> {
     let (place, checksum) = replica.find(chunk).expect("the swarm sends only what it has");
-    let message = encode(&Supplied::Chunk { chunk, checksum });
-    let (file, end) = (&replica.files()[place.file], place.offset + place.bytes as u64);
-    outlet.send_file(&message, file.handle(), place.offset..end).await
+    buffer.resize(place.bytes, 0);
+    replica.files()[place.file].read_exact_at(buffer, place.offset)?;
+    wire::send(sender, &Supplied::Chunk { chunk, checksum }).await?;
+    sender.send_in_place(buffer).await
 }

@@ -1,21 +1,15 @@
-//! What a link of the allgather carries.
-//!
-//! Messages travel in frames. A chunk's bytes follow their message bare, so that the kernel can
-//! send them straight from the replica.
+//! What a link of the allgather carries: a message a frame, and a chunk's bytes in the frame after
+//! their message.
 
-use std::{io, time::Duration};
+use std::time::Duration;
 
 use logstep_collective::swarm::{Chunk, Notice};
-use logstep_io::{net::ReadHalf, time::timeout};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncReadExt, BufReader};
 
-use crate::{
-    LinkError,
-    frame::{self, Decoded},
-};
+use super::CHUNK_BYTES;
+use crate::{LinkError, Receiver, Sender};
 
-const MAX_MESSAGE_BYTES: usize = 64 << 10;
+pub(super) const MAX_FRAME_BYTES: usize = CHUNK_BYTES;
 
 /// From a supplier. A subscriber sends only [`Request`](logstep_collective::swarm::Request)s.
 #[derive(Serialize, Deserialize)]
@@ -24,48 +18,16 @@ pub(super) enum Supplied {
     Chunk { chunk: Chunk, checksum: u32 },
 }
 
-/// The reading half of a link, which fails after a silence.
-pub(super) struct Inlet {
-    stream: BufReader<ReadHalf>,
+/// Fails after a silence as long as `patience`.
+pub(super) async fn receive<T: DeserializeOwned>(
+    receiver: &mut Receiver,
     patience: Duration,
+) -> Result<T, LinkError> {
+    let payload = receiver.recv_in_place(Some(patience)).await?;
+    postcard::from_bytes(payload).map_err(|_| LinkError::Protocol("an unknown message"))
 }
 
-impl Inlet {
-    pub fn new(stream: ReadHalf, patience: Duration) -> Self {
-        // Small, so that nearly all of a chunk bypasses it.
-        Self { stream: BufReader::with_capacity(1024, stream), patience }
-    }
-
-    pub async fn message<T: DeserializeOwned>(&mut self) -> Result<T, LinkError> {
-        let mut bytes = Vec::new();
-        loop {
-            match frame::decode(&bytes, MAX_MESSAGE_BYTES)? {
-                Decoded::Frame(payload) => {
-                    let garbled = |_| LinkError::Protocol("an unknown message");
-                    return postcard::from_bytes(payload).map_err(garbled);
-                }
-                Decoded::Needs(total) => {
-                    let filled = bytes.len();
-                    bytes.resize(total, 0);
-                    self.fill(&mut bytes[filled..]).await?;
-                }
-            }
-        }
-    }
-
-    pub async fn fill(&mut self, mut buffer: &mut [u8]) -> Result<(), LinkError> {
-        while !buffer.is_empty() {
-            let read = timeout(self.patience, self.stream.read(buffer));
-            match read.await.map_err(io::Error::from)?? {
-                0 => return Err(LinkError::Closed),
-                bytes => buffer = &mut buffer[bytes..],
-            }
-        }
-        Ok(())
-    }
-}
-
-pub(super) fn encode(message: &impl Serialize) -> Vec<u8> {
-    let payload = postcard::to_stdvec(message).expect("numbers and lists can be encoded");
-    [&frame::header(&payload)[..], &payload].concat()
+pub(super) async fn send(sender: &mut Sender, message: &impl Serialize) -> Result<(), LinkError> {
+    let mut payload = postcard::to_stdvec(message).expect("numbers and lists can be encoded");
+    sender.send_in_place(&mut payload).await
 }

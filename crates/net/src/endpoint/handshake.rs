@@ -8,6 +8,9 @@
 //!
 //! Each tag is keyed by the secret and names its step, so none can be reflected as another. The
 //! first could be replayed and proves nothing, but it lets strangers be turned away at once.
+//!
+//! The link's two keys are hashed from the secret and both messages, so each link has new ones. There
+//! is no key exchange for forward secrecy: whoever can read the secret can read the job's data too.
 
 use std::{io, time::Duration};
 
@@ -15,10 +18,10 @@ use logstep_io::{net::Stream, process::random_bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Label, LinkError, Secret};
+use crate::{Label, Link, LinkError, Secret, frame::Cipher};
 
 /// Its last byte is the version of every protocol that runs over links.
-const MAGIC: [u8; 8] = *b"logstep\x01";
+const MAGIC: [u8; 8] = *b"logstep\x02";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 
@@ -37,6 +40,7 @@ pub(super) struct Hello {
     pub caller: u64,
     pub label: Label,
     patience_ms: u32,
+    is_within_host: bool,
 }
 
 impl Hello {
@@ -45,20 +49,27 @@ impl Hello {
     }
 }
 
-/// The caller's whole part. Returns the answerer's identity.
+/// The caller's whole part.
 pub(super) async fn call(
-    stream: &mut Stream,
+    mut stream: Stream,
     Credentials { me, secret }: Credentials,
     expected: Option<u64>,
     label: Label,
     patience: Duration,
-) -> Result<u64, LinkError> {
+    is_within_host: bool,
+) -> Result<Link, LinkError> {
     let patience_ms = patience.as_millis().try_into().unwrap_or(u32::MAX);
-    let hello =
-        encode(&Hello { magic: MAGIC, nonce: random_bytes()?, caller: me, label, patience_ms })?;
-    write(stream, &hello, secret.tag(Step::Hello, &hello, &[])).await?;
+    let hello = encode(&Hello {
+        magic: MAGIC,
+        nonce: random_bytes()?,
+        caller: me,
+        label,
+        patience_ms,
+        is_within_host,
+    })?;
+    write(&mut stream, &hello, secret.tag(Step::Hello, &hello, &[])).await?;
 
-    let (answer, tag) = read(stream).await?;
+    let (answer, tag) = read(&mut stream).await?;
     if tag != secret.tag(Step::Answer, &hello, &answer) {
         return Err(LinkError::Stranger);
     }
@@ -66,8 +77,9 @@ pub(super) async fn call(
     if expected.is_some_and(|expected| expected != answerer) {
         return Err(LinkError::Replaced);
     }
-    write(stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;
-    Ok(answerer)
+    write(&mut stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;
+    let [sending, receiving] = secret.ciphers(&hello, &answer, is_within_host);
+    Ok(Link { stream, peer: answerer, sending, receiving })
 }
 
 /// The first half of the answerer's part.
@@ -86,15 +98,20 @@ pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello
 
 /// The second half of the answerer's part.
 pub(super) async fn challenge(
-    stream: &mut Stream,
+    mut stream: Stream,
     Credentials { me, secret }: Credentials,
     hello: &Hello,
-) -> Result<(), LinkError> {
+) -> Result<Link, LinkError> {
+    let Hello { caller, is_within_host, .. } = *hello;
     let (hello, answer) =
         (encode(hello)?, encode(&Answer { nonce: random_bytes()?, answerer: me })?);
-    write(stream, &answer, secret.tag(Step::Answer, &hello, &answer)).await?;
-    let (_, tag) = read(stream).await?;
-    if tag == secret.tag(Step::Proof, &hello, &answer) { Ok(()) } else { Err(LinkError::Stranger) }
+    write(&mut stream, &answer, secret.tag(Step::Answer, &hello, &answer)).await?;
+    let (_, tag) = read(&mut stream).await?;
+    if tag != secret.tag(Step::Proof, &hello, &answer) {
+        return Err(LinkError::Stranger);
+    }
+    let [receiving, sending] = secret.ciphers(&hello, &answer, is_within_host);
+    Ok(Link { stream, peer: caller, sending, receiving })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +124,9 @@ enum Step {
     Hello,
     Answer,
     Proof,
+    /// The tags of these two are never sent. They are the keys.
+    CallerSends,
+    AnswererSends,
 }
 
 type Body = [u8; BODY_BYTES];
@@ -114,6 +134,14 @@ type Body = [u8; BODY_BYTES];
 const BLANK: Body = [0; BODY_BYTES];
 
 impl Secret {
+    /// For what the caller sends, and for what the answerer does.
+    fn ciphers(&self, hello: &Body, answer: &Body, is_within_host: bool) -> [Cipher; 2] {
+        [Step::CallerSends, Step::AnswererSends].map(|step| match is_within_host {
+            true => Cipher::unencrypted(),
+            false => Cipher::new(self.tag(step, hello, answer).as_bytes()),
+        })
+    }
+
     /// Comparing two of these takes constant time.
     fn tag(&self, step: Step, hello: &Body, answer: &[u8]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);

@@ -124,3 +124,36 @@ async fn a_refusal_is_not_a_timeout() {
         bind(1, SECRET).dial(unused.local_addr().unwrap(), None, label(1), PATIENCE).await;
     assert!(!dialled.unwrap_err().timed_out());
 }
+
+#[tokio::test]
+async fn an_eavesdropper_between_hosts_reads_nothing_and_a_replay_closes_only_that_link() {
+    const READ: &[u8] = b"ACGTACGTACGTACGT";
+    let (caller, answerer) = (bind(3, SECRET), bind(2, SECRET));
+    let tap = tokio::net::TcpListener::bind("127.0.0.4:0").await.unwrap();
+    let dial = caller.dial(tap.local_addr().unwrap(), Some(2), label(1), PATIENCE);
+    let relay_handshake = async {
+        let mut from = tap.accept().await.unwrap().0;
+        let mut to = tokio::net::TcpStream::connect(answerer.address).await.unwrap();
+        for _ in 0..3 {
+            let mut message = [0; 96];
+            from.read_exact(&mut message).await.unwrap();
+            to.write_all(&message).await.unwrap();
+            std::mem::swap(&mut from, &mut to);
+        }
+        (to, from)
+    };
+    let (out, (mut from_caller, mut to_answerer)) = tokio::join!(dial, relay_handshake);
+    let mut receiver = answerer.accept(label(1)).await.split(100).1;
+    let (other_out, other_in) = join(&caller, &answerer, label(2)).await;
+
+    out.unwrap().split(100).0.send(READ).await.unwrap();
+    let mut overheard = [0; crate::frame::HEADER_BYTES + READ.len()];
+    from_caller.read_exact(&mut overheard).await.unwrap();
+    assert!(!overheard.windows(8).any(|bytes| *bytes == READ[..8]));
+    to_answerer.write_all(&overheard.repeat(2)).await.unwrap();
+    assert_eq!(receiver.recv().await.unwrap(), READ);
+    assert!(matches!(receiver.recv().await, Err(LinkError::Frame(FrameError::Damaged))));
+
+    other_out.split(100).0.send(READ).await.unwrap();
+    assert_eq!(other_in.split(100).1.recv().await.unwrap(), READ);
+}

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
     BrokenLink, Link, LinkError,
-    frame::{self, Decoded, HEADER_BYTES},
+    frame::{Cipher, Decoded, HEADER_BYTES},
 };
 
 #[derive(Debug, Default)]
@@ -36,7 +36,9 @@ pub(super) struct Sockets {
 impl Sockets {
     pub fn insert(&mut self, peer: Rank, link: Link) {
         let waker = Arc::new(Bell { peer, ready: Arc::clone(&self.ready) }).into();
-        let socket = Socket { stream: link.stream, waker, unsent: Vec::new(), torn: Vec::new() };
+        let Link { stream, sending, receiving, .. } = link;
+        let socket =
+            Socket { stream, sending, receiving, waker, unsent: Vec::new(), torn: Vec::new() };
         self.sockets.insert(peer, socket);
         self.scratch.resize(HEADER_BYTES + MAX_FRAME_BYTES, 0);
     }
@@ -47,10 +49,10 @@ impl Sockets {
     }
 
     /// Never waits. The router's credit bounds what can pile up.
-    pub fn send(&mut self, Transmit { peer, frame }: &Transmit) -> Result<(), BrokenLink> {
-        let socket = self.sockets.get_mut(peer).expect("routes lead only to neighbours");
-        socket.send(frame).map_err(|error| BrokenLink { peer: *peer, error })?;
-        if !socket.unsent.is_empty() && self.backed_up.insert(*peer) {
+    pub fn send(&mut self, Transmit { peer, mut frame }: Transmit) -> Result<(), BrokenLink> {
+        let socket = self.sockets.get_mut(&peer).expect("routes lead only to neighbours");
+        socket.send(&mut frame).map_err(|error| BrokenLink { peer, error })?;
+        if !socket.unsent.is_empty() && self.backed_up.insert(peer) {
             socket.waker.wake_by_ref();
         }
         Ok(())
@@ -95,6 +97,8 @@ impl Sockets {
 #[derive(Debug)]
 struct Socket {
     stream: Stream,
+    sending: Cipher,
+    receiving: Cipher,
     waker: Waker,
     unsent: Vec<u8>,
     /// The start of a frame whose end has not been read.
@@ -102,8 +106,8 @@ struct Socket {
 }
 
 impl Socket {
-    fn send(&mut self, payload: &[u8]) -> Result<(), LinkError> {
-        let parts = [&frame::header(payload)[..], payload];
+    fn send(&mut self, payload: &mut [u8]) -> Result<(), LinkError> {
+        let parts = [&self.sending.seal(payload)[..], payload];
         let mut written = 0;
         if self.unsent.is_empty() {
             match self.stream.try_write_vectored(&parts.map(IoSlice::new)) {
@@ -142,35 +146,37 @@ impl Socket {
         if Pin::new(&mut self.stream).poll_read(&mut cx, &mut read)?.is_pending() {
             return Ok(false);
         }
-        let mut fresh = read.filled();
+        let mut fresh = read.filled_mut();
         if fresh.is_empty() {
             return Err(LinkError::Closed);
         }
-        let mut deliver =
-            |frame| to.handle_frame(peer, frame).map_err(|fault| LinkError::Protocol(fault.what));
+        let mut deliver = |frame: &[u8]| {
+            to.handle_frame(peer, frame).map_err(|fault| LinkError::Protocol(fault.what))
+        };
 
         let mut mended = std::mem::take(&mut self.torn);
         while !mended.is_empty() {
-            match frame::decode(&mended, MAX_FRAME_BYTES)? {
-                Decoded::Frame(_) => break,
+            match self.receiving.open(&mut mended, MAX_FRAME_BYTES)? {
+                Decoded::Frame(payload) => {
+                    deliver(payload)?;
+                    break;
+                }
                 Decoded::Needs(_) if fresh.is_empty() => {
                     self.torn = mended;
                     return Ok(true);
                 }
                 Decoded::Needs(bytes) => {
-                    let (more, rest) = fresh.split_at(fresh.len().min(bytes - mended.len()));
+                    let (more, rest) = fresh.split_at_mut(fresh.len().min(bytes - mended.len()));
                     mended.reserve_exact(bytes - mended.len());
                     mended.extend_from_slice(more);
                     fresh = rest;
                 }
             }
         }
-        if let Some(payload) = mended.get(HEADER_BYTES..) {
+        while let Decoded::Frame(payload) = self.receiving.open(fresh, MAX_FRAME_BYTES)? {
             deliver(payload)?;
-        }
-        while let Decoded::Frame(payload) = frame::decode(fresh, MAX_FRAME_BYTES)? {
-            deliver(payload)?;
-            fresh = &fresh[HEADER_BYTES + payload.len()..];
+            let taken = HEADER_BYTES + payload.len();
+            fresh = &mut fresh[taken..];
         }
         self.torn = fresh.to_vec();
         Ok(true)

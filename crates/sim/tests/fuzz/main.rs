@@ -7,21 +7,24 @@ mod mutation;
 mod protocol;
 mod runs;
 
-use logstep_net::frame::{self, Decoded};
+use logstep_net::frame::{self, Cipher, Decoded};
 use mutation::{fuzz, mutate};
 
 #[test]
 fn a_garbled_stream_yields_no_frame_that_was_not_sent() {
     let payloads: [&[u8]; 4] = [b"", b"a", &[0; 40], &[0xff; 300]];
-    let stream = payloads.map(|payload| [&frame::header(payload), payload].concat()).concat();
+    let mut sender = Cipher::new(&[7; 32]);
+    let sealed = |mut payload: Vec<u8>| [&sender.seal(&mut payload)[..], &payload].concat();
+    let stream = payloads.map(<[u8]>::to_vec).map(sealed).concat();
     fuzz(100_000, |rng| {
-        let garbled = mutate(&stream, rng);
-        let mut rest = &garbled[..];
-        while let Ok(decoded) = frame::decode(rest, 300) {
+        let (mut garbled, mut receiver) = (mutate(&stream, rng), Cipher::new(&[7; 32]));
+        let mut rest = &mut garbled[..];
+        while let Ok(decoded) = receiver.open(rest, 300) {
             match decoded {
                 Decoded::Frame(payload) => {
                     assert!(payloads.contains(&payload));
-                    rest = &rest[frame::HEADER_BYTES + payload.len()..];
+                    let taken = frame::HEADER_BYTES + payload.len();
+                    rest = &mut rest[taken..];
                 }
                 Decoded::Needs(bytes) => {
                     return assert!((rest.len() + 1..=frame::HEADER_BYTES + 300).contains(&bytes));

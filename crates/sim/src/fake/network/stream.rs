@@ -2,14 +2,13 @@
 
 use std::{
     io::{self, ErrorKind, IoSlice, Read},
-    ops::Range,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
 };
 
-use logstep_io::traits::{Connection, OpenFile, Outlet, ReadHalf, SocketOptions, WriteHalf};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use logstep_io::traits::{Connection, ReadHalf, SocketOptions, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::socket::{self, Id};
 use crate::{
@@ -143,21 +142,6 @@ impl Connection for Stream {
     fn into_split(self: Box<Self>) -> (ReadHalf, WriteHalf) {
         let writer = Self { descriptor: Arc::clone(&self.descriptor), is_write_half: true };
         (self, Box::new(writer))
-    }
-}
-
-impl Outlet for Stream {
-    fn send_file<'a>(
-        &'a mut self,
-        head: &'a [u8],
-        file: &'a dyn OpenFile,
-        bytes: Range<u64>,
-    ) -> Pin<Box<dyn Future<Output = io::Result<()>> + Send + 'a>> {
-        Box::pin(async move {
-            let mut body = vec![0; (bytes.end - bytes.start) as usize];
-            file.read(&mut body, Some(bytes.start))?;
-            self.write_all(&[head, &body].concat()).await
-        })
     }
 }
 

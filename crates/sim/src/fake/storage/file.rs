@@ -3,7 +3,6 @@
 use std::{
     io,
     ops::Range,
-    os::fd::BorrowedFd,
     path::PathBuf,
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::SystemTime,
@@ -104,9 +103,5 @@ impl OpenFile for ServerFile {
 
     fn map_sealed(&self) -> io::Result<Mapping> {
         Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        None
     }
 }

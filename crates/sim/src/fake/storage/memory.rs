@@ -5,7 +5,6 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::BorrowedFd,
     path::{Path, PathBuf},
     sync::{
         Arc, Weak,
@@ -113,9 +112,5 @@ impl OpenFile for MemoryFile {
 
     fn map_sealed(&self) -> io::Result<Mapping> {
         Ok(Box::new(self.bytes.lock().clone()))
-    }
-
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        None
     }
 }

@@ -44,9 +44,9 @@ const ROUNDS: [Effort; 5] = [
 /// A seed with more places than this is never checked in full.
 const COMMON: usize = 500;
 
-/// A shorter read has too few minimizers to be found with errors in it. It is placed by proof, or
-/// else by minibwa.
-const SHORTEST_TO_SEARCH: usize = 2 * WINDOW;
+/// A shorter read has so few minimizers that errors can spoil them all. Unless its rare ones settle
+/// the matter, it goes to minibwa.
+const SHORTEST_TO_GUESS: usize = 2 * WINDOW;
 
 /// One thread's search, which is used for pair after pair.
 pub struct Search<'a> {
@@ -94,11 +94,11 @@ impl<'a> Search<'a> {
         self.mates[1].reset();
         self.pairs.clear();
         for (round, effort) in ROUNDS.iter().enumerate() {
+            if effort.sample > 0 && reads.iter().any(|read| read.len() < SHORTEST_TO_GUESS) {
+                return None;
+            }
             let is_first_dense = effort.dense && !reads[0].is_dense;
             if is_first_dense {
-                if reads.iter().any(|read| read.len() < SHORTEST_TO_SEARCH) {
-                    return None;
-                }
                 self.densify(reads);
             }
             let has_news =

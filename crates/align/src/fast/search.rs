@@ -337,7 +337,7 @@ impl<'a> Search<'a> {
     /// been checked, and none led to a place or to an ALT contig.
     #[inline(always)]
     fn is_foreign(&self, reads: &[Seeds]) -> bool {
-        const MANY: usize = 32;
+        const MANY: usize = 27;
         let seeds = || reads.iter().flat_map(|read| &read.seeds);
         let is_on_alt = |entry| self.reference.alt.contains(Entry::decode(entry).position().into());
         self.mates.iter().all(|mate| mate.places.is_empty())

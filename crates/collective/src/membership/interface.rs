@@ -133,6 +133,8 @@ pub enum Waiting {
     Arrivals(usize),
     /// The job is running, and this host has yet to be let in.
     Admission,
+    /// The job is running, and this host has yet to pass its health checks.
+    Recovery,
     /// The job may be running on hosts that are out of reach.
     OtherSide,
 }
@@ -146,6 +148,7 @@ impl std::fmt::Display for Waiting {
             Self::Arrivals(1) => write!(f, "one more host to start"),
             Self::Arrivals(count) => write!(f, "{count} more hosts to start"),
             Self::Admission => write!(f, "a chance to join the running job"),
+            Self::Recovery => write!(f, "this host to pass its health checks"),
             Self::OtherSide => write!(f, "other hosts, which hold this job, to finish or die"),
         }
     }

@@ -156,6 +156,7 @@ impl Outsider {
         let missing =
             host_state.config.roster.size().saturating_sub(host_state.roll.applicants().count());
         match self.knock {
+            _ if host_state.fitness != Fitness::Fit => Some(Waiting::Recovery),
             _ if self.approached => Some(Waiting::Admission),
             Knock::Unproven { .. } => Some(Waiting::OtherSide),
             _ if self.heartbeat_watch.has_moved => Some(Waiting::OtherSide),

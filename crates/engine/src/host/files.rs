@@ -17,7 +17,7 @@ use super::{
 use crate::shared::SharedFiles;
 
 /// Loading that takes longer is a reason to check the link.
-const USUAL_LOAD: Duration = Duration::from_secs(2);
+const USUAL_LOAD: Duration = Duration::from_secs(1);
 
 pub(super) struct Files {
     workload: Arc<dyn Workload>,

@@ -50,6 +50,8 @@ pub struct Membership<O, E> {
     /// The epoch that had already ended when this host started. That ending is not ours.
     bygone: Option<Epoch>,
     log_requests: LogRequests,
+    /// Why this host could not launch the job, while another tries.
+    refusal: Option<E>,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -125,6 +127,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             bygone: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
             opening: first.opening,
             log_requests: LogRequests::default(),
+            refusal: None,
             stopping: false,
             ended: false,
             actions: VecDeque::new(),
@@ -212,6 +215,17 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.refuse(ending);
             }
+            Reply::CannotLaunch(ending, reason) => {
+                self.log_requests.under_way = false;
+                let is_first = self.host_state.roll.failed_launchers().next().is_none();
+                match &mut self.role {
+                    Role::Outsider(outsider) if is_first => {
+                        outsider.handle_failed_launch(reason);
+                        self.refusal = Some(ending);
+                    }
+                    _ => self.refuse(ending),
+                }
+            }
             Reply::Looked(log_status) => {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
@@ -235,6 +249,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
+        if let Some(ending) = self.refusal.take_if(|_| self.host_state.has_no_launcher()) {
+            return self.refuse(ending);
+        }
         self.talk();
     }
 
@@ -362,6 +379,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if view.epoch <= self.epoch() || self.ended {
             return;
         }
+        self.refusal = None;
         // An applicant that missed an epoch may have been in it.
         let may_have_served =
             self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
@@ -425,6 +443,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
 }
 
 impl HostState {
+    /// Whether every host within reach has answered the roll call, and none could launch the job.
+    fn has_no_launcher(&self) -> bool {
+        let Self { roll, config, timing, now, .. } = self;
+        let have_answered = roll.applicants().count() == config.roster.size()
+            || *now >= roll.last.of_applicants + timing.quiet;
+        have_answered && roll.able_applicants().next().is_none() && !roll.has_able_member()
+    }
+
     fn has_applied(&self) -> bool {
         self.roll.statement(Author::Applicant(self.config.seat)).is_some()
     }

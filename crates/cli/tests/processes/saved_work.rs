@@ -81,3 +81,17 @@ fn a_report_that_cannot_be_written_does_not_hold_back_the_output() {
     assert!(exit.stderr.contains("logstep: warning:") && exit.stderr.contains("report.html"));
     assert_eq!(job.reported("total_tasks"), 4.0);
 }
+
+#[test]
+fn a_blind_host_that_is_alone_waits_for_another() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = saved_job();
+    let (attempts, list) = (job.attempts().len(), Job::loopback_hosts(2));
+    let _blind = job.start_under(&BLIND, &format!("{list} --host-index 0 --start-wait 100ms"));
+    wait_until("it starts alone", || job.count("live_hosts") == 1 && job.count("epoch") == 2);
+    std::thread::sleep(crate::harness::ms(1000));
+    job.finish([job.start(&format!("{list} --host-index 1"))]);
+    assert_eq!(job.attempts().len(), attempts, "saved tasks ran again");
+}

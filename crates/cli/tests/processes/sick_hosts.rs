@@ -106,3 +106,33 @@ fn a_host_with_a_bad_mount_is_excluded_even_if_it_leads() {
         job.assert_excluded(sick, "Read-only");
     }
 }
+
+#[test]
+fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
+    if !machine::have_root() {
+        return;
+    }
+    let blind = ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none data && exec "$@""#, "sh"];
+    for (sick, file) in [(0, "--input"), (1, "--input"), (1, "--share")] {
+        let job = Job::numbered(60, "sleep 0.05", "").args([file, "data/more"]);
+        job.sh("mkdir data; echo more >data/more");
+        if file == "--input" {
+            job.sh("cat data/more >>expected");
+        } else {
+            // Large enough that every host reads a slice.
+            job.sh("truncate -s 64M data/more");
+        }
+        let list = Job::loopback_hosts(3);
+        let start = |index| {
+            let wrapper: &[&str] = if index == sick { &blind } else { &[] };
+            job.start_under(wrapper, &format!("{list} --host-index {index} --threads 1"))
+        };
+        let mut hosts: Vec<_> = (0..3).map(start).collect();
+        let _sick = hosts.remove(sick);
+        job.finish(hosts);
+        // The one task that reads the file may never come to a host that does not plan.
+        if (sick, file) != (1, "--input") {
+            job.assert_excluded(sick, "data/more");
+        }
+    }
+}

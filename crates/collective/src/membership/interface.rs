@@ -104,6 +104,9 @@ pub enum Reply<O, E> {
     Looked(Option<LogStatus<O, E>>),
     /// The proposed view would start a launch, and the job refuses to be launched.
     Refused(E),
+    /// The same, for a reason that may be this host's alone, such as a file that it cannot find. If
+    /// another host can launch the job, this one is excluded for that reason.
+    CannotLaunch(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether at each address nothing listens, or someone else does.

@@ -79,6 +79,8 @@ pub(super) struct Statement {
     pub accused: Vec<(usize, Suspicion)>,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
+    /// Why an applicant has failed to launch the job.
+    pub failed_launch: Option<String>,
 }
 
 /// From the weakest evidence to the strongest.

@@ -25,6 +25,7 @@ pub(super) struct Outsider {
     knock: Knock,
     approached: bool,
     loaded: bool,
+    failed_launch: Option<String>,
     /// Members to gossip with, should the roster's overlay lead to none, and the call that they
     /// were drawn for.
     sponsors: (u32, Vec<Seat>),
@@ -86,6 +87,10 @@ impl Outsider {
         take(&mut self.past)
     }
 
+    pub fn handle_failed_launch(&mut self, reason: String) {
+        self.failed_launch = Some(reason);
+    }
+
     pub fn handle_loaded(&mut self) {
         self.loaded = self.approached;
     }
@@ -138,7 +143,8 @@ impl Outsider {
         (may_propose && self.has_gathered(host_state, handicap)).then(|| {
             let hosts =
                 host_state.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
-            Intent::Propose(View::new(view.map_or(Epoch(0), |view| view.epoch).next(), hosts))
+            let epoch = view.map_or(Epoch(0), |view| view.epoch).next();
+Intent::Propose(View { epoch, hosts, excluded: host_state.roll.failed_launchers().collect() })
         })
     }
 
@@ -214,6 +220,7 @@ impl Outsider {
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
             excludes,
+            failed_launch: self.failed_launch.clone(),
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);
@@ -268,7 +275,8 @@ impl Outsider {
     fn has_gathered(&self, host_state: &HostState, handicap: Duration) -> bool {
         let HostState { config, roll, timing, now, .. } = host_state;
         let everyone = config.roster.size();
-        if roll.applicants().count() == everyone && roll.able_applicants().count() == everyone {
+        let decided = || roll.able_applicants().count() + roll.failed_launchers().count();
+        if roll.applicants().count() == everyone && decided() == everyone {
             return true;
         }
         let patience = if self.past.was_member { Some(timing.quiet) } else { config.start_wait };

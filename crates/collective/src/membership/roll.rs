@@ -8,7 +8,7 @@ use super::{
     config::Timing,
     message::{Author, Gossip, Notice, Statement, Suspicion},
 };
-use crate::view::View;
+use crate::view::{Exclusion, View};
 
 #[derive(Debug)]
 pub(super) struct Roll {
@@ -177,7 +177,15 @@ impl Roll {
         (first..self.applications.len())
             .filter(|&seat| self.applicants.contains(seat))
             .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
-            .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty())
+            .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty() && says.failed_launch.is_none())
+    }
+
+    /// The applicants that have failed to launch the job, as another host's launch would exclude them.
+    pub fn failed_launchers(&self) -> impl Iterator<Item = Exclusion> {
+        self.applications.iter().flatten().filter_map(|notice| {
+            let (address, reason) = (notice.says.host.address, notice.says.failed_launch.clone()?);
+            Some(Exclusion { address, reason, is_slow: false })
+        })
     }
 
     pub fn awaited_members(&self, now: Duration, timing: &Timing) -> Option<Waiting> {

@@ -23,6 +23,19 @@ pub struct Findings {
     pub unfit: Vec<Exclusion>,
 }
 
+/// A host that has lost touch with all others cannot tell a missing file from a bad mount. It waits
+/// for one of them to return. Gives what to tell the user if none does.
+pub fn needs_witness(reported: &[Damage], members: &Members) -> Option<String> {
+    let missing = reported.iter().find(|damage| damage.flaw == Flaw::Missing)?;
+    (members.hosts().len() == 1 && members.has_absentees()).then(|| {
+        format!(
+            "{missing}, and no other host is there to confirm that; check this host's mount, then \
+             run the same command again. If the file is really gone, run it on two hosts, or \
+             without --hosts"
+        )
+    })
+}
+
 /// Who is to look at each reported file. Its reporter looks again, in case a cache misled it.
 pub fn witnesses(reported: &[Damage], members: &Members) -> Vec<(Rank, Damage)> {
     let reporters: BTreeSet<_> = reported.iter().map(|damage| damage.seen_by).collect();

@@ -26,6 +26,9 @@ use crate::{
     },
 };
 
+/// How long a lone host waits for another to confirm that a file is missing.
+const WITNESS_WAIT: Duration = Duration::from_secs(30);
+
 /// The leader's view of what is going wrong, for one epoch.
 #[derive(Default)]
 pub struct Health {
@@ -45,6 +48,10 @@ pub struct Health {
     has_asked: bool,
     exclusions: Vec<Exclusion>,
     stalls: Vec<Failure>,
+    /// Until when a lone host waits for a second opinion, and why the job fails without one.
+    awaited_witness: Option<(Duration, String)>,
+    /// As of the last report.
+    now: Duration,
 }
 
 /// A request for a new epoch.
@@ -73,6 +80,7 @@ impl Health {
         members: &mut Members,
         now: Duration,
     ) {
+        self.now = now;
         for failure in report.failures {
             if !self.seen.insert(failure.id()) {
                 continue;
@@ -119,6 +127,11 @@ impl Health {
         }
     }
 
+    /// Holds back all waves until another host joins, which opens a new epoch.
+    pub fn await_witness(&mut self, otherwise: String) {
+        self.awaited_witness.get_or_insert((self.now + WITNESS_WAIT, otherwise));
+    }
+
     /// Gives the next orders, if there is news.
     pub fn poll_orders(&mut self) -> Option<HealthOrders> {
         self.orders.standing.milestone = self.milestone;
@@ -150,7 +163,7 @@ impl Health {
 
     /// Whether a host's fate is a moment away, and a wave had better wait for it.
     pub fn is_judging(&self, now: Duration) -> bool {
-        self.suspects.is_judging(now)
+        self.suspects.is_judging(now) || self.awaited_witness.is_some()
     }
 
     /// Whether a node may well crash soon, and take its unsaved tasks with it.
@@ -175,7 +188,9 @@ impl Health {
             true => is_idle.then(|| self.tasks.indictment(usize::MAX))?,
             false => self.tasks.indictment(1),
         };
-        self.steps.fatal(self.milestone, members).or_else(bad_tasks)
+        let no_witness = self.awaited_witness.clone().filter(|(deadline, _)| self.now > *deadline);
+        let no_witness = no_witness.map(|(_, message)| message);
+        self.steps.fatal(self.milestone, members).or_else(bad_tasks).or(no_witness)
     }
 
     pub fn longest_running(&self) -> Option<LongestRunning> {

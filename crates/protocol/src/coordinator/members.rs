@@ -9,7 +9,7 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 use logstep_store::ranges::RangeSet;
 
-use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
+use crate::{budget::Budget, file_names, message::{orders::AssemblyOp, record::EpochRecord}};
 
 /// The nodes of an epoch.
 pub struct Members {
@@ -27,6 +27,7 @@ pub struct Members {
     avoided: RangeSet,
     hosts: Vec<MemberHost>,
     may_exclude_slow: bool,
+    has_absentees: bool,
 }
 
 /// A host of the epoch.
@@ -58,12 +59,23 @@ impl Members {
             slow: BTreeSet::new(),
             is_cell: false,
             avoided: RangeSet::default(),
+            has_absentees: false,
             may_exclude_slow: view.room_for_slow_exclusions() > 0,
             hosts: view
                 .host_ranks()
                 .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
                 .collect(),
         }
+    }
+
+    /// The members of an epoch, which also knows who is missing.
+    pub fn of_epoch(EpochRecord { view, missing, .. }: &EpochRecord) -> Self {
+        Self { has_absentees: !missing.is_empty() && view.excluded.is_empty(), ..Self::of(view) }
+    }
+
+    /// Whether hosts are missing for no known reason, and so may return at any moment.
+    pub(super) fn has_absentees(&self) -> bool {
+        self.has_absentees
     }
 
     /// In the order of their ranks.

@@ -66,6 +66,10 @@ impl Committer {
         }
     }
 
+    pub fn opening(&self) -> &EpochRecord {
+        &self.opening
+    }
+
     pub fn view(&self) -> &View {
         &self.opening.view
     }

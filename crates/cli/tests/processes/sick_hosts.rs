@@ -112,7 +112,8 @@ fn so_is_one_that_cannot_see_the_input_even_if_it_would_plan() {
     if !machine::have_root() {
         return;
     }
-    let blind = ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none data && exec "$@""#, "sh"];
+    let blind =
+        ["unshare", "--mount", "sh", "-c", r#"mount -t tmpfs none data && exec "$@""#, "sh"];
     for (sick, file) in [(0, "--input"), (1, "--input"), (1, "--share")] {
         let job = Job::numbered(60, "sleep 0.05", "").args([file, "data/more"]);
         job.sh("mkdir data; echo more >data/more");

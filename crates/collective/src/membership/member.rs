@@ -230,7 +230,14 @@ impl Member {
         }
         if has_news || has_spoken {
             let (host, excludes) = (host_state.entry.clone(), self.excludes.clone());
-            let says = Statement { host, ready: !host_state.settling, stalled, accused, excludes, failed_launch: None };
+            let says = Statement {
+                host,
+                ready: !host_state.settling,
+                stalled,
+                accused,
+                excludes,
+                failed_launch: None,
+            };
             roll.post(author, says, now);
         }
         roll.answer(author, now);

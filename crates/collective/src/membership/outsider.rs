@@ -144,7 +144,11 @@ impl Outsider {
             let hosts =
                 host_state.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
             let epoch = view.map_or(Epoch(0), |view| view.epoch).next();
-Intent::Propose(View { epoch, hosts, excluded: host_state.roll.failed_launchers().collect() })
+            Intent::Propose(View {
+                epoch,
+                hosts,
+                excluded: host_state.roll.failed_launchers().collect(),
+            })
         })
     }
 

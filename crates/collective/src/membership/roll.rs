@@ -177,7 +177,9 @@ impl Roll {
         (first..self.applications.len())
             .filter(|&seat| self.applicants.contains(seat))
             .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
-            .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty() && says.failed_launch.is_none())
+            .filter(|(_, says)| {
+                !says.stalled && !says.host.nodes.is_empty() && says.failed_launch.is_none()
+            })
     }
 
     /// The applicants that have failed to launch the job, as another host's launch would exclude them.

@@ -186,7 +186,9 @@ impl LogClient {
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
                         _ if view.hosts.len() > 1 && refusal.root_cause().is::<io::Error>() => {
-                            let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
+                            let reason = format!(
+                                "it cannot plan the job, and another host can: {refusal:#}"
+                            );
                             return Ok(Reply::CannotLaunch(failure(&refusal), reason));
                         }
                         _ => return Ok(Reply::Refused(failure(&refusal))),

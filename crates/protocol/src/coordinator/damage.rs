@@ -23,10 +23,10 @@ pub struct Findings {
     pub unfit: Vec<Exclusion>,
 }
 
-/// A host that has lost touch with all others cannot tell a missing file from a bad mount. It waits
+/// A host that has lost touch with all others cannot tell a missing folder from a bad mount. It waits
 /// for one of them to return. Gives what to tell the user if none does.
 pub fn needs_witness(reported: &[Damage], members: &Members) -> Option<String> {
-    let missing = reported.iter().find(|damage| damage.flaw == Flaw::Missing)?;
+    let missing = reported.iter().find(|damage| damage.flaw == Flaw::FolderMissing)?;
     (members.hosts().len() == 1 && members.has_absentees()).then(|| {
         format!(
             "{missing}, and no other host is there to confirm that; check this host's mount, then \
@@ -64,7 +64,8 @@ pub fn weigh(answers: &Answer, members: &Members) -> Findings {
         if readers.is_empty() || only_writer_reads && reports.len() > 1 {
             findings.confirmed.push(reports[0].clone());
             let reason = format!("no other host can see {}, which it wrote", path.display());
-            let hidden = readers.into_iter().filter(|_| flaw == Flaw::Missing);
+            let hidden =
+                readers.into_iter().filter(|_| matches!(flaw, Flaw::Missing | Flaw::FolderMissing));
             reasons.extend(hidden.map(|writer| (writer, reason.clone())));
         } else {
             let reason = format!("it cannot read {} ({flaw}), and other hosts can", path.display());

@@ -7,6 +7,8 @@
 mod steps;
 mod suspects;
 mod tasks;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::HashSet, mem, time::Duration};
 

@@ -9,7 +9,11 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 use logstep_store::ranges::RangeSet;
 
-use crate::{budget::Budget, file_names, message::{orders::AssemblyOp, record::EpochRecord}};
+use crate::{
+    budget::Budget,
+    file_names,
+    message::{orders::AssemblyOp, record::EpochRecord},
+};
 
 /// The nodes of an epoch.
 pub struct Members {

@@ -276,7 +276,7 @@ impl TaskQueue {
             self.queue = self.reserve.take(self.tasks_in(BATCH_TIME));
             self.news.inherited.add(&self.queue);
         }
-        let (tasks, mode, is_watched) = match self.retries.pop_front() {
+        let (tasks, mode, is_watched) = match self.next_retry() {
             Some(Retry { task, mode }) => (task.into(), mode, true),
             None if self.watched.contains(self.queue.first()?) => {
                 (self.queue.take(1), Mode::Shared, true)
@@ -308,6 +308,8 @@ impl TaskQueue {
             return RangeSet::default();
         };
         if batch.mode == Mode::Trial {
+            // One success clears the host, and makes further trials needless.
+            self.retries.retain(|retry| retry.mode != Mode::Trial || done.is_empty());
             return RangeSet::default();
         }
         if !done.is_empty() {
@@ -326,6 +328,13 @@ impl TaskQueue {
         self.finished.add(&kept);
         self.ages.add(&kept, Duration::ZERO, now);
         kept
+    }
+
+    /// Trials take turns, since each is needed only if the one before has failed.
+    fn next_retry(&mut self) -> Option<Retry> {
+        let is_on_trial = self.running.iter().any(|running| !running.counts());
+        let next = self.retries.iter().position(|it| !(is_on_trial && it.mode == Mode::Trial))?;
+        self.retries.remove(next)
     }
 
     fn revoke(&mut self, tasks: &RangeSet) {

@@ -54,6 +54,9 @@ pub enum Flaw {
     /// There is no such file.
     #[error("it is missing")]
     Missing,
+    /// Nor is there the folder that it should be in, which suggests a bad mount.
+    #[error("it is missing, and so is its folder")]
+    FolderMissing,
     /// It has fewer bytes than these.
     #[error("it is cut short")]
     ShorterThan(u64),
@@ -223,7 +226,7 @@ impl Folder {
         let file = self.open(name)?;
         file.distrust_cache();
         let is_there = match flaw {
-            Flaw::Missing => false,
+            Flaw::Missing | Flaw::FolderMissing => false,
             Flaw::ShorterThan(bytes) => file.size()? < bytes,
             Flaw::SizeIsNot(bytes) => file.size()? != bytes,
             Flaw::Checksum(extent) => return file.read(extent).map(drop),
@@ -242,7 +245,10 @@ impl Folder {
 
     fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
         move |cause| match cause.kind() {
-            io::ErrorKind::NotFound => self.damaged(name, Flaw::Missing),
+            io::ErrorKind::NotFound if self.path_of(name).parent().is_some_and(fs::is_dir) => {
+                self.damaged(name, Flaw::Missing)
+            }
+            io::ErrorKind::NotFound => self.damaged(name, Flaw::FolderMissing),
             _ => self.failed("read", name)(cause),
         }
     }

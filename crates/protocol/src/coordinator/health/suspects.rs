@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// After this many failures in a row, a host gets no new tasks.
-const DRAIN_AFTER: usize = 3;
+const LONG_STREAK: usize = 3;
 
 /// The chance of excluding a sound host for one row of failures, where tasks fail at random.
 const FALSE_POSITIVES: f64 = 1e-4;
@@ -36,8 +36,9 @@ struct Streak {
     /// One for each error or timeout, and one for each crash however many tasks it took down.
     failures: Vec<Failure>,
     first_trial: Option<Duration>,
-    awaits_trial: bool,
-    is_drained: bool,
+    /// Trials that have been ordered, and have not failed yet.
+    trials_due: usize,
+    is_long: bool,
 }
 
 /// What to do about the suspects.
@@ -55,7 +56,7 @@ impl Suspects {
             return;
         }
         let streak = self.streaks.entry(failure.node.host).or_default();
-        streak.awaits_trial &= !failure.attempt.is_trial;
+        streak.trials_due = streak.trials_due.saturating_sub(failure.attempt.is_trial.into());
         let same_crash = |known: &Failure| known.is_crash() && known.node == failure.node;
         match streak.failures.iter_mut().find(|known| failure.is_crash() && same_crash(known)) {
             Some(known) if failure.attempt.is_trial => *known = failure.clone(),
@@ -87,45 +88,40 @@ impl Suspects {
             let Some(host) = members.host(id).filter(|_| members.hosts().len() > 1) else {
                 continue;
             };
-            let is_own =
-                |it: &&Failure| !it.attempt.work.task().is_some_and(|t| is_explained(t, id));
+            let is_own = |it: &&Failure| !task_of(it).is_some_and(|task| is_explained(task, id));
             let own: Vec<_> = streak.failures.iter().filter(is_own).collect();
-            streak.is_drained = own.len() >= DRAIN_AFTER;
-            if streak.is_drained {
-                findings.drained.add(&host.rank_set());
-            }
-
-            let trials: Vec<_> = own.iter().filter(|it| it.attempt.is_trial).collect();
-            if let Some(last) = trials.last()
-                && own.len() >= if last.cause == Cause::Error { conclusive } else { DRAIN_AFTER }
-            {
-                let reason = format!(
-                    "tasks fail there, and succeed on other hosts: {}: {}",
-                    last.attempt,
-                    last.summary()
-                );
-                findings.unfit.push(Exclusion { address: host.address, reason, is_slow: false });
-                continue;
-            }
-
-            let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
-            // Nodes that an outsider keeps killing are no reason to run a saved task again.
-            let is_fit_for_trial = |it: &&&Failure| {
-                let proven = if it.is_crash() && trials.is_empty() { unsaved } else { done };
-                it.attempt.work.task().is_some_and(|task| proven.contains(task))
+            streak.is_long = own.len() >= LONG_STREAK;
+            // A crash or a timeout costs too much to be had many times over.
+            let lacking = |last: &Failure| match last.cause {
+                Cause::Error => conclusive.saturating_sub(own.len()),
+                _ => LONG_STREAK.saturating_sub(own.len()),
             };
-            let task = own.iter().rfind(is_fit_for_trial).and_then(|it| it.attempt.work.task());
-            if let Some(task) = task.filter(|_| streak.is_drained || never_worked)
-                && !std::mem::replace(&mut streak.awaits_trial, true)
-            {
-                streak.first_trial.get_or_insert(now);
-                findings.trials.push((Rank(host.ranks.start), Retry { task, mode: Mode::Trial }));
+            if let Some(trial) = own.iter().rfind(|it| it.attempt.is_trial && lacking(it) == 0) {
+                let (attempt, error) = (&trial.attempt, trial.summary());
+                let reason =
+                    format!("tasks fail there, and succeed on other hosts: {attempt}: {error}");
+                findings.unfit.push(Exclusion { address: host.address, reason, is_slow: false });
             }
-            // With no task to try it on, only new ones can show that it has recovered.
-            let is_pending =
-                |it: &&Failure| it.attempt.work.task().is_some_and(|t| !done.contains(t));
-            if !streak.awaits_trial && !own.iter().any(is_pending) {
-                findings.drained.remove(&host.rank_set());
+
+            // No saved task is dealt again, so trials are ordered the moment that one succeeds.
+            let has_just_succeeded =
+                |it: &&&Failure| task_of(it).is_some_and(|it| unsaved.contains(it));
+            let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
+            if (streak.is_long || never_worked)
+                && streak.trials_due == 0
+                && let Some(failure) = own.iter().rfind(has_just_succeeded)
+                && let Some(task) = task_of(failure)
+            {
+                streak.trials_due = lacking(failure).max(1);
+                streak.first_trial.get_or_insert(now);
+                let trial = (Rank(host.ranks.start), Retry { task, mode: Mode::Trial });
+                findings.trials.extend(std::iter::repeat_n(trial, streak.trials_due));
+            }
+
+            // With no task to try it on, only new ones can show whether it has recovered.
+            let is_pending = |it: &&Failure| task_of(it).is_some_and(|task| !done.contains(task));
+            if streak.is_long && (streak.trials_due > 0 || own.iter().any(is_pending)) {
+                findings.drained.add(&host.rank_set());
             }
         }
         findings
@@ -137,7 +133,7 @@ impl Suspects {
 
     /// The ranks that are not to be trusted with a part in a wave.
     pub fn doubted(&self, members: &Members) -> RangeSet {
-        let doubted = self.streaks.iter().filter(|(_, it)| it.is_drained || it.awaits_trial);
+        let doubted = self.streaks.iter().filter(|(_, it)| it.is_long || it.trials_due > 0);
         let hosts: Vec<_> =
             doubted.filter_map(|(&id, _)| Some(members.host(id)?.rank_set())).collect();
         hosts.iter().collect()
@@ -145,13 +141,17 @@ impl Suspects {
 
     pub fn is_judging(&self, now: Duration) -> bool {
         let is_prompt = |it: &Streak| it.first_trial.is_some_and(|first| now < first + TRIAL_WAIT);
-        self.streaks.values().any(|streak| streak.awaits_trial && is_prompt(streak))
+        self.streaks.values().any(|streak| streak.trials_due > 0 && is_prompt(streak))
     }
 
     /// How many errors in a row are too many for chance, going by what has happened so far.
     fn conclusive_streak(&self, successes: u64) -> usize {
         let failures = self.chance_failures as f64;
         let rate = (failures + 0.25) / (failures + successes as f64 + 1.0);
-        ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(DRAIN_AFTER + 1, 32)
+        ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(LONG_STREAK + 1, 32)
     }
+}
+
+fn task_of(failure: &Failure) -> Option<u64> {
+    failure.attempt.work.task()
 }

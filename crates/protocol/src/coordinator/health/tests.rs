@@ -1,0 +1,176 @@
+use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
+
+use super::*;
+use crate::message::{
+    health::{Attempt, Cause, Delays, Mode, Retry, Work},
+    report::Claims,
+};
+
+const HOSTS: u64 = 4;
+
+/// A leader of four hosts with a node each, whose reports a test writes by hand.
+struct Bench {
+    health: Health,
+    scheduler: Scheduler,
+    members: Members,
+    now: Duration,
+    serial: u64,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let host = |id: u64| Host {
+            id: HostId(id),
+            address: ([10, 0, 0, id as u8], 1).into(),
+            threads: 1,
+            memory_bytes: 1 << 20,
+            nodes: vec![Node { serial: 0, port: 2 }],
+        };
+        let members = Members::of(&View::new(Epoch(9), (0..HOSTS).map(host).collect()));
+        let scheduler = Scheduler::new(RangeSet::default(), &members);
+        let mut bench =
+            Self { health: Health::default(), scheduler, members, now: Duration::ZERO, serial: 0 };
+        bench.tick(
+            Claims { finished: (900..1000).into(), ..Claims::default() },
+            HealthReport::default(),
+        );
+        bench
+    }
+
+    /// A tick takes long enough for any retry to be due.
+    fn tick(&mut self, claims: Claims, report: HealthReport) -> Vec<(Rank, Retry)> {
+        let mut retries = Vec::new();
+        self.scheduler.handle_claims(claims, self.now);
+        for report in [report, HealthReport::default()] {
+            self.health.handle_report(report, &mut self.scheduler, &mut self.members, self.now);
+            retries.extend(self.health.poll_orders().into_iter().flat_map(|it| it.retries));
+            self.now += Duration::from_secs(2);
+        }
+        retries
+    }
+
+    fn failure(&mut self, host: u64, work: Work, cause: Cause) -> Failure {
+        self.serial += 1;
+        let (serial, milestone) = (self.serial, Milestone::default());
+        Failure {
+            attempt: Attempt { serial, work, input: None, is_trial: false, milestone },
+            node: NodeId { host: HostId(host), serial: 0 },
+            host_name: format!("n{host}"),
+            epoch: Epoch(9),
+            cause,
+            message: "it broke".into(),
+            has_worked: true,
+            has_recovered: false,
+            age: Duration::ZERO,
+        }
+    }
+
+    fn fail(&mut self, host: u64, Retry { task, mode }: Retry) -> Vec<(Rank, Retry)> {
+        let mut failure = self.failure(host, Work::Map(task.into()), Cause::Error);
+        failure.attempt.is_trial = mode == Mode::Trial;
+        let claims = Claims { returned: task.into(), ..Claims::default() };
+        self.tick(claims, HealthReport { failures: vec![failure], ..HealthReport::default() })
+    }
+
+    /// Fails three tasks on host 1, and gives the trials that follow once one of them succeeds.
+    fn raise_suspicion(&mut self) -> Vec<(Rank, Retry)> {
+        (0..3).for_each(|task| drop(self.fail(1, shared(task))));
+        assert_eq!(self.health.standing.drained, 1.into());
+        self.tick(Claims { finished: 2.into(), ..Claims::default() }, HealthReport::default())
+    }
+
+    /// Says whether a reducer on host 1 is given up after so many seconds of silence.
+    fn gives_up(&mut self, seconds: u64) -> bool {
+        let (work, silence) =
+            (Work::Reduce(logstep_store::run::KeyRange::ALL), Duration::from_secs(seconds));
+        let node = NodeId { host: HostId(1), serial: 0 };
+        let running = Running { work, node, host_name: String::new(), age: silence, silence };
+        let delays = Delays { ranks: 1.into(), most_silent: vec![running], ..Delays::default() };
+        self.tick(Claims::default(), HealthReport { delays, ..HealthReport::default() });
+        self.health.is_renewing()
+    }
+
+    fn excluded(&mut self) -> usize {
+        self.health.poll_renewal(self.now).map_or(0, |renewal| renewal.without.len())
+    }
+}
+
+fn shared(task: u64) -> Retry {
+    Retry { task, mode: Mode::Shared }
+}
+
+#[test]
+fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
+    let (mut bench, mut hosts) = (Bench::new(), vec![0]);
+    while let [(rank, _)] = bench.fail(*hosts.last().unwrap(), shared(7))[..] {
+        hosts.push(rank.0.into());
+    }
+    hosts.sort_unstable();
+    assert_eq!(hosts, [0, 1, 2, 3]);
+    let message = bench.health.fatal(&bench.members, false).unwrap();
+    assert_eq!(message, "task 7 failed: tried 4 times, on n0, n1, n2, n3: it broke");
+    assert_eq!(bench.excluded(), 0);
+}
+
+#[test]
+fn a_host_is_excluded_only_once_it_fails_a_task_that_has_succeeded_elsewhere() {
+    let mut bench = Bench::new();
+    let trials = bench.raise_suspicion();
+    assert_eq!(
+        (&trials[..], bench.excluded()),
+        (&[(Rank(1), Retry { task: 2, mode: Mode::Trial })][..], 0)
+    );
+    bench.fail(1, trials[0].1);
+    assert_eq!(bench.excluded(), 1);
+}
+
+#[test]
+fn a_host_that_passes_its_trial_takes_tasks_again() {
+    let mut bench = Bench::new();
+    bench.raise_suspicion();
+    bench.tick(Claims::default(), HealthReport { recovered: 1.into(), ..HealthReport::default() });
+    assert!(bench.health.standing.drained.is_empty() && bench.excluded() == 0);
+}
+
+#[test]
+fn where_many_attempts_fail_by_chance_a_host_must_fail_many_more_trials() {
+    let mut bench = Bench::new();
+    let chance = |task: u64| Failure {
+        has_recovered: true,
+        ..bench.failure(2, Work::Map(task.into()), Cause::Error)
+    };
+    let failures = (900..1000).map(chance).collect();
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    assert!(bench.raise_suspicion().len() >= 10);
+}
+
+#[test]
+fn a_crash_in_a_batch_blames_no_task_and_has_each_run_by_itself() {
+    let mut bench = Bench::new();
+    let failures = vec![bench.failure(1, Work::Map((10..50).into()), Cause::Crash { alone: true })];
+    assert_eq!(
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() }),
+        []
+    );
+    assert_eq!(bench.health.standing.watched, (10..50).into());
+}
+
+#[test]
+fn work_that_has_stalled_on_another_host_is_given_ten_times_as_long() {
+    let mut bench = Bench::new();
+    assert!(!bench.gives_up(19) && bench.gives_up(21));
+
+    let mut bench = Bench::new();
+    let failures = vec![Failure { epoch: Epoch(8), ..bench.failure(2, Work::Store, Cause::Stall) }];
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    assert!(!bench.gives_up(199) && bench.gives_up(201));
+}
+
+#[test]
+fn a_host_on_which_work_stalls_twice_is_excluded() {
+    let mut bench = Bench::new();
+    let failures = vec![Failure { epoch: Epoch(8), ..bench.failure(1, Work::Save, Cause::Stall) }];
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    assert!(bench.gives_up(21));
+    assert_eq!(bench.excluded(), 1);
+}

@@ -8,7 +8,7 @@ import gzip
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from . import human, tools
+from . import spike, tools
 
 # The stretches of chromosome 20 that stand for each contig.
 CONTIGS = {"20": (2_000_000, 2_500_000), "X": (3_000_000, 3_050_000)}
@@ -41,7 +41,7 @@ def make(folder, chr20, variants, seed):
     (folder / "ref.fa").write_text("".join(f">{name}\n{text}\n" for name, text in bases.items()))
     tools.run("samtools", "faidx", folder / "ref.fa")
     for person, chromosomes in _people(rng, bases, variants).items():
-        _write_vcf(folder / f"{person}.vcf", chromosomes)
+        _write_vcf(folder / f"{person}.vcf.gz", chromosomes)
 
     lanes = [
         (sample, sex, source, contig, DEPTH * part, rng.randrange(10**6))
@@ -54,8 +54,8 @@ def make(folder, chr20, variants, seed):
     def sequence(sample, sex, person, contig, depth, seed):
         depth /= 2 if contig == "X" and person in MEN else 1
         lane, region = f"{sample}.{person}.{contig}", f"{contig}:1-{len(bases[contig])}"
-        files = folder / "ref.fa", folder / f"{person}.vcf", region, folder / lane
-        human.spike(*files, "--depth", depth, "--seed", seed, "--sample", lane)
+        inputs = folder / "ref.fa", folder / f"{person}.vcf.gz", region
+        spike.simulate(folder / lane, lane, *inputs, spike.Library(depth), seed)
         return f"{sample},{sex},{sample},{lane},{lane}/R1.fq.gz,{lane}/R2.fq.gz\n"
 
     with ThreadPoolExecutor(tools.CORES) as pool:
@@ -92,12 +92,12 @@ def _people(rng, bases, variants):
     father, mother = people["father"], people["mother"]
     father["X"][1] = father["X"][0]
     autosomes = [father["20"][0] | snps("20", DE_NOVO), mother["20"][1]]
-    people["son"] = {"20": autosomes, "X": [mother["X"][0]] * 2}
+    people["son"] = {"20": autosomes, "X": [mother["X"][0] | snps("X", 1)] * 2}
     return people
 
 
 def _write_vcf(path, chromosomes):
-    with open(path, "w") as vcf:
+    with gzip.open(path, "wt") as vcf:
         for contig, (first, second) in chromosomes.items():
             for variant in sorted(first | second):
                 call = f"{int(variant in first)}|{int(variant in second)}"

@@ -17,8 +17,8 @@ pub fn load(path: &Path) -> Result<GenomeWriter> {
     read(file).with_context(|| format!("{} is not a usable FASTA file", path.display()))
 }
 
-/// A tabix index cannot address more.
-const LONGEST_CONTIG: u64 = 1 << 29;
+/// Positions in BCF, BAM and CRAM are signed numbers of 32 bits.
+const LONGEST_CONTIG: u64 = i32::MAX as u64;
 
 pub fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
@@ -56,7 +56,7 @@ fn read(mut file: impl BufRead) -> Result<GenomeWriter> {
         ensure!(bases > 0, "contig {name} is empty");
         ensure!(
             bases <= LONGEST_CONTIG,
-            "contig {name} has {bases} bases, and a tabix index allows {LONGEST_CONTIG}: split it"
+            "contig {name} has {bases} bases, and BCF and CRAM allow {LONGEST_CONTIG}: split it"
         );
     }
     Ok(genome)

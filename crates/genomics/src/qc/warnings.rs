@@ -1,6 +1,6 @@
 //! What is doubtful about a sample.
 
-use super::{Profile, fingerprint::Sketch, metrics::Metrics};
+use super::{Profile, fingerprint::Fingerprint, metrics::Metrics};
 use crate::{sheet::Sex, study::Sample};
 
 pub struct Warning {
@@ -22,15 +22,15 @@ const RECOGNISABLE_DEPTH: f64 = 15.0;
 /// The warnings of each sample.
 pub fn of_all(samples: &[Sample], profiles: &[Profile], metrics: &[Metrics]) -> Vec<Vec<Warning>> {
     let mut warnings: Vec<_> = samples.iter().zip(metrics).map(of_one).collect();
-    let sketches: Vec<_> = profiles.iter().map(|profile| profile.fingerprint.sketch()).collect();
+    let sketches: Vec<_> = profiles.iter().map(|profile| &profile.fingerprint).collect();
     // The more pairs there are, the longer the stretch that two strangers share by chance.
     let pairs = samples.len() * (samples.len() - 1) / 2;
-    let enough = |sketch: &Sketch| sketch.heterozygous >= 20 + 5 * u64::from(pairs.max(1).ilog2());
-    let comparable: Vec<_> = (0..samples.len()).filter(|&index| enough(&sketches[index])).collect();
+    let enough = |sketch: &Fingerprint| sketch.heterozygous >= 20 + 5 * u64::from(pairs.max(1).ilog2());
+    let comparable: Vec<_> = (0..samples.len()).filter(|&index| enough(sketches[index])).collect();
     for (place, &second) in comparable.iter().enumerate() {
         // Each is compared until its first match, so ten copies of one person give nine pairs.
         let mismatch = |&first: &usize| {
-            let kinship = sketches[first].kinship(&sketches[second]);
+            let kinship = sketches[first].kinship(sketches[second]);
             let is_deep = [first, second]
                 .iter()
                 .all(|&it| profiles[it].depths.typical() >= RECOGNISABLE_DEPTH);

@@ -16,18 +16,21 @@ pub struct Contamination {
     telltales: u64,
 }
 
-const SHARES: [f64; 7] = [0.001, 0.005, 0.015, 0.04, 0.1, 0.2, 0.4];
+const SHARES: [f64; 9] = [0.001, 0.005, 0.015, 0.03, 0.05, 0.08, 0.13, 0.22, 0.4];
 
 /// The sums count in these parts of 1.
 const UNITS: f64 = 8.0;
 
 impl Contamination {
-    /// Those of a diploid sample's reads at a SNP whose one alternate allele has this `frequency`.
-    pub fn of(reads: &Observation, frequency: f64) -> Option<Self> {
+    /// Those of a diploid sample's reads at a SNP of whose two alleles the cohort has so many `copies`.
+    pub fn of(reads: &Observation, copies: [u32; 2]) -> Option<Self> {
         let counts = [0, 1].map(|allele| reads.support(allele).reads as i32);
         let own = usize::from(counts[1] > counts[0]);
         let (major, minor) = (counts[own], counts[1 - own]);
-        let other = if own == 0 { frequency } else { 1.0 - frequency };
+        // The other allele's frequency in the other samples. One more chromosome stands for what
+        // is known beforehand, which is all there is in a cohort of one.
+        let others = f64::from((copies[0] + copies[1]).max(2) - 1);
+        let other = ((f64::from(copies[1 - own]) + 0.5 * own as f64) / others).min(0.98);
         if other < 0.05 || !(1..500).contains(&major) {
             return None;
         }

@@ -26,15 +26,14 @@ impl GenotypeCounts {
     pub fn add_variant(all: &mut [Self], variant: &Variant, study: &Study) {
         let Variant { locus, copies, classes, class_of, .. } = variant;
         let is_autosomal = study.karyotype.at(locus.position) == Inheritance::Autosomal;
-        let frequency = match copies[..] {
-            // The reference is one more chromosome, which matters in a cohort of one or two.
-            [reference, alternate] if locus.kind == Kind::Snp && is_autosomal => {
-                Some(f64::from(alternate) / f64::from(reference + alternate + 1))
-            }
-            _ => None,
-        };
+        let is_telling = locus.kind == Kind::Snp && is_autosomal;
+        let copies = <[u32; 2]>::try_from(&copies[..]).ok().filter(|_| is_telling);
+        // An allele that one sample has may be that person's alone. Then only its own reads tell.
+        let carriers = classes.iter().filter(|(_, call)| call.is_carrier());
+        let is_shared = carriers.map(|(class, _)| class.samples).sum::<u32>() > 1;
         let of_class = |(class, call): &(Class, Call)| {
-            let contamination = frequency.and_then(|it| Contamination::of(&class.reads, it));
+            let copies = copies.filter(|_| is_shared || call.is_carrier());
+            let contamination = copies.and_then(|copies| Contamination::of(&class.reads, copies));
             (call.is_carrier() || contamination.is_some()).then(|| Self {
                 contamination: contamination.unwrap_or_default(),
                 ..Self::of_call(locus, call)

@@ -25,7 +25,8 @@ pub fn of_all(samples: &[Sample], profiles: &[Profile], metrics: &[Metrics]) -> 
     let sketches: Vec<_> = profiles.iter().map(|profile| &profile.fingerprint).collect();
     // The more pairs there are, the longer the stretch that two strangers share by chance.
     let pairs = samples.len() * (samples.len() - 1) / 2;
-    let enough = |sketch: &Fingerprint| sketch.heterozygous >= 20 + 5 * u64::from(pairs.max(1).ilog2());
+    let enough =
+        |sketch: &Fingerprint| sketch.heterozygous >= 20 + 5 * u64::from(pairs.max(1).ilog2());
     let comparable: Vec<_> = (0..samples.len()).filter(|&index| enough(sketches[index])).collect();
     for (place, &second) in comparable.iter().enumerate() {
         // Each is compared until its first match, so ten copies of one person give nine pairs.

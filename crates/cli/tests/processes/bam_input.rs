@@ -93,7 +93,7 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
         job.run("--serial").assert_refused(&["in", why]);
         job.assert_no_output();
     }
-    // Such a CRAM needs no reference.
-    job.sh("samtools view -T other.fa -O cram,no_ref all.bam >in");
+    // Such a CRAM needs no reference. It also has a rarer codec.
+    job.sh("samtools view -T other.fa -O cram,no_ref,use_bzip2,level=9 all.bam >in");
     job.check("--serial");
 }

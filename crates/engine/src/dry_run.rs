@@ -106,7 +106,8 @@ fn saved_work(
     if is_sealed {
         resume::check_finished(&spec.state, launch, new)?;
     } else {
-        ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, new)).transpose()?;
+        let bad = commit_log.bad_tasks(records)?;
+        ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, &bad, new)).transpose()?;
         launch::check_output_is_free(&spec.output)?;
     }
     Ok(ledger)

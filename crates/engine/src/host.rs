@@ -106,7 +106,7 @@ fn exit_status(ending: Ending) -> ExitCode {
     match ending {
         Ending::Complete | Ending::Measured(_) => ExitCode::SUCCESS,
         Ending::Halted(Halt::Stopped) => ExitCode::from(STOPPED),
-        Ending::Halted(Halt::Failed(cause)) => {
+        Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. }) => {
             process::print_line(&format!("logstep: {cause}"));
             ExitCode::FAILURE
         }

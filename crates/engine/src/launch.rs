@@ -46,8 +46,9 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     check_output_is_free(output)?;
     let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
     let commit_log = CommitLog::open(state, "planner")?;
-    if let Some(ledger) = commit_log.ledger(commit_log.count()?)? {
-        resume::check(state, ledger, &dependencies)?;
+    let records = commit_log.count()?;
+    if let Some(ledger) = commit_log.ledger(records)? {
+        resume::check(state, ledger, &commit_log.bad_tasks(records)?, &dependencies)?;
     }
 
     let out = out_folder(output, state)?;

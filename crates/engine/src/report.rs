@@ -11,7 +11,7 @@ use logstep_api::{Counters, Input, Setting, Table};
 use logstep_io::process;
 use logstep_protocol::message::{
     entry::Entry,
-    record::{EpochRecord, ExcludedHost, Halt, Record, SavedPhase, Sealed},
+    record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
     usage::Usage,
 };
 use logstep_store::storage;
@@ -192,7 +192,7 @@ impl JobReport {
             Record::Epoch(opening) => reader.epoch(opening),
             Record::Phase(phase) => reader.phase(phase),
             Record::Halt(halt) => {
-                let failure = if let Halt::Failed(failure) = halt { Some(failure) } else { None };
+                let failure = halt.cause().map(str::to_owned);
                 reader.event(reader.unix_ms, EventKind::Halt { failure });
             }
             Record::Sealed(sealed) => reader.add_usage(&sealed.usage),

@@ -764,6 +764,12 @@ impl Coordinator {
     }
 
     fn halt(&mut self, halt: Halt) {
+        let halt = match (halt, self.health.bad_tasks()) {
+            (Halt::Failed(cause), bad) if !bad.is_empty() => {
+                Halt::BadTasks { cause, tasks: bad.clone() }
+            }
+            (halt, _) => halt,
+        };
         if !matches!(self.work, Activity::Over) {
             self.ending = Some(halt.clone());
             (self.effect, self.work) = (Some(Effect::Halt(halt)), Activity::Over);

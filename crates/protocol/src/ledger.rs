@@ -231,6 +231,19 @@ impl Ledger {
         self.finished = false;
     }
 
+    /// Drops the work of some tasks, and all that has been made from it.
+    pub fn redo(&mut self, tasks: &RangeSet) {
+        if tasks.is_empty() {
+            return;
+        }
+        let mut units = tasks.clone();
+        for stage in self.shape.stages() {
+            self.forget(stage, &units);
+            units = self.shape.groups_fed_by(stage, &units);
+        }
+        self.restart_last_stage();
+    }
+
     fn advance(&mut self, wave: SavedWave) -> Vec<Manifest> {
         let SavedWave { stage, groups, until, manifest, .. } = wave;
         if usize::from(stage.0) >= self.stages.len() {

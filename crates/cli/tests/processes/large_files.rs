@@ -83,3 +83,14 @@ fn damage_anywhere_in_a_large_file_gives_an_error_and_no_output() {
         job.reset();
     }
 }
+
+#[test]
+fn a_truncated_file_can_be_repaired_though_some_of_it_is_saved() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("gzip -1");
+    job.sh("mv R1 R1.whole; head -c 9000000 R1.whole >R1");
+    job.run("--nodes 2 --threads 1 --save-every 1ms").assert_refused(&["R1", "truncated"]);
+    assert!(job.count("saved_tasks") > 0);
+    job.sh("mv R1.whole R1");
+    job.finish([job.start("--nodes 3 --threads 1")]);
+}

@@ -78,8 +78,9 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
     let ending = take_part(Arc::clone(&workload), id, findings, reap_lock, signals).await;
     // Other hosts need the secret, unless the launch has failed for all.
-    let has_failed =
-        ending.as_ref().map_or(is_alone, |it| matches!(it, Ending::Halted(Halt::Failed(_))));
+    let has_failed = ending
+        .as_ref()
+        .map_or(is_alone, |it| matches!(it, Ending::Halted(halt) if halt.cause().is_some()));
     if state_is_new && has_failed {
         let _ = timeout(LAST_WAIT, detached(move || files::remove_unused_state(workload.state())))
             .await;

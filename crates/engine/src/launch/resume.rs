@@ -1,5 +1,6 @@
 //! Whether saved work is still good under a new plan.
 
+mod repairs;
 #[cfg(test)]
 mod tests;
 
@@ -22,13 +23,14 @@ const SHOWN: usize = 5;
 const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
 
 /// Gives the saved work that a new plan can go on from, or refuses a plan under which any of it
-/// would have come out differently.
-pub fn check(state: &Path, ledger: Ledger, new: &Dependencies) -> Result<Ledger> {
+/// would have come out differently. The last launch ended because of the tasks that are `bad`.
+pub fn check(state: &Path, ledger: Ledger, bad: &RangeSet, new: &Dependencies) -> Result<Ledger> {
     if !ledger.has_work() {
         return Ok(ledger);
     }
     let old = plans::read_dependencies(state, ledger.launch())?;
-    compare(ledger, &old, new).map_err(|differences| refusal(state, differences))
+    compare(repairs::allow(ledger, bad, &old, new), &old, new)
+        .map_err(|differences| refusal(state, differences))
 }
 
 /// Refuses any change to a job that `launch` has finished.

@@ -4,8 +4,15 @@ use std::{ops::Range, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use logstep_io::thread;
-use logstep_protocol::{ledger::Ledger, message::record::Record, snapshot::Recovery};
-use logstep_store::log::{Appended, Log};
+use logstep_protocol::{
+    ledger::Ledger,
+    message::record::{Halt, Record},
+    snapshot::Recovery,
+};
+use logstep_store::{
+    log::{Appended, Log},
+    ranges::RangeSet,
+};
 
 use crate::parallel;
 
@@ -55,6 +62,19 @@ impl CommitLog {
             }
         }
         Ok(())
+    }
+
+    /// The tasks that have failed for good since the last phase among the first `records`.
+    pub fn bad_tasks(&self, records: u64) -> Result<RangeSet> {
+        let mut bad = RangeSet::default();
+        for position in (0..records).rev() {
+            match self.read(position)? {
+                Record::Halt(Halt::BadTasks { tasks, .. }) => bad.add(&tasks),
+                Record::Phase(_) => break,
+                _ => {}
+            }
+        }
+        Ok(bad)
     }
 
     /// What the first `records` add up to, if they saved anything. Only those since the last

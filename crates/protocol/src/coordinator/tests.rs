@@ -88,7 +88,7 @@ impl Bench {
 
     fn failure(&mut self) -> String {
         match self.coordinator.poll_effect() {
-            Some(Effect::Halt(Halt::Failed(why))) => why,
+            Some(Effect::Halt(Halt::Failed(why) | Halt::BadTasks { cause: why, .. })) => why,
             other => panic!("{other:?}"),
         }
     }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use logstep_api::{FileStamp, Setting, Table};
 use logstep_collective::view::View;
+use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{entry::Entry, progress::Progress, saved::Content, usage::Usage};
@@ -98,6 +99,23 @@ pub enum Halt {
     Stopped,
     /// With this message for the user.
     Failed(String),
+    /// Because of tasks that have failed for good.
+    BadTasks {
+        /// The message for the user.
+        cause: String,
+        /// The tasks, whose input may be about to be repaired.
+        tasks: RangeSet,
+    },
+}
+
+impl Halt {
+    /// What went wrong, if anything did.
+    pub fn cause(&self) -> Option<&str> {
+        match self {
+            Self::Stopped => None,
+            Self::Failed(cause) | Self::BadTasks { cause, .. } => Some(cause),
+        }
+    }
 }
 
 /// A complete, durable output that waits for one rename.

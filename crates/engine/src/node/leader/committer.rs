@@ -134,7 +134,9 @@ impl Committer {
             self.stale_links = shared::left_by_other_launches(state, launch);
             // This launch was checked before its first epoch, but the last may have saved since.
             let planned = plans::read_dependencies(state, launch)?;
-            ledger = resume::check(state, ledger, &planned)?.resumed_by(launch, shape.clone());
+            let bad = self.commit_log()?.bad_tasks(self.next)?;
+            ledger =
+                resume::check(state, ledger, &bad, &planned)?.resumed_by(launch, shape.clone());
         }
         self.phases = Some(PhaseWriter::new(ledger.clone()));
 

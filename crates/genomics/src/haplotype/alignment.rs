@@ -55,7 +55,7 @@ pub fn differing<'a>(a: &'a [u8], b: &'a [u8]) -> (usize, [&'a [u8]; 2]) {
 /// Roughly the odds against each difference in decibels, given that there is another nearby.
 const MISMATCH: u32 = 22;
 const GAP_OPENING: u32 = 36;
-const GAP_EXTENSION: u32 = 1;
+const GAP_EXTENSION: u32 = 3;
 
 const MOST_CELLS: usize = 1 << 17;
 

@@ -15,6 +15,8 @@ pub struct Annotations {
     pub strand_bias: f64,
     /// The carriers' reads.
     pub reads: u64,
+    /// Those of them that show an alternate allele.
+    pub alternate_reads: u64,
 }
 
 /// A reason why a record is not `PASS`.
@@ -33,8 +35,11 @@ impl Filter {
 
     const LOW_QUAL: Self = Self {
         name: "LowQual",
-        description: "QUAL < 5",
-        fails: |variant, _| variant.quality.round() < 5.0,
+        description: "QUAL < 5, or a SNP that only one read shows",
+        fails: |variant, figures| {
+            let is_lone = variant.locus.kind == Kind::Snp && figures.alternate_reads < 2;
+            variant.quality.round() < 5.0 || is_lone
+        },
     };
     const LOW_MQ: Self = Self {
         name: "LowMQ",
@@ -63,11 +68,12 @@ impl Filter {
 impl Annotations {
     /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
     pub fn of(variant: &Variant) -> Self {
-        let (mut reads, mut squares, mut strands) = (0, 0, [[0; 2]; 2]);
+        let (mut reads, mut alternate_reads, mut squares, mut strands) = (0, 0, 0, [[0; 2]; 2]);
         for (class, _) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
             let of_all = |count: u32| u64::from(count) * u64::from(class.samples);
             for &(number, support) in &class.reads.alleles {
                 reads += of_all(support.reads);
+                alternate_reads += if number > 0 { of_all(support.reads) } else { 0 };
                 squares += of_all(support.mapq_squares);
                 let [forward, reverse] = &mut strands[usize::from(number > 0)];
                 *forward += of_all(support.forward);
@@ -81,6 +87,7 @@ impl Annotations {
             mapping_quality: (known > 0).then(|| rounded((squares as f64 / known as f64).sqrt())),
             strand_bias: rounded(fisher_strand(strands)),
             reads,
+            alternate_reads,
         }
     }
 }

@@ -61,15 +61,17 @@ impl Site {
     /// Some motifs make a sequencer misread a base again and again, in one direction. So where one
     /// strand speaks against a SNP, the other's word for it counts only so far.
     pub fn allow_for_strand_artefacts(&mut self) {
-        /// The odds against such an artefact, and the worth of a read that has the SNP, in decibels.
-        const ARTEFACT: i32 = 70;
-        const READ: i32 = 25;
         let strands = |support: &Support| [support.forward as i32, support.reverse as i32];
         for index in (1..self.alleles.len()).filter(|_| self.kind == Kind::Snp) {
             let [with, reference] = [index, 0].map(|allele| strands(&self.alleles[allele].1));
+            let evidence = self.evidence_for(index);
+            // In decibels: what one read with the SNP is worth, and what each strand says for it.
+            let worth = (evidence + 3 * (reference[0] + reference[1])) / (with[0] + with[1]).max(1);
             let [forward, reverse] =
-                [0, 1].map(|strand| READ * with[strand] - 3 * reference[strand]);
-            let excess = self.evidence_for(index) - (ARTEFACT + forward.min(reverse)).max(0);
+                [0, 1].map(|strand| worth * with[strand] - 3 * reference[strand]);
+            // A sequencer mostly knows when it is in trouble, so good bases are seldom an artefact.
+            let against_artefact = 20 + worth * 3 / 2;
+            let excess = evidence - (against_artefact + forward.min(reverse)).max(0);
             if forward.min(reverse) < 0 && excess > 0 {
                 let all = genotypes(self.alleles.len() + 1).zip(&mut self.likelihoods);
                 for (_, likelihood) in all.filter(|(pair, _)| pair.contains(&index)) {
@@ -105,4 +107,30 @@ pub fn genotypes(alleles: usize) -> impl Iterator<Item = [usize; 2]> + Clone {
 pub fn genotype_index([a, b]: [usize; 2]) -> usize {
     let (low, high) = (a.min(b), a.max(b));
     high * (high + 1) / 2 + low
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What speaks for a SNP whose reads have `quality`, given each strand's reads of each allele.
+    fn evidence(reference: [u32; 2], snp: [u32; 2], quality: u8) -> i32 {
+        let allele = |allele, [forward, reverse]: [u32; 2], quality| {
+            let support = Support { reads: forward + reverse, forward, reverse, mapq_squares: 0 };
+            (allele, support, Weight::of(support.reads, quality))
+        };
+        let both =
+            [allele(Allele::Reference, reference, 35), allele(Allele::Base(b'A'), snp, quality)];
+        let mut site = Site::from_weights(0, Kind::Snp, both.into_iter());
+        site.allow_for_strand_artefacts();
+        site.evidence_for(1)
+    }
+
+    #[test]
+    fn a_snp_of_poor_bases_on_one_strand_is_taken_for_an_artefact() {
+        assert!(evidence([7, 14], [8, 0], 18) < 20);
+        assert!(evidence([10, 11], [4, 4], 18) > 70);
+        assert!(evidence([7, 7], [8, 0], 38) > 50);
+        assert!(evidence([14, 0], [8, 0], 18) > 70);
+    }
 }

@@ -38,10 +38,14 @@ pub struct NodeContext {
     threads: usize,
     memory_bytes: u64,
     read_bytes: AtomicU64,
+    command_bytes: AtomicU64,
+    log: OnceLock<Box<Log>>,
     handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
 }
+
+type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
 
 /// The right to hold a pair larger than [`Context::scratch_bytes`], until dropped.
 pub struct LargePair(Arc<Gate>);
@@ -150,6 +154,17 @@ impl Context {
         self.node.read_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
+    /// Tells the report how much memory a command that this call has started holds.
+    pub fn note_command_memory(&self, bytes: u64) {
+        self.node.command_bytes.fetch_max(bytes, Ordering::Relaxed);
+    }
+
+    /// Keeps a few lines for `logstep logs`, about a map task if one is given. The serial run has no
+    /// state folder, and keeps none.
+    pub fn log(&self, task: Option<crate::TaskId>, text: &str) {
+        self.node.log.get().inspect(|log| log(task, text));
+    }
+
     /// Whether the call's result is no longer wanted. Emitting and reading pairs then fail, so only
     /// a call that can go long without either needs to ask.
     pub fn is_cancelled(&self) -> bool {
@@ -219,6 +234,8 @@ impl NodeContext {
             threads: threads.max(1),
             memory_bytes,
             read_bytes: AtomicU64::new(0),
+            command_bytes: AtomicU64::new(0),
+            log: OnceLock::new(),
             handovers,
             building: Arc::default(),
             loading: Arc::default(),
@@ -229,6 +246,17 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_items(&self, items: Arc<dyn Items>) {
         self.items.get_or_init(|| items);
+    }
+
+    /// Says where [`Context::log`] is to write. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_log(&self, log: impl Fn(Option<crate::TaskId>, &str) + Send + Sync + 'static) {
+        self.log.get_or_init(|| Box::new(log));
+    }
+
+    /// The most that [`Context::note_command_memory`] has been told.
+    pub fn peak_command_bytes(&self) -> u64 {
+        self.command_bytes.load(Ordering::Relaxed)
     }
 
     /// The bytes that calls have counted as read since this was last asked.

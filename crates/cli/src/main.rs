@@ -6,6 +6,7 @@ mod command {
     pub mod completions;
     pub mod demo;
     pub mod index;
+    pub mod logs;
     pub mod python_step;
     pub mod score;
     pub mod simulate;
@@ -33,6 +34,7 @@ enum Command {
     Call(command::call::Args),
     Stream(command::stream::Args),
     Status(command::status::Args),
+    Logs(command::logs::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
     Score(command::score::Args),
@@ -53,6 +55,7 @@ fn main() -> ExitCode {
         Command::Call(args) => args.run(),
         Command::Stream(args) => args.run(),
         Command::Status(args) => args.run(),
+        Command::Logs(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),

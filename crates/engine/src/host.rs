@@ -16,6 +16,7 @@ mod peers;
 mod pipe;
 mod probes;
 mod progress_reporter;
+mod recorder;
 pub(crate) mod secret;
 mod signals;
 mod start;

@@ -15,11 +15,13 @@ pub mod host;
 mod job_spec;
 pub mod launch;
 mod listing;
+pub mod logs;
 mod node;
 
 mod output;
 mod panics;
 pub mod parallel;
+mod rate;
 pub mod report;
 mod run;
 pub mod serial;

@@ -1,4 +1,4 @@
-//! The account of a finished job, drawn from its commit log alone.
+//! The account of a job, drawn from its commit log alone.
 
 mod html;
 mod multiqc;
@@ -11,8 +11,9 @@ use logstep_api::{Counters, Input, Setting, Table};
 use logstep_io::process;
 use logstep_protocol::message::{
     entry::Entry,
+    progress::Progress,
     record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
-    usage::Usage,
+    usage::{Usage, add_classes, add_counters},
 };
 use logstep_store::storage;
 use serde::Serialize;
@@ -27,6 +28,9 @@ pub struct JobReport {
     pub last_launch: Totals,
     /// What all launches took together.
     pub all_launches: Totals,
+    /// Whether the output is sealed. Until then only the HTML page is written.
+    #[serde(skip)]
+    pub is_complete: bool,
     /// The job's map tasks.
     pub total_tasks: u64,
     /// Phases saved, in all launches.
@@ -85,6 +89,8 @@ pub struct Totals {
     pub reduce_thread_seconds: f64,
     /// Map tasks run to their end, whether they counted or not.
     pub tasks_run: u64,
+    /// How many of them took under 1 ms, under 2 ms, under 4 ms, and so on.
+    pub tasks_by_doubling_ms: Vec<u64>,
     /// The pairs that were shuffled.
     pub shuffled_bytes: u64,
     /// Inputs, shared files and runs.
@@ -97,6 +103,8 @@ pub struct Totals {
     pub max_peers: u32,
     /// The most private memory that a node was seen with.
     pub peak_node_memory_bytes: u64,
+    /// The most memory that one of the user's commands was seen with.
+    pub peak_command_memory_bytes: u64,
     /// The job's own sums.
     pub counters: Counters,
 }
@@ -148,7 +156,9 @@ pub enum EventKind {
 /// whatever cannot be written gets a warning and no more.
 pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
     let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
-    let Ok(report) = JobReport::of(state, commit_log, sealed).map_err(complain) else { return };
+    let Ok(report) = JobReport::of(state, commit_log, Some(sealed)).map_err(complain) else {
+        return;
+    };
     let files = [
         (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report))),
         (multiqc::NAME, serde_json::to_vec_pretty(&multiqc::content(&report))),
@@ -159,6 +169,21 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
         let written = bytes.map_err(Into::into).and_then(|bytes| replace(&state.join(name), bytes));
         written.unwrap_or_else(complain);
     }
+}
+
+/// Writes the HTML page of a job that is running, or has stopped or failed. Trouble is not worth a word.
+pub(crate) fn write_so_far(state: &Path) {
+    let attempt = || {
+        let commit_log = CommitLog::open(state, "reporter")?;
+        let page = html::page(&JobReport::of(state, &commit_log, None)?);
+        replace(&state.join("report.html"), page.into_bytes())?;
+        // The job may have ended meanwhile, and this page may have replaced its final one.
+        if let Record::Sealed(sealed) = commit_log.read(commit_log.count()?.saturating_sub(1))? {
+            write(state, &commit_log, &sealed);
+        }
+        anyhow::Ok(())
+    };
+    attempt().unwrap_or_else(|error| tracing::debug!(%error, "cannot write the report"));
 }
 
 /// Tells the user what a job finds doubtful about its output.
@@ -179,14 +204,14 @@ struct Reader {
     opening: Option<EpochRecord>,
     /// Of the latest record.
     unix_ms: u64,
-    saved_tasks: u64,
+    progress: Progress,
     saved_before_launch: u64,
     /// The size of each source that the last launch's nodes listed.
     listed_bytes: BTreeMap<u32, u64>,
 }
 
 impl JobReport {
-    fn of(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Self> {
+    fn of(state: &Path, commit_log: &CommitLog, sealed: Option<&Sealed>) -> Result<Self> {
         let mut reader = Reader::default();
         commit_log.replay(0..commit_log.count()?, |record| match record {
             Record::Epoch(opening) => reader.epoch(opening),
@@ -197,21 +222,27 @@ impl JobReport {
             }
             Record::Sealed(sealed) => reader.add_usage(&sealed.usage),
         })?;
-        reader.event(sealed.unix_ms, EventKind::Sealed);
+        if let Some(sealed) = sealed {
+            reader.event(sealed.unix_ms, EventKind::Sealed);
+            reader.progress = sealed.progress.clone();
+        }
 
-        let Reader { mut report, opening, saved_before_launch, listed_bytes, .. } = reader;
-        let total_tasks = sealed.progress.total_tasks;
+        let Reader { mut report, opening, saved_before_launch, listed_bytes, progress, .. } =
+            reader;
         let EpochRecord { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
+        let (total_tasks, saved_tasks) =
+            (progress.total_tasks.max(launch.tasks), progress.saved_tasks);
         // A leader that dies takes its last few counts with it.
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
-        least(&mut report.last_launch, total_tasks.saturating_sub(saved_before_launch));
-        least(&mut report.all_launches, total_tasks);
+        least(&mut report.last_launch, saved_tasks.saturating_sub(saved_before_launch));
+        least(&mut report.all_launches, saved_tasks);
         let dependencies = plans::read_dependencies(state, launch.id)?;
         let shared = launch.shared.iter().filter(|file| file.name != plans::SHARED_NAME);
         let shared_bytes = shared.map(|file| file.stamp.bytes).sum();
         Ok(Self {
             total_tasks,
-            phases: sealed.progress.saved_phases,
+            is_complete: sealed.is_some(),
+            phases: progress.saved_phases,
             epochs: view.epoch.0,
             hosts: view.hosts.len(),
             excluded_hosts: excluded,
@@ -221,11 +252,11 @@ impl JobReport {
             input_bytes: dependencies.input_bytes(&launch.shared)
                 + listed_bytes.values().sum::<u64>(),
             shared_bytes,
-            output_bytes: sealed.files.iter().map(|file| file.bytes()).sum(),
+            output_bytes: sealed.iter().flat_map(|it| &it.files).map(|file| file.bytes()).sum(),
             version: env!("CARGO_PKG_VERSION"),
             settings: launch.settings,
-            tables: sealed.tables.clone(),
-            warnings: sealed.warnings.clone(),
+            tables: sealed.map(|it| it.tables.clone()).unwrap_or_default(),
+            warnings: sealed.map(|it| it.warnings.clone()).unwrap_or_default(),
             inputs: dependencies.inputs,
             ..report
         })
@@ -239,7 +270,8 @@ impl Reader {
             self.report.launches += 1;
             self.listed_bytes.clear();
             self.report.last_launch = Totals::default();
-            (self.unix_ms, self.saved_before_launch) = (opening.launch.unix_ms, self.saved_tasks);
+            (self.unix_ms, self.saved_before_launch) =
+                (opening.launch.unix_ms, self.progress.saved_tasks);
             self.event(self.unix_ms, EventKind::Launch);
         }
         let old: std::collections::HashSet<_> =
@@ -255,7 +287,7 @@ impl Reader {
 
     fn phase(&mut self, phase: SavedPhase) {
         self.add_usage(&phase.usage);
-        self.saved_tasks = phase.progress.saved_tasks;
+        self.progress = phase.progress;
         let kind = match phase.entry {
             Entry::Mapped { tasks, manifest } => {
                 EventKind::Save { tasks: tasks.len(), bytes: manifest.map_or(0, |it| it.bytes) }
@@ -296,7 +328,7 @@ impl Reader {
         let unix_ms = unix_ms.max(self.unix_ms);
         let passed = Duration::from_millis(unix_ms - std::mem::replace(&mut self.unix_ms, unix_ms));
         self.totals().into_iter().for_each(|totals| totals.wall_seconds += passed.as_secs_f64());
-        self.report.timeline.push(Event { unix_ms, saved_tasks: self.saved_tasks, kind });
+        self.report.timeline.push(Event { unix_ms, saved_tasks: self.progress.saved_tasks, kind });
     }
 
     fn add_usage(&mut self, usage: &Usage) {
@@ -312,10 +344,10 @@ impl Reader {
             totals.max_peers = totals.max_peers.max(usage.max_peers);
             totals.peak_node_memory_bytes =
                 totals.peak_node_memory_bytes.max(usage.peak_node_memory_bytes);
-            logstep_protocol::message::usage::add_counters(
-                &mut totals.counters,
-                usage.counters.clone(),
-            );
+            totals.peak_command_memory_bytes =
+                totals.peak_command_memory_bytes.max(usage.peak_command_memory_bytes);
+            add_classes(&mut totals.tasks_by_doubling_ms, &usage.tasks_by_doubling_ms);
+            add_counters(&mut totals.counters, usage.counters.clone());
         }
     }
 

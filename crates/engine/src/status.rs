@@ -26,6 +26,7 @@ use logstep_store::{
 use serde::Serialize;
 
 use self::liveness::Life;
+pub use crate::rate::Rate;
 use crate::{host::epoch_log::EpochLog, output};
 
 /// Where a job stands. `logstep status --json` prints these fields.

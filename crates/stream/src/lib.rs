@@ -9,6 +9,7 @@
 
 mod inputs;
 mod lines;
+mod memory;
 mod read;
 mod scripts;
 mod shell;

@@ -20,6 +20,7 @@ use rustix::{
     pipe::fcntl_setpipe_size,
 };
 
+use crate::memory::Sampler;
 use crate::{
     Sink, buffer_bytes,
     stages::{self, Stages},
@@ -27,7 +28,10 @@ use crate::{
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
 const PIPE_BYTES: usize = 256 << 10;
-const STDERR_KEPT_BYTES: usize = 2 << 10;
+const STDERR_SHOWN_BYTES: usize = 2 << 10;
+
+/// So much of it goes into the log.
+const STDERR_KEPT_BYTES: usize = 16 << 10;
 /// How late a cancellation or an exit may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
@@ -95,8 +99,10 @@ impl<'a> Shell<'a> {
             Some(path) => command.env("LOGSTEP_INPUT", path),
             None => command.env_remove("LOGSTEP_INPUT"),
         };
+        let child = command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?;
         Ok(Running {
-            child: command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?,
+            memory: Sampler::new(child.id()),
+            child,
             exited: false,
             stdin: Some(stdin),
             stdout: Some(stdout),
@@ -121,6 +127,7 @@ struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
     child: Child,
+    memory: Sampler,
     exited: bool,
     stdin: Option<PipeWriter>,
     stdout: Option<PipeReader>,
@@ -170,6 +177,9 @@ impl Running<'_> {
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
         self.check_stages()?;
+        if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
+            self.shell.cx.note_command_memory(bytes);
+        }
         if !self.exited
             && let Some(status) = self.child.try_wait()?
         {
@@ -228,7 +238,8 @@ impl Running<'_> {
     fn fail(&self, how: &dyn Display, status: Option<i32>) -> Result<()> {
         let Shell { option, script, .. } = self.shell;
         let failed = format!("the {option} command `{script}` failed ({how})");
-        let stderr = String::from_utf8_lossy(&self.stderr_end);
+        let shown = &self.stderr_end[self.stderr_end.len().saturating_sub(STDERR_SHOWN_BYTES)..];
+        let stderr = String::from_utf8_lossy(shown);
         let hint = stages::hint(script, status, &stderr);
         match stderr.trim_end() {
             "" => bail!("{failed}, with nothing on its stderr{hint}"),
@@ -239,6 +250,9 @@ impl Running<'_> {
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
+        if !self.stderr_end.is_empty() {
+            self.shell.cx.log(self.shell.task, &String::from_utf8_lossy(&self.stderr_end));
+        }
         if !self.exited {
             kill_tree(self.child.id());
             let _ = self.child.wait();

@@ -1,9 +1,20 @@
 //! `logstep status`
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{self, IsTerminal, Write},
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
-use logstep_engine::status;
+use logstep_engine::status::{self, Rate, State};
+
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+
+/// Moves a terminal's cursor to its top, and clears it.
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show where a job stands, from any machine that sees its state folder
 #[derive(clap::Args)]
@@ -16,15 +27,31 @@ pub struct Args {
     /// Print one line of JSON in place of the table
     #[arg(long)]
     json: bool,
+
+    /// Keep showing it, with the rate and the time left, until the job is no longer running
+    #[arg(long)]
+    watch: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let status = status::read(&self.state)?;
-        match self.json {
-            true => println!("{}", serde_json::to_string(&status)?),
-            false => print!("{status}"),
+        let (mut out, mut rate) = (io::stdout(), Rate::default());
+        let separator = if out.is_terminal() { CLEAR_SCREEN } else { "\n" };
+        loop {
+            let status = status::read(&self.state)?;
+            let (done, total) = (status.done_tasks, status.total_tasks);
+            match (self.json, self.watch) {
+                (true, _) => writeln!(out, "{}", serde_json::to_string(&status)?)?,
+                (false, false) => write!(out, "{status}")?,
+                (false, true) => {
+                    let progress = format!("{done} of {total} tasks{}", rate.describe(done, total));
+                    writeln!(out, "{separator}{status}{:<12} {progress}", "progress")?;
+                }
+            }
+            if !self.watch || status.state != State::Running {
+                return Ok(ExitCode::SUCCESS);
+            }
+            thread::sleep(WATCH_PERIOD);
         }
-        Ok(ExitCode::SUCCESS)
     }
 }

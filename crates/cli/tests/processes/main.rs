@@ -39,3 +39,4 @@ mod stalls;
 mod strangers;
 mod strays;
 mod streaming;
+mod watching;

@@ -2,7 +2,7 @@
 //!
 //! A thread does the writing, because a log lies on the file system that may stall.
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{io, time::Duration};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use logstep_io::{
@@ -13,19 +13,20 @@ use logstep_io::{
 use logstep_protocol::message::progress::Progress;
 use tokio::sync::oneshot;
 
+use super::recorder::Recorder;
 use super::storage_threads::LAST_WAIT;
-use crate::panics;
+use crate::{panics, rate::Rate};
 
 /// A log gets its first line of progress soon, and then fewer and fewer.
 const FIRST_GAP: Duration = Duration::from_secs(2);
 const LAST_GAP: Duration = Duration::from_secs(60);
-/// The rate is that of about this much of the past.
-const WINDOW: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub(super) struct Console {
     notes: mpsc::Sender<Note>,
     quiet: bool,
+    /// Gets every line, shown or not.
+    recorder: Recorder,
 }
 
 enum Note {
@@ -38,27 +39,28 @@ struct Screen {
     bar: Option<ProgressBar>,
     last_line: Instant,
     gap: Duration,
-    /// How many tasks were done when.
-    history: VecDeque<(Instant, u64)>,
+    rate: Rate,
 }
 
 impl Console {
-    pub fn start(quiet: bool) -> io::Result<Self> {
+    pub fn start(quiet: bool, recorder: Recorder) -> io::Result<Self> {
         let (notes, queue) = mpsc::channel();
         let mut screen =
-            Screen { bar: None, last_line: Instant::now(), gap: FIRST_GAP, history: [].into() };
+            Screen { bar: None, last_line: Instant::now(), gap: FIRST_GAP, rate: Rate::default() };
         let show = move || queue.into_iter().for_each(|note| screen.show(note));
         panics::spawn("console", show)?;
-        Ok(Self { notes, quiet })
+        Ok(Self { notes, quiet, recorder })
     }
 
     pub fn say(&self, line: String) {
-        if !self.quiet {
-            self.warn(line);
+        match self.quiet {
+            true => self.recorder.log(None, line),
+            false => self.warn(line),
         }
     }
 
     pub fn warn(&self, line: String) {
+        self.recorder.log(None, line.clone());
         let _ = self.notes.send(Note::Line(line));
     }
 
@@ -100,7 +102,8 @@ impl Screen {
 
     fn advance(&mut self, progress: &Progress) {
         let Progress { done_tasks: done, total_tasks: total, activity, .. } = progress;
-        let text = format!("{done} of {total} tasks{}; {activity}", self.pace(*done, *total));
+        let text =
+            format!("{done} of {total} tasks{}; {activity}", self.rate.describe(*done, *total));
         let text = match &progress.longest_running {
             Some(longest) => format!("{text}; longest: {longest}"),
             None => text,
@@ -117,19 +120,5 @@ impl Screen {
             (self.last_line, self.gap) = (Instant::now(), self.gap.mul_f64(1.25).min(LAST_GAP));
             self.print(&text);
         }
-    }
-
-    fn pace(&mut self, done: u64, total: u64) -> String {
-        self.history.push_back((Instant::now(), done));
-        while self.history.pop_front_if(|(then, _)| then.elapsed() > WINDOW).is_some() {}
-        let Some(&(then, done_then)) = self.history.front() else { return String::new() };
-        if done <= done_then || done >= total {
-            return String::new();
-        }
-        let rate = (done - done_then) as f64 / then.elapsed().as_secs_f64();
-        let seconds = ((total - done) as f64 / rate).ceil() as u64;
-        let seconds = if seconds > 600 { seconds / 60 * 60 } else { seconds };
-        let left = humantime::format_duration(Duration::from_secs(seconds));
-        format!(", {rate:.*} a second, about {left} left", if rate < 10.0 { 2 } else { 0 })
     }
 }

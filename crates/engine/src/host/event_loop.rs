@@ -39,6 +39,7 @@ use super::{
     peers::{LinkId, Peers},
     probes::Prober,
     progress_reporter::ProgressReporter,
+    recorder::Recorder,
     signals::{Stop, StopSignals},
     storage_threads::{LAST_WAIT, LogClient, LogRequest, Sign, StorageThreads},
     supervisor::{ProcessCommand, ReapLock, Supervisor},
@@ -91,6 +92,7 @@ pub(super) struct EventLoop {
     supervisor: Supervisor,
     progress_reporter: ProgressReporter,
     console: Console,
+    recorder: Recorder,
 }
 
 /// Breaks when the host is to exit.
@@ -111,7 +113,8 @@ impl EventLoop {
         } = parts;
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
-        let console = Console::start(workload.options().quiet)?;
+        let recorder = Recorder::start(workload.state(), id, &node_config.host_name)?;
+        let console = Console::start(workload.options().quiet, recorder.clone())?;
         let supervisor = Supervisor::start(sender.clone(), reap_lock)?;
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
@@ -141,6 +144,7 @@ impl EventLoop {
             progress_reporter: ProgressReporter::new(console.clone(), host_names, patience),
             supervisor,
             console,
+            recorder,
             workload,
         })
     }
@@ -166,7 +170,16 @@ impl EventLoop {
             }
             _ => {}
         }
+        if let Ok(Ending::Halted(halt)) = &ending
+            && self.progress_reporter.is_leading()
+        {
+            if let Halt::Failed(cause) = halt {
+                self.recorder.log(None, cause.clone());
+            }
+            self.recorder.report(true);
+        }
         self.console.close().await;
+        self.recorder.flush().await;
         if let (Ok(Ending::Measured(line)), Seat(0)) = (&ending, self.seat) {
             println!("{line}");
         }
@@ -305,8 +318,10 @@ impl EventLoop {
             }
             ToHost::ShuffleDelayed => self.fitness.handle_delay(Scope::Link, now),
             ToHost::Straggling => self.fitness.handle_delay(Scope::Storage, now),
+            ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, busy } => {
+                self.recorder.report(false);
                 self.progress_reporter.handle_progress(progress, log_len);
                 self.tell(Local::Busy(busy));
             }

@@ -151,11 +151,7 @@ impl<'a> Worker<'a> {
             let output = self.attempt(&batch, &cx);
             let failed = output.is_none();
             let Output { done, local_runs, counters } = output.unwrap_or_default();
-            {
-                let mut usage = node_state.usage();
-                usage.tasks_run += done.len();
-                usage.mapping += started.elapsed();
-            }
+            node_state.usage().add_tasks(done.len(), started.elapsed());
             // Under one lock, so that no task is claimed before its pairs are in the map output store.
             let mut state = node_state.mapper.state.lock();
             state.calls.retain(|(id, _)| *id != batch.id);
@@ -195,6 +191,7 @@ impl<'a> Worker<'a> {
             }
             Err(_) if cx.is_cancelled() && !watched.has_timed_out() => Some(Output::default()),
             Err(error) => {
+                cx.log(Some(TaskId(first)), &format!("the attempt failed: {error:#}"));
                 watched.fail_task(first, input(), format!("{error:#}"));
                 None
             }

@@ -171,6 +171,8 @@ impl NodeState {
             self.monitor.note_progress();
         }
         usage.storage_read_bytes += by_job + read;
+        usage.peak_command_memory_bytes =
+            self.runtime.get().map_or(0, |runtime| runtime.node_context.peak_command_bytes());
         usage.storage_written_bytes += written;
         usage
     }

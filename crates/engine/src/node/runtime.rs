@@ -7,7 +7,11 @@ use logstep_api::{Context, Job};
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
     file_names::Own,
-    message::{local::Loaded, orders::WriteId, usage::Usage},
+    message::{
+        local::{Loaded, ToHost},
+        orders::WriteId,
+        usage::Usage,
+    },
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -135,6 +139,10 @@ impl JobRuntime {
             sources: listed,
         });
         runtime.node_context.set_items(node_state.items.clone());
+        let logger = node_state.clone();
+        runtime.node_context.set_log(move |task, text| {
+            logger.tell_host(ToHost::Log { task: task.map(|task| task.0), text: text.to_owned() });
+        });
         if node_state.runtime.set(runtime.clone()).is_ok() {
             node_state.usage().add(Usage {
                 shared_load: took,

@@ -7,6 +7,7 @@ mod chart;
 mod loads;
 mod markup;
 mod tables;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -16,7 +17,7 @@ use logstep_launcher::options::format_size;
 use logstep_protocol::message::record::ExcludedHost;
 
 use self::markup::{count, duration, escape, facts, figure, section};
-use super::JobReport;
+use super::{EventKind, JobReport};
 
 /// The whole page.
 pub fn page(report: &JobReport) -> String {
@@ -24,6 +25,7 @@ pub fn page(report: &JobReport) -> String {
         headline(report),
         section("Timeline", &timeline::draw(report)),
         section("Where the time went", &time::draw(report)),
+        section("How long tasks took", &tasks::draw(report)),
         section("Reducer load", &loads::draw(report)),
         format!(
             "<div class=pair>{}{}</div>",
@@ -41,6 +43,9 @@ pub fn page(report: &JobReport) -> String {
         let items = report.warnings.iter().map(|warning| format!("<li>{}</li>", escape(warning)));
         sections.insert(1, section("Warnings", &format!("<ul>{}</ul>", items.collect::<String>())));
     }
+    if !report.is_complete {
+        sections.insert(1, unfinished(report));
+    }
     sections.extend(report.tables.iter().map(|table| section(&table.title, &tables::draw(table))));
     sections.push(section("Settings", &settings(report)));
     format!(
@@ -51,6 +56,23 @@ pub fn page(report: &JobReport) -> String {
         sections.join("\n"),
         include_str!("html/sort.js")
     )
+}
+
+/// Where a job stands that has no output yet.
+fn unfinished(report: &JobReport) -> String {
+    let Some(last) = report.timeline.last() else { return String::new() };
+    let saved = format!(
+        "<p>{} of {} tasks are saved.</p>",
+        count(last.saved_tasks),
+        count(report.total_tasks)
+    );
+    match &last.kind {
+        EventKind::Halt { failure: Some(cause) } => {
+            section("The job has failed", &format!("<pre>{}</pre>{saved}", escape(cause)))
+        }
+        EventKind::Halt { failure: None } => section("The job was stopped", &saved),
+        _ => section("The job is running, unless it was killed", &saved),
+    }
 }
 
 fn headline(report: &JobReport) -> String {
@@ -79,6 +101,10 @@ fn memory(report: &JobReport) -> String {
         ("Shared files, once on each host", format_size(report.shared_bytes)),
         ("Spilled to storage", format_size(totals.spilled_bytes)),
     ];
+    let commands = Some(totals.peak_command_memory_bytes).filter(|&bytes| bytes > 0);
+    let rows = rows
+        .into_iter()
+        .chain(commands.map(|it| ("The most that one command held", format_size(it))));
     format!("{}<p>{advice}</p>", facts(rows))
 }
 

@@ -119,6 +119,13 @@ pub enum ToHost {
         /// The hosts that are unfit for the next.
         without: Vec<Exclusion>,
     },
+    /// Lines for the host's log.
+    Log {
+        /// The map task that they are about, if any.
+        task: Option<u64>,
+        /// The lines.
+        text: String,
+    },
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// Asks for help with a file that all nodes of this host write.

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     /// Map tasks run to their end, whether they counted or not.
     pub tasks_run: u64,
+    /// How many of them took under 1 ms, under 2 ms, under 4 ms, and so on.
+    pub tasks_by_doubling_ms: Vec<u64>,
     /// Inputs, shared files and runs.
     pub storage_read_bytes: u64,
     /// Runs, spills and the output.
@@ -26,11 +28,24 @@ pub struct Usage {
     pub max_peers: u32,
     /// The most private memory that a node was seen with.
     pub peak_node_memory_bytes: u64,
+    /// The most memory that one of the user's commands was seen with.
+    pub peak_command_memory_bytes: u64,
     /// The longest that a host took to load the shared files.
     pub shared_load: Duration,
 }
 
 impl Usage {
+    /// Counts map tasks that took `time` together.
+    pub fn add_tasks(&mut self, tasks: u64, time: Duration) {
+        self.tasks_run += tasks;
+        self.mapping += time;
+        if let Some(ms_each) = (time.as_millis() as u64).checked_div(tasks) {
+            let mut classes = vec![0; (u64::BITS - ms_each.leading_zeros()) as usize];
+            classes.push(tasks);
+            add_classes(&mut self.tasks_by_doubling_ms, &classes);
+        }
+    }
+
     /// Takes in what other nodes used, or what the same used later.
     pub fn add(&mut self, other: Self) {
         self.tasks_run = self.tasks_run.saturating_add(other.tasks_run);
@@ -43,8 +58,17 @@ impl Usage {
         add_counters(&mut self.counters, other.counters);
         self.max_peers = self.max_peers.max(other.max_peers);
         self.peak_node_memory_bytes = self.peak_node_memory_bytes.max(other.peak_node_memory_bytes);
+        add_classes(&mut self.tasks_by_doubling_ms, &other.tasks_by_doubling_ms);
+        self.peak_command_memory_bytes =
+            self.peak_command_memory_bytes.max(other.peak_command_memory_bytes);
         self.shared_load = self.shared_load.max(other.shared_load);
     }
+}
+
+/// Adds up two histograms.
+pub fn add_classes(sums: &mut Vec<u64>, more: &[u64]) {
+    sums.resize(sums.len().max(more.len()), 0);
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(*more));
 }
 
 /// Adds sums by name.

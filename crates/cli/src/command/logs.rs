@@ -1,0 +1,37 @@
+//! `logstep logs`
+
+use std::{
+    io::{self, ErrorKind, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use anyhow::Result;
+use logstep_engine::logs;
+
+/// Show what a job's commands and hosts wrote to stderr, and why attempts failed
+///
+/// Each host keeps its latest 4 to 8 MiB, with the last 16 KiB of each attempt.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  logstep logs counts.state --task 7")]
+pub struct Args {
+    /// The job's state folder: OUT.state, unless --state named another
+    #[arg(value_name = "STATE_DIR")]
+    state: PathBuf,
+
+    /// Only the attempts at this map task, numbered as in $LOGSTEP_TASK
+    #[arg(long, value_name = "N")]
+    task: Option<u64>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let mut out = io::BufWriter::new(io::stdout().lock());
+        let entries = logs::read(&self.state, self.task)?;
+        match entries.iter().try_for_each(|entry| write!(out, "{entry}")).and_then(|()| out.flush())
+        {
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(ExitCode::SUCCESS),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a host leaves in the state folder for people: its log, and the report of a job that is not
+//! finished. A thread does the writing, and when storage is behind, entries are dropped.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use logstep_collective::view::HostId;
+use logstep_io::{
+    fs,
+    sync::mpsc,
+    time::{self, Instant},
+};
+use tokio::sync::oneshot;
+
+use crate::{
+    logs::{Entry, Writer},
+    panics, report,
+};
+
+const MOST_QUEUED: usize = 1024;
+
+/// Entries wait this long for company, unless there are so many.
+const BATCH: (Duration, usize) = (Duration::from_secs(1), 64);
+
+/// A report reads the whole log, so a long job's is written less and less often.
+const LEAST_REPORT_GAP: Duration = Duration::from_secs(2);
+const GAP_PER_REPORT_TIME: u32 = 100;
+
+/// How long an exiting host waits for its last entries to be written.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(super) struct Recorder {
+    requests: mpsc::SyncSender<Request>,
+    host_name: Arc<str>,
+}
+
+enum Request {
+    Log(Entry),
+    Report { at_once: bool },
+    Flush(oneshot::Sender<()>),
+}
+
+impl Recorder {
+    pub fn start(state: &Path, host: HostId, host_name: &str) -> io::Result<Self> {
+        let (requests, queue) = mpsc::sync_channel(MOST_QUEUED);
+        let (state, writer) = (state.to_owned(), Writer::new(state, host));
+        panics::spawn("recorder", move || serve(&queue, state, writer))?;
+        Ok(Self { requests, host_name: host_name.into() })
+    }
+
+    pub fn log(&self, task: Option<u64>, text: String) {
+        let unix_ms =
+            time::date().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis()
+                as u64;
+        let entry = Entry { unix_ms, host: self.host_name.to_string(), task, text };
+        let _ = self.requests.try_send(Request::Log(entry));
+    }
+
+    /// Brings the report up to date, `at_once` or else if it is due.
+    pub fn report(&self, at_once: bool) {
+        let _ = self.requests.try_send(Request::Report { at_once });
+    }
+
+    /// Waits a short while for all to be written.
+    pub async fn flush(&self) {
+        let (done, written) = oneshot::channel();
+        let _ = self.requests.try_send(Request::Flush(done));
+        let _ = time::timeout(LAST_WAIT, written).await;
+    }
+}
+
+fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
+    let (mut batch, mut batch_due) = (Vec::new(), Instant::now());
+    let mut report_due = Instant::now() + LEAST_REPORT_GAP;
+    // A benchmark, or a launch that is refused before its first epoch, must leave nothing behind.
+    let mut is_job = false;
+    loop {
+        let request = match batch.is_empty() {
+            true => queue.recv().map(Some),
+            false => Ok(queue.recv_timeout(BATCH.0).ok()),
+        };
+        let Ok(request) = request else { return };
+        is_job = is_job || fs::exists(state.join("log"));
+        let mut flushed = None;
+        match request {
+            Some(Request::Log(entry)) => {
+                batch_due = if batch.is_empty() { Instant::now() + BATCH.0 } else { batch_due };
+                batch.push(entry);
+            }
+            Some(Request::Report { at_once })
+                if is_job && (at_once || Instant::now() >= report_due) =>
+            {
+                let started = Instant::now();
+                report::write_so_far(&state);
+                report_due =
+                    Instant::now() + LEAST_REPORT_GAP.max(GAP_PER_REPORT_TIME * started.elapsed());
+            }
+            Some(Request::Flush(done)) => flushed = Some(done),
+            Some(Request::Report { .. }) | None => {}
+        }
+        if flushed.is_some() || batch.len() >= BATCH.1 || Instant::now() >= batch_due {
+            if is_job
+                && !batch.is_empty()
+                && let Err(error) = writer.append(&batch)
+            {
+                tracing::debug!(%error, "cannot write the host's log");
+            }
+            batch.clear();
+        }
+        flushed.map(|done| done.send(()));
+    }
+}

@@ -1,17 +1,18 @@
 //! The output's `evidence/` folder, which lets a later campaign do without a sample's reads.
 //!
-//! It has a file for each sample, and a manifest that says what they were made from.
+//! It has files of one or more samples each, and a manifest that says which is where, and what they
+//! were made from.
 
 mod catalogue;
 mod chunk;
-mod file;
 mod manifest;
+mod pack;
 
 pub use self::{
     catalogue::{Archived, Catalogue},
     chunk::Chunk,
-    file::{Receipt, Writer, read},
     manifest::Manifest,
+    pack::{Packer, Receipt, Section, read},
 };
 
 /// The folder's name within the output.

@@ -166,8 +166,8 @@ impl Job for Campaign {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
             Work::Lane(lane, slice) => self.align(task, &lane, slice, out, cx),
-            Work::Archived { sample, archived, stamp } => {
-                relay::reload(sample, &archived, stamp, self.options.cram, out, cx)
+            Work::Archived { sample, archived } => {
+                relay::reload(sample, &archived, self.options.cram, out, cx)
             }
         }
     }
@@ -200,7 +200,10 @@ impl Job for Campaign {
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {
         let (lane, slice) = match Work::of(task, self.options.task_size, cx).ok()? {
             Work::Lane(lane, slice) => (lane, slice),
-            Work::Archived { archived, .. } => return Some(archived.path().display().to_string()),
+            Work::Archived { sample, archived } => {
+                let sample = &self.study(cx).ok()?.samples.get(sample as usize)?.name;
+                return Some(format!("the evidence of {sample} in {}", archived.output.display()));
+            }
         };
         let sample = &self.study(cx).ok()?.samples.get(lane.sample as usize)?.name;
         Some(match slice {
@@ -235,4 +238,4 @@ impl fmt::Display for Caller {
 
 /// Raise it with any change to what a sample's reads turn into, or to how that is saved, so that old
 /// work is neither resumed nor reused.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;

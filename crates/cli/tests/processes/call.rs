@@ -205,6 +205,13 @@ fn four_aligning_threads_and_a_hot_region_fit_in_32_mib() {
     crate::memory::assert_fits(&job, "--nodes 1 --threads 4");
 }
 
+/// One window of them all is more than a thread's share of the memory, so it has to spill.
+#[test]
+fn two_thousand_samples_fit_in_32_mib() {
+    let (job, _data) = campaign("--patients 2000 --genome-size 3k --depth 20");
+    crate::memory::assert_fits(&job, "--nodes 2 --threads 4");
+}
+
 #[test]
 fn real_reads_give_all_14_true_snps_and_only_bcftools_two_deletions_besides() {
     const TINY: &str = "/usr/share/doc/freebayes/examples/tiny";

@@ -37,7 +37,7 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
     run_serially(&job, "4 3 1", "scratch", "--gvcf");
     job.sh("rm -r sim/reads/P0001 sim/reads/P0002 sim/reads/P0003/00001*");
     let job = job.args("--reuse first --reuse second --gvcf".split(' '));
-    let same = "diff -r -x evidence scratch out && test ! -e out/evidence/P0002*";
+    let same = "diff -r -x evidence scratch out && ! grep -r P0002 out/evidence";
 
     job.run("--nodes 5 --threads 1").assert_success();
     job.sh(same);
@@ -78,8 +78,8 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
     job.write("panel.bed", "chr1\t0\t5000\n");
     job.run("--nodes 1 --targets panel.bed").assert_refused(&["--reuse old", "--targets was none"]);
 
-    job.sh("cp -rp old sound && printf x | dd of=old/evidence/P0002.evidence bs=1 seek=3000 conv=notrunc");
-    job.run("--nodes 1").assert_refused(&["old/evidence/P0002.evidence", "checksum"]);
+    job.sh("cp -rp old sound && printf x | dd of=old/evidence/00001.evidence bs=1 seek=3000 conv=notrunc");
+    job.run("--nodes 1").assert_refused(&["old/evidence/00001.evidence", "checksum"]);
     job.sh(r#"cp sound/evidence/* old/evidence && sed -i 's/version": "/&0/' old/evidence/manifest.json"#);
     job.run("--nodes 1").assert_refused(&["--reuse old", "version was 0"]);
     job.sh("cp sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");

@@ -11,7 +11,7 @@ use super::relay;
 use crate::{
     Caller, Campaign, Options,
     annotation::Filter,
-    archive::{Manifest, Receipt},
+    archive::{Manifest, Packer, Receipt},
     bcftools,
     genotype::{self, Genotyper, Model, Sink, Variant},
     grid::{EvidenceKey, FileKey, FileKind},
@@ -55,6 +55,7 @@ impl Joint<'_> {
             Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.shared_dir());
         let mut output =
             Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
+        let mut packer = Packer::default();
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
                 EvidenceKey::Block(block) => {
@@ -65,10 +66,11 @@ impl Joint<'_> {
                     write_cram(sample, &mut values)?;
                 }
                 EvidenceKey::File(FileKey { kind: FileKind::Evidence, sample, .. }) => {
-                    self.write_sample(sample, &mut values, &mut output.note, cx)?;
+                    self.write_sample(sample, &mut values, &mut packer, &mut output.note, cx)?;
                 }
             }
         }
+        packer.finish()?;
         let (out, tiles) = output.records.finish()?;
         out.note = postcard::to_stdvec(&Note { tiles, ..output.note })?;
         Ok(())
@@ -99,12 +101,15 @@ impl Joint<'_> {
         &self,
         sample: u32,
         values: &mut Values,
+        packer: &mut Packer,
         note: &mut Note,
         cx: &Context,
     ) -> Result<()> {
         let column = self.study.samples.get(sample as usize).context("a key names no sample")?;
         let gvcf = self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, cx));
-        let (profile, receipt) = relay::receive(&column.name, values, gvcf.transpose()?, cx)?;
+        let section = packer.start(sample, cx)?;
+        let (profile, receipt) =
+            relay::receive(&column.name, values, section, gvcf.transpose()?, cx)?;
         note.summary.add_profile(sample, profile);
         note.receipts.insert(sample, receipt);
         Ok(())

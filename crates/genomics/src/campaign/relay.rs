@@ -8,10 +8,10 @@ use std::{fs::File, io, path::Path};
 
 use anyhow::Context as _;
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, FileStamp, Result, Values};
+use logstep_api::{Context, Emit, Result, Values};
 
 use crate::{
-    archive::{self, Archived, Chunk, Receipt},
+    archive::{self, Archived, Chunk, Receipt, Section},
     evidence::Evidence,
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey},
     qc::{Profile, Tally},
@@ -39,13 +39,12 @@ const CRAM: u64 = PROFILE + 1;
 pub fn reload(
     sample: u32,
     archived: &Archived,
-    stamp: FileStamp,
     with_cram: bool,
     out: &mut dyn Emit,
     cx: &Context,
 ) -> Result<()> {
     let mut chunk = 0;
-    let tally = archive::read(&archived.path(), stamp, &archived.receipt, cx, |bytes| {
+    let tally = archive::read(&archived.path(), &archived.receipt, cx, |bytes| {
         chunk += 1;
         out.emit(&ReadKey::Archived { sample, chunk }.encode(), bytes)
     })?;
@@ -112,21 +111,21 @@ impl<'a> Sender<'a> {
     }
 }
 
-/// Writes a sample's file of evidence, and its gVCF if given one, from all that its senders emitted.
+/// Writes a sample's section of evidence, and its gVCF if given one, from all that its senders emitted.
 pub fn receive(
     name: &str,
     values: &mut Values,
+    mut section: Section,
     mut gvcf: Option<Gvcf>,
     cx: &Context,
 ) -> Result<(Profile, Receipt)> {
-    let mut file = archive::Writer::create(name, cx)?;
     let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
             CRAM => copy_cram(postcard::from_bytes(pair.value)?, name, cx)?,
             _ => {
-                file.push(pair.value)?;
+                section.push(pair.value)?;
                 let Some(gvcf) = &mut gvcf else { continue };
                 for window in Chunk::windows(pair.value) {
                     let (window, bytes) = window?;
@@ -137,7 +136,7 @@ pub fn receive(
         }
     }
     gvcf.map_or(Ok(()), |gvcf| gvcf.finish(cx))?;
-    let receipt = file.finish(&profile.tally)?;
+    let receipt = section.finish(&profile.tally)?;
     Ok((profile, receipt))
 }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Context as _, bail};
-use logstep_api::{Context, FileStamp, Item, Result, Source, TaskId};
+use logstep_api::{Context, Item, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,7 +23,7 @@ pub struct Rows {
 /// What one task reads.
 pub enum Work {
     Lane(Lane, Slice),
-    Archived { sample: u32, archived: Archived, stamp: FileStamp },
+    Archived { sample: u32, archived: Archived },
 }
 
 /// The last byte of an item's data.
@@ -59,13 +59,16 @@ impl Rows {
             lanes.iter().flatten().for_each(|lane| found += Stamps::of(lane));
             if archived.stands_for(found) {
                 let data = postcard::to_stdvec(&(first.sample(), &archived, ARCHIVED))?;
-                return Ok(vec![Item { data, ..Item::file(archived.path())? }]);
+                let mut item = Item { data, ..Item::file(archived.path())? };
+                // The task reads only its own sample's section of the file.
+                item.files[0].1.bytes = archived.receipt.bytes;
+                return Ok(vec![item]);
             }
             eprintln!(
-                "logstep: warning: {} is not reused: it was made from other files than those that \
-                 the sheet now names, such as {}, or they have changed",
-                archived.path().display(),
-                first.name().display()
+                "logstep: warning: the sample with {} is not taken from {}: its files are not the \
+                 same, or have changed",
+                first.name().display(),
+                archived.output.display()
             );
         }
         let item = |lane: Lane| {
@@ -80,14 +83,14 @@ impl Rows {
 impl Work {
     pub fn of(task: TaskId, task_size: Option<NonZeroU64>, cx: &Context) -> Result<Self> {
         let (mut item, index) = cx.item_of(task)?;
-        match (item.data.pop(), &item.files[..]) {
-            (Some(LANE), _) => {
+        match item.data.pop() {
+            Some(LANE) => {
                 let (lane, slice) = Lane::of_item(item, index, task_size)?;
                 Ok(Self::Lane(lane, slice))
             }
-            (Some(ARCHIVED), &[(_, stamp)]) => {
+            Some(ARCHIVED) => {
                 let (sample, archived) = postcard::from_bytes(&item.data)?;
-                Ok(Self::Archived { sample, archived, stamp })
+                Ok(Self::Archived { sample, archived })
             }
             _ => bail!("the listing of task {task} is damaged"),
         }

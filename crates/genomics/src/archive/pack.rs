@@ -1,0 +1,141 @@
+//! The files of evidence. Small samples share one, since each file costs storage several requests.
+//!
+//! A file is a magic line, and then a section for each of its samples. A section is frames, each a
+//! 32-bit length and that many bytes: the chunks in the genome's order, an empty frame, and the
+//! sample's tally. The manifest has each section's place and checksum.
+
+use std::{
+    fs::File,
+    io::{BufReader, Read, Seek, SeekFrom, Write},
+    path::Path,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use logstep_api::{Context, OutputFile};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::FOLDER;
+use crate::{qc::Tally, sheet::Stamps};
+
+/// Where a sample's section is, and what it must be to count as the one that was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// A name in the folder.
+    pub file: String,
+    offset: u64,
+    pub bytes: u64,
+    xxh128: String,
+    /// The files of reads that it was made from.
+    pub reads: Stamps,
+}
+
+/// Writes the samples of one reducer.
+#[derive(Default)]
+pub struct Packer {
+    open: Option<Pack>,
+}
+
+/// Takes one sample's chunks.
+pub struct Section<'p> {
+    pack: &'p mut Pack,
+    offset: u64,
+    checksum: Xxh3,
+}
+
+struct Pack {
+    out: OutputFile,
+    name: String,
+    bytes: u64,
+}
+
+const MAGIC: &[u8] = b"logstep evidence\n";
+
+/// A file of this size takes no further sample. A whole genome has a file to itself.
+const FULL: u64 = 64 << 20;
+
+impl Packer {
+    pub fn start(&mut self, sample: u32, cx: &Context) -> Result<Section<'_>> {
+        if let Some(full) = self.open.take_if(|pack| pack.bytes >= FULL) {
+            full.out.finish()?;
+        }
+        let pack = match self.open.take() {
+            Some(pack) => pack,
+            None => {
+                let name = format!("{:05}.evidence", sample + 1);
+                let mut out = cx.create_output(&format!("{FOLDER}/{name}"))?;
+                out.write_all(MAGIC)?;
+                Pack { out, name, bytes: MAGIC.len() as u64 }
+            }
+        };
+        Ok(Section { offset: pack.bytes, pack: self.open.insert(pack), checksum: Xxh3::new() })
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.open.map_or(Ok(()), |pack| pack.out.finish())
+    }
+}
+
+impl Section<'_> {
+    pub fn push(&mut self, frame: &[u8]) -> Result<()> {
+        for bytes in [&u32::try_from(frame.len())?.to_le_bytes(), frame] {
+            self.pack.bytes += bytes.len() as u64;
+            self.checksum.update(bytes);
+            self.pack.out.write_all(bytes)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, tally: &Tally) -> Result<Receipt> {
+        self.push(&[])?;
+        self.push(&tally.encode()?)?;
+        let Self { pack, offset, checksum } = self;
+        let (file, xxh128) = (pack.name.clone(), format!("{:032x}", checksum.digest128()));
+        Ok(Receipt { file, offset, bytes: pack.bytes - offset, xxh128, reads: tally.files })
+    }
+}
+
+/// Hands `take` each chunk of a section of the file at `path`, and returns its tally.
+///
+/// Only at its end is it known to be sound, so nothing may be made of the chunks unless this succeeds.
+pub fn read(
+    path: &Path,
+    receipt: &Receipt,
+    cx: &Context,
+    mut take: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<Tally> {
+    let unreadable = || format!("cannot read {}", path.display());
+    let damaged = |how: &str| {
+        let remedy = "restore it, or call its samples from their reads";
+        format!("{} is damaged ({how}): {remedy}", path.display())
+    };
+    let mut file = File::open(path).with_context(unreadable)?;
+    let size = file.metadata().with_context(unreadable)?.len();
+    ensure!(size.saturating_sub(receipt.offset) >= receipt.bytes, damaged("it is truncated"));
+    file.seek(SeekFrom::Start(receipt.offset)).with_context(unreadable)?;
+
+    let mut section = BufReader::with_capacity(256 << 10, file.take(receipt.bytes));
+    let (mut left, mut checksum, mut frame) = (receipt.bytes, Xxh3::new(), Vec::new());
+    let mut fill = |buffer: &mut Vec<u8>, length: usize| {
+        let fits = length as u64 <= left && length <= cx.max_pair_bytes();
+        ensure!(fits, damaged("a frame is too long"));
+        buffer.resize(length, 0);
+        section.read_exact(buffer).with_context(unreadable)?;
+        cx.count_read(length as u64);
+        checksum.update(buffer);
+        left -= length as u64;
+        Ok(())
+    };
+    let mut next = |frame: &mut Vec<u8>| {
+        fill(frame, 4)?;
+        let length = frame.first_chunk().copied().map_or(0, u32::from_le_bytes);
+        fill(frame, length as usize).map(|()| length > 0)
+    };
+    while next(&mut frame)? {
+        take(&frame)?;
+    }
+    next(&mut frame)?;
+    let is_sound = format!("{:032x}", checksum.digest128()) == receipt.xxh128;
+    ensure!(is_sound, damaged("a checksum is wrong"));
+    Ok(postcard::from_bytes(&frame)?)
+}

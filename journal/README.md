@@ -9,6 +9,8 @@ names a commit on main, which is often where the option that lost can still be b
 - [Crossing the network once](gateways.md): gateways, for hosts with many nodes.
 - [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
+- [Going on while a host is silent](silent-hosts.md): ticks that wait for nobody, and a reserve of tasks.
+- [Cells, and what a lost host destroys](cells.md): waves side by side, and reduces that outlive an epoch.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
 - [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
@@ -20,6 +22,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Planning on the nodes](listing.md): millions of files, and no process that holds them all.
 - [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
+- [Panics, limits and orphans](crashes.md): a job's panic, `ulimit`, and commands that outlived `kill -9`.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.
 

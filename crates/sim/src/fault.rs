@@ -38,6 +38,8 @@ pub enum Fault {
     PauseProcess,
     /// `SIGSTOP` to a host's command and its nodes.
     PauseHost,
+    /// Host after host is killed or paused, and comes back.
+    Churn,
     /// `SIGTERM` to a host's command.
     Stop,
     /// The same job is started on other machines too.
@@ -116,6 +118,7 @@ impl Fault {
             }
             Self::PauseProcess => pause(vec![victim], term),
             Self::PauseHost => pause(processes::on(machine), term),
+            Self::Churn => churn(everyone),
             Self::Stop => {
                 checker(|checker| checker.excuses.may_stop = true);
                 site::command_on(machine).inspect(|&it| processes::signal(it, Signal::Terminate));
@@ -196,12 +199,14 @@ impl Fault {
     /// Whether it can keep work from going on while every host still answers.
     fn holds_work_up(self) -> bool {
         use Fault::{
-            PauseHost, PauseProcess, SlowLink, SlowProcessor, SlowStorage, StorageCut, StorageStall,
+            Churn, PauseHost, PauseProcess, SlowLink, SlowProcessor, SlowStorage, StorageCut,
+            StorageStall,
         };
         self.is_stall()
             || matches!(
                 self,
-                PauseHost
+                Churn
+                    | PauseHost
                     | PauseProcess
                     | SlowLink
                     | SlowProcessor
@@ -257,6 +262,25 @@ fn turn_off(machine: MachineId) {
 fn lose_command(machine: MachineId, term: Term) {
     if chance::one_in(2) {
         cure_after(term, false, move || site::start(machine));
+    }
+}
+
+/// Each is away for long enough to be left out, so epochs that lose hosts and gain them alternate.
+fn churn(machines: Vec<MachineId>) {
+    let suspect_after = site(|site| site.suspect_after);
+    let period = suspect_after * chance::among([2, 4]);
+    for (loss, machine) in (0..6).filter_map(|loss| Some((loss, chance::choose(machines.clone())?)))
+    {
+        cure_after(Term::For(period * loss), false, move || {
+            note!(Events, "machine {machine} is lost for a while");
+            site(|site| site.last_fault = executor::now());
+            let away = Term::For(suspect_after * 3 / 2);
+            if chance::one_in(2) {
+                return pause(processes::on(machine), away);
+            }
+            processes::on(machine).into_iter().for_each(processes::kill);
+            cure_after(away, false, move || site::start(machine));
+        });
     }
 }
 

@@ -26,6 +26,7 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::PowerCut, 5),
     (Fault::PauseProcess, 6),
     (Fault::PauseHost, 6),
+    (Fault::Churn, 3),
     (Fault::Stop, 2),
     (Fault::SecondLaunch, 2),
     (Fault::Isolate, 3),

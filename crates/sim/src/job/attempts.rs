@@ -7,6 +7,7 @@ use logstep_api::Context;
 use logstep_io::traits::Exit;
 
 use crate::{
+    check::checker,
     executor::{self, Pid},
     fake::{
         event::{self, Event},
@@ -97,6 +98,8 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     } else {
         Event::MapStarted(pid)
     });
+    let epochs = || checker(|checker| checker.epochs);
+    let first_epoch = epochs();
     let mut left = time * (1 + machines::health(machine).processor_drag);
     loop {
         let step = left.min(HEED_EVERY);
@@ -107,6 +110,10 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
             break;
         }
     }
+    trace::count(
+        "reducers that outlived an epoch",
+        (call == Call::Reduce && epochs() > first_epoch).into(),
+    );
     ensure!(!machines::health(machine).fails_tasks, "a library is missing");
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),

@@ -107,6 +107,11 @@ impl Spec {
         let giant = Self { pairs_a_task: 1000 / tasks.max(1), hot_percent: 90, ..usual.clone() };
         if chance::one_in(100) {
             Self { value_bytes: GIANT_VALUE_BYTES, combines: false, ..giant }
+        } else if chance::one_in(12) {
+            // Many groups and long reducers, so that cells work side by side and epochs end mid-wave.
+            let groups = (0..tasks.max(1)).step_by(4).collect();
+            let (task_time, reduce_time) = (Duration::from_millis(500), Duration::from_secs(1));
+            Self { groups, stages: 2, task_time, reduce_time, ..usual }
         } else {
             usual
         }

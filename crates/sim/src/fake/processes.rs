@@ -255,6 +255,9 @@ fn close(pid: Pid, exit: Exit) {
         None => note!(Events, "machine {}: the command {exit}", machines::of(pid)),
     }
     event::emit(Event::Exited(pid, exit));
+    // A real host leaves a shell that kills its orphans. Those that can run must end by themselves.
+    let orphans = all(|_, process| process.parent == Some(pid));
+    orphans.into_iter().filter(|&orphan| executor::is_paused(orphan)).for_each(kill);
 }
 
 fn with<T>(pid: Pid, use_it: impl FnOnce(&mut Process) -> T) -> T {

@@ -14,6 +14,8 @@
 mod ages;
 mod cell_waves;
 mod damage;
+mod decisions;
+mod effect;
 mod health;
 mod members;
 mod pacing;
@@ -35,6 +37,7 @@ use std::{
 };
 
 use cell_waves::CellWaves;
+pub use effect::{Effect, Outcome};
 use health::Health;
 pub use health::Renewal;
 use logstep_api::Stage;
@@ -44,22 +47,22 @@ pub use members::Members;
 pub use pacing::Losses;
 use pacing::Pacing;
 use planner::Planner;
-use save::{Save, Saved};
+use save::Save;
 use scheduler::Scheduler;
 pub use throttle::CONGESTED;
 use throttle::Throttle;
-use wave::{Next, Wave};
+use wave::Wave;
 
 use crate::{
-    cells::{Cell, Cells},
+    cells::Cells,
     ledger::Ledger,
     manifest::ManifestId,
     message::{
-        orders::{AssemblyOp, Command, Orders, PublishOp, Step, WriteId},
+        orders::{Command, Orders, Step, WriteId},
         progress::Progress,
         record::Halt,
-        report::{Answer, Damage, Demand, Report, Resumable, add_resumable},
-        saved::{Change, Content},
+        report::{Answer, Demand, Report, Resumable, add_resumable},
+        saved::Change,
     },
 };
 
@@ -119,53 +122,6 @@ pub struct Coordinator {
     ending: Option<Halt>,
     /// While the job ends, until when cancelled batches may hand in the tasks that they finished.
     drain_until: Option<Duration>,
-}
-
-/// Something to do on shared storage.
-#[derive(Debug)]
-pub enum Effect {
-    /// Append a phase to the log, then delete the files that it supersedes.
-    Commit {
-        /// The phase.
-        change: Change,
-        /// Where the job stands before it.
-        progress: Progress,
-    },
-    /// Make the folder that will become the output, and divide the work of filling it.
-    PrepareOutput {
-        /// Names the folder.
-        write_id: WriteId,
-    },
-    /// Append the record that decides the output, and put it in place. This ends the job, unless
-    /// the last check finds damage.
-    Seal {
-        /// What the nodes put in the folder.
-        files: Vec<Content>,
-        /// Where the job stands.
-        progress: Progress,
-    },
-    /// Go on publishing the output, now that the nodes are through with their share.
-    Publish {
-        /// Whether they did all of it, and found nothing amiss.
-        is_done: bool,
-    },
-    /// Append the record that ends the launch.
-    Halt(Halt),
-}
-
-/// What came of an [`Effect`] after which the epoch goes on.
-#[derive(Debug)]
-pub enum Outcome {
-    /// The phase is durable, and this is all that is saved with it.
-    Committed(Box<Ledger>),
-    /// The output cannot be prepared, since a manifest of its parts seems damaged.
-    Damaged(Vec<Damage>),
-    /// The folder is ready for these operations.
-    Staged(Vec<AssemblyOp>),
-    /// The output is sealed, and the nodes are to help publish it.
-    Delegated(Vec<PublishOp>),
-    /// The sealed folder of this name was damaged in this way, and is not to be the output.
-    Withdrawn(String, String),
 }
 
 /// What the nodes' steps are for.
@@ -446,11 +402,6 @@ impl Coordinator {
         !self.awaiting_outcome && self.changes.is_empty()
     }
 
-    /// Whether a wave will soon free memory. One that has a silent member will not.
-    fn is_relief_due(&self) -> bool {
-        self.silent == 0 && matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
-    }
-
     /// Tells everyone what has become durable.
     fn settle(&mut self) {
         let listed = self.planner.handle_ledger(&self.ledger);
@@ -471,296 +422,6 @@ impl Coordinator {
         let batches = self.planner.poll_batches(&self.ledger, &self.members, now);
         self.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
         self.changes.extend(self.planner.poll_commit(now).map(Change::Listed));
-    }
-
-    fn start_save(&mut self, now: Duration) {
-        let draining = self.drain_until.is_some_and(|until| now < until);
-        // The tasks of silent nodes stay overdue, and must not set off one save after another.
-        let resting = self.silent > 0
-            && self.last_partial_save.is_some_and(|end| now < end + self.save_every);
-        if self.save.is_some() || draining || resting || matches!(self.work, Activity::Over) {
-            return;
-        }
-        let held = self.scheduler.held();
-        let needed = match &self.work {
-            Activity::Wave(wave) => wave.is_partial() && held.meets(wave.unsaved()),
-            Activity::AwaitingSave(..) => true,
-            _ => false,
-        };
-        // A wave that has just started will save most of it at a fraction of the size.
-        let spared = self.is_relief_due()
-            && !self.ledger.shape().is_last(Stage::FIRST)
-            && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);
-        let due =
-            !spared && self.scheduler.longest_wait(now).is_some_and(|wait| wait >= self.save_every);
-        if !held.is_empty()
-            && (needed || due || self.ending.is_some() || self.health.expects_crash(now))
-        {
-            let write_id = self.write_id.advance();
-            self.save = Some(Save::new(write_id, self.sequence, held.clone()));
-            self.commands.push(Command::Save(write_id));
-        } else if let Some(halt) = self.ending.clone() {
-            self.halt(halt);
-        }
-    }
-
-    fn handle_save(&mut self, report: &mut Report, now: Duration) {
-        let Some(save) = &mut self.save else { return };
-        let Some(saved) = save.handle_report(report, self.members.nodes()) else { return };
-        let (write_id, is_void, ordered) = (save.id, save.is_void, mem::take(&mut save.tasks));
-        self.save = None;
-        self.last_partial_save = matches!(saved, Saved::Part(_)).then_some(now);
-        match saved {
-            Saved::All(Answer { tasks, saved_runs, .. })
-            | Saved::Part(Answer { tasks, saved_runs, .. }) => {
-                if !is_void && !tasks.is_empty() {
-                    let left_out = ordered.minus(&tasks);
-                    self.changes.push_back(Change::Mapped {
-                        write_id,
-                        tasks,
-                        saved_runs,
-                        left_out,
-                    });
-                }
-            }
-            // The next epoch will save again.
-            Saved::Failed(_) if self.ending.is_none() && self.health.is_renewing() => {}
-            Saved::Failed(failure) => {
-                let first_cause = self.ending.take().filter(|halt| *halt != Halt::Stopped);
-                self.halt(first_cause.unwrap_or(Halt::Failed(failure)));
-            }
-            Saved::AuditFailed => self.halt(audit_failed("the tasks of a save")),
-        }
-    }
-
-    fn start_work(&mut self, now: Duration) {
-        match mem::replace(&mut self.work, Activity::Nothing) {
-            Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
-                self.changes.push_back(change);
-            }
-            Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
-            Activity::Nothing if self.cells.at_work() > 0 => {}
-            Activity::Nothing if self.ledger.is_finished() && self.planner.sources_left() == 0 => {
-                let write_id = self.write_id.advance();
-                self.effect = Some(Effect::PrepareOutput { write_id });
-                self.work = Activity::Staging(write_id);
-            }
-            Activity::Nothing if self.ending.is_none() && self.silent == 0 => {
-                if let Some((stage, groups)) = self.ripe_groups(now) {
-                    let (wave, step) = Wave::start(
-                        stage,
-                        groups,
-                        &self.ledger,
-                        self.scheduler.held(),
-                        &self.members,
-                        now,
-                    );
-                    let wave = wave.limited_to(self.pacing.limit(stage, now), self.ledger.shape());
-                    self.commands.push(Command::Step(step));
-                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
-                } else if self.is_map_over() && self.complete_groups(Stage::FIRST).is_empty() {
-                    self.ending = self.health.fatal(&self.members, true).map(Halt::Failed);
-                }
-            }
-            unchanged => self.work = unchanged,
-        }
-    }
-
-    /// Whether the last tasks are to be saved before a reducer gets another chance to crash.
-    fn must_save_first(&self, now: Duration) -> bool {
-        self.health.expects_crash(now) && self.is_map_over() && !self.scheduler.held().is_empty()
-    }
-
-    /// Whether every task is done, or has failed for good.
-    fn is_map_over(&self) -> bool {
-        self.planner.unfinished(&self.scheduler.done().plus(self.health.bad_tasks())).is_empty()
-    }
-
-    /// Takes over the waves of earlier epochs whose nodes are all here, and all still reducing.
-    fn resume_waves(&mut self, now: Duration) {
-        let whole: Vec<_> = self.resumable.extract_if(.., |_, it| it.present == it.nodes).collect();
-        for (id, resumable) in whole {
-            let taken = self.ledger.reduced(Stage::FIRST).plus(&self.cells.groups_at_work());
-            let is_free = match resumable.cell {
-                Some(_) => self.may_cells_start(),
-                None => self.may_cells_start() && self.is_settled() && self.cells.at_work() == 0,
-            };
-            if !is_free || resumable.groups.meets(&taken) {
-                continue;
-            }
-            let (cell, write_id) = (resumable.cell, self.write_id.advance());
-            let tasks = self.ledger.shape().units_of(Stage::FIRST, &resumable.groups);
-            let (wave, step) =
-                Wave::resume((id, resumable), write_id, self.scheduler.held().within(&tasks), now);
-            match cell {
-                Some(cell) => self.commands.extend(self.cells.resume(cell, wave, step)),
-                None => {
-                    self.commands.push(Command::Step(step));
-                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
-                }
-            }
-        }
-    }
-
-    fn start_cell_waves(&mut self, now: Duration) {
-        let is_idle = matches!(self.work, Activity::Nothing) && self.unseen_forget.is_none();
-        self.cells_wait = !is_idle || (self.cells_wait && !self.is_settled());
-        // If the whole cluster has a wave due, the cells finish theirs and wait for it.
-        let is_cluster_due = || self.silent == 0 && self.ripe_groups(now).is_some();
-        let is_held_back = self.health.is_judging(now) || self.must_save_first(now);
-        if self.cells.is_on() && self.may_cells_start() && !is_held_back && !is_cluster_due() {
-            let (is_over, pacing) = (self.is_map_over(), &self.pacing);
-            let is_due =
-                |last: Duration, fullest| is_over || pacing.is_wave_due(now - last, fullest, now);
-            let (complete, held) = (self.complete_groups(Stage::FIRST), self.scheduler.held());
-            let work = (&self.ledger, held, &self.members);
-            self.commands.extend(self.cells.start_waves(&complete, is_due, work, now));
-        }
-    }
-
-    fn may_cells_start(&self) -> bool {
-        matches!(self.work, Activity::Nothing)
-            && !self.cells_wait
-            && self.ending.is_none()
-            && !self.health.is_renewing()
-            && self.ledger.open(Stage::FIRST).is_none()
-    }
-
-    /// The groups for the whole cluster to reduce now, if any.
-    fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
-        let since_a_wave = match self.last_wave {
-            Some(start) => now - start,
-            None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
-        };
-        let is_due = self.is_map_over() || self.pacing.is_wave_due(since_a_wave, self.fullest, now);
-        let shape = self.ledger.shape();
-        shape.stages().find_map(|stage| {
-            if let Some((group, _)) = self.ledger.open(stage) {
-                return Some((stage, group.into()));
-            }
-            let groups = self.complete_groups(stage);
-            let left_to_cells = stage == Stage::FIRST
-                && self.cells.groups(self.scheduler.held(), shape).covers(&groups);
-            (is_due && !groups.is_empty() && !left_to_cells).then_some((stage, groups))
-        })
-    }
-
-    /// The groups of a stage that have all their pairs, and are not reduced.
-    fn complete_groups(&self, stage: Stage) -> RangeSet {
-        let ready = match stage {
-            Stage::FIRST => {
-                self.ledger.shape().tasks().minus(&self.planner.unfinished(&self.scheduler.done()))
-            }
-            _ => self.ledger.covered(stage),
-        };
-        self.ledger.shape().groups_within(stage, &ready).minus(&self.ledger.reduced(stage))
-    }
-
-    fn handle_step(&mut self, answer: Answer, now: Duration) {
-        if let Some(answers) = &mut self.publishing {
-            answers.add(answer, 0);
-            // A node that never answers ends the epoch, and then any host can publish.
-            if answers.nodes >= self.members.nodes() {
-                let is_done = !answers.has_left_work;
-                (self.publishing, self.effect) = (None, Some(Effect::Publish { is_done }));
-            }
-            return;
-        }
-        if answer.failure.is_some() && !matches!(self.work, Activity::Over) {
-            self.work = Activity::AwaitingEpoch;
-        }
-        let answers = match &mut self.work {
-            Activity::Wave(wave) => &mut wave.answers,
-            Activity::Assembling(answers) | Activity::Verifying(answers) => &mut **answers,
-            _ => return,
-        };
-        answers.add(answer, now.as_nanos() as u64);
-        if answers.nodes < self.members.nodes() {
-            return;
-        }
-        let answers = mem::take(answers);
-        match mem::replace(&mut self.work, Activity::Nothing) {
-            Activity::Verifying(_) => self.conclude_verification(&answers, now),
-            _ if !answers.damaged.is_empty() => self.handle_damage(&answers.damaged),
-            Activity::Wave(mut wave) => {
-                match wave.advance(answers, &self.ledger, &self.members, &mut self.write_id, now) {
-                    Next::Step(step) => {
-                        self.commands.push(Command::Step(step));
-                        self.work = Activity::Wave(wave);
-                    }
-                    Next::Commit(reduced) => {
-                        let took = now - self.last_wave.unwrap_or_default();
-                        self.pacing.handle_wave(reduced.stage, reduced.measures.bytes, took);
-                        let change = Change::Reduced(reduced);
-                        if wave.is_partial() {
-                            self.work = Activity::AwaitingSave(change, wave.unsaved().clone());
-                        } else {
-                            self.changes.push_back(change);
-                        }
-                    }
-                    Next::AuditFailed(what) => self.halt(audit_failed(what)),
-                    Next::Abandon => self.commands.push(Command::Step(Step::Abandon)),
-                }
-            }
-            _ => {
-                self.effect =
-                    Some(Effect::Seal { files: answers.assembled, progress: self.progress() });
-                self.work = Activity::Over;
-            }
-        }
-    }
-
-    fn handle_cell_step(&mut self, cell: Cell, answer: Answer, now: Duration) {
-        if answer.failure.is_some() {
-            return self.handle_step(answer, now);
-        }
-        match self.cells.handle_step(cell, answer, &self.ledger, &mut self.write_id, now) {
-            Some(Next::Step(step)) => self.commands.push(Command::CellStep(cell, step)),
-            Some(Next::Commit(reduced)) => self.changes.push_back(Change::Reduced(reduced)),
-            Some(Next::AuditFailed(what)) => self.halt(audit_failed(what)),
-            Some(Next::Abandon) => self.commands.push(Command::CellStep(cell, Step::Abandon)),
-            None => {}
-        }
-    }
-
-    /// Asks other hosts for a second opinion, if there are any.
-    fn handle_damage(&mut self, reported: &[Damage]) {
-        self.repairs += 1;
-        if self.repairs > MAX_REPAIRS {
-            self.give_up_on_storage(&reported[0].to_string());
-        } else if let Some(doubt) = damage::needs_witness(reported, &self.members) {
-            self.health.await_witness(doubt);
-        } else if self.members.hosts().len() == 1 {
-            self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
-        } else {
-            self.commands
-                .push(Command::Step(Step::Verify(damage::witnesses(reported, &self.members))));
-            self.work = Activity::Verifying(Box::default());
-        }
-    }
-
-    fn conclude_verification(&mut self, answers: &Answer, now: Duration) {
-        let damage::Findings { confirmed, unfit } = damage::weigh(answers, &self.members);
-        self.health.exclude(unfit, now);
-        if !confirmed.is_empty() {
-            self.discard(confirmed.into_iter().map(|damage| damage.file).collect());
-        }
-    }
-
-    fn give_up_on_storage(&mut self, problem: &str) {
-        self.halt(Halt::Failed(format!(
-            "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
-        )));
-    }
-
-    /// Has whatever lay in damaged files made again.
-    fn discard(&mut self, mut files: Vec<String>) {
-        files.sort();
-        files.dedup();
-        self.save.iter_mut().for_each(|save| save.is_void = true);
-        self.unseen_forget = Some(self.sequence + 1);
-        self.commands.push(Command::Forget(files.clone()));
-        self.changes.push_back(Change::Discarded(files));
     }
 
     fn halt(&mut self, halt: Halt) {

@@ -10,8 +10,9 @@ use crate::{
     file_names::{Own, own_name},
     ledger::fixtures::{entry_for, saved_runs, shape},
     message::{
-        orders::Supply,
-        report::{Claims, Demand},
+        orders::{AssemblyOp, Supply},
+        report::{Claims, Damage, Demand},
+        saved::Content,
     },
 };
 

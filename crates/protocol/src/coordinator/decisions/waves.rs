@@ -1,0 +1,222 @@
+//! When waves start, in the whole cluster and in cells, and what follows each of their steps.
+
+use std::{mem, time::Duration};
+
+use logstep_api::Stage;
+use logstep_store::ranges::RangeSet;
+
+use crate::coordinator::{
+    Activity, Coordinator, Effect, audit_failed,
+    wave::{Next, Wave},
+};
+use crate::{
+    cells::Cell,
+    message::{
+        orders::{Command, Step},
+        record::Halt,
+        report::Answer,
+        saved::Change,
+    },
+};
+
+impl Coordinator {
+    pub(in crate::coordinator) fn start_work(&mut self, now: Duration) {
+        match mem::replace(&mut self.work, Activity::Nothing) {
+            Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
+                self.changes.push_back(change);
+            }
+            Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
+            Activity::Nothing if self.cells.at_work() > 0 => {}
+            Activity::Nothing if self.ledger.is_finished() && self.planner.sources_left() == 0 => {
+                let write_id = self.write_id.advance();
+                self.effect = Some(Effect::PrepareOutput { write_id });
+                self.work = Activity::Staging(write_id);
+            }
+            Activity::Nothing if self.ending.is_none() && self.silent == 0 => {
+                if let Some((stage, groups)) = self.ripe_groups(now) {
+                    let (wave, step) = Wave::start(
+                        stage,
+                        groups,
+                        &self.ledger,
+                        self.scheduler.held(),
+                        &self.members,
+                        now,
+                    );
+                    let wave = wave.limited_to(self.pacing.limit(stage, now), self.ledger.shape());
+                    self.commands.push(Command::Step(step));
+                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
+                } else if self.is_map_over() && self.complete_groups(Stage::FIRST).is_empty() {
+                    self.ending = self.health.fatal(&self.members, true).map(Halt::Failed);
+                }
+            }
+            unchanged => self.work = unchanged,
+        }
+    }
+
+    /// Whether the last tasks are to be saved before a reducer gets another chance to crash.
+    fn must_save_first(&self, now: Duration) -> bool {
+        self.health.expects_crash(now) && self.is_map_over() && !self.scheduler.held().is_empty()
+    }
+
+    /// Whether every task is done, or has failed for good.
+    fn is_map_over(&self) -> bool {
+        self.planner.unfinished(&self.scheduler.done().plus(self.health.bad_tasks())).is_empty()
+    }
+
+    /// Takes over the waves of earlier epochs whose nodes are all here, and all still reducing.
+    pub(in crate::coordinator) fn resume_waves(&mut self, now: Duration) {
+        let whole: Vec<_> = self.resumable.extract_if(.., |_, it| it.present == it.nodes).collect();
+        for (id, resumable) in whole {
+            let taken = self.ledger.reduced(Stage::FIRST).plus(&self.cells.groups_at_work());
+            let is_free = match resumable.cell {
+                Some(_) => self.may_cells_start(),
+                None => self.may_cells_start() && self.is_settled() && self.cells.at_work() == 0,
+            };
+            if !is_free || resumable.groups.meets(&taken) {
+                continue;
+            }
+            let (cell, write_id) = (resumable.cell, self.write_id.advance());
+            let tasks = self.ledger.shape().units_of(Stage::FIRST, &resumable.groups);
+            let (wave, step) =
+                Wave::resume((id, resumable), write_id, self.scheduler.held().within(&tasks), now);
+            match cell {
+                Some(cell) => self.commands.extend(self.cells.resume(cell, wave, step)),
+                None => {
+                    self.commands.push(Command::Step(step));
+                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
+                }
+            }
+        }
+    }
+
+    pub(in crate::coordinator) fn start_cell_waves(&mut self, now: Duration) {
+        let is_idle = matches!(self.work, Activity::Nothing) && self.unseen_forget.is_none();
+        self.cells_wait = !is_idle || (self.cells_wait && !self.is_settled());
+        // If the whole cluster has a wave due, the cells finish theirs and wait for it.
+        let is_cluster_due = || self.silent == 0 && self.ripe_groups(now).is_some();
+        let is_held_back = self.health.is_judging(now) || self.must_save_first(now);
+        if self.cells.is_on() && self.may_cells_start() && !is_held_back && !is_cluster_due() {
+            let (is_over, pacing) = (self.is_map_over(), &self.pacing);
+            let is_due =
+                |last: Duration, fullest| is_over || pacing.is_wave_due(now - last, fullest, now);
+            let (complete, held) = (self.complete_groups(Stage::FIRST), self.scheduler.held());
+            let work = (&self.ledger, held, &self.members);
+            self.commands.extend(self.cells.start_waves(&complete, is_due, work, now));
+        }
+    }
+
+    fn may_cells_start(&self) -> bool {
+        matches!(self.work, Activity::Nothing)
+            && !self.cells_wait
+            && self.ending.is_none()
+            && !self.health.is_renewing()
+            && self.ledger.open(Stage::FIRST).is_none()
+    }
+
+    /// The groups for the whole cluster to reduce now, if any.
+    fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
+        let since_a_wave = match self.last_wave {
+            Some(start) => now - start,
+            None => now.max(self.scheduler.longest_wait(now).unwrap_or_default()),
+        };
+        let is_due = self.is_map_over() || self.pacing.is_wave_due(since_a_wave, self.fullest, now);
+        let shape = self.ledger.shape();
+        shape.stages().find_map(|stage| {
+            if let Some((group, _)) = self.ledger.open(stage) {
+                return Some((stage, group.into()));
+            }
+            let groups = self.complete_groups(stage);
+            let left_to_cells = stage == Stage::FIRST
+                && self.cells.groups(self.scheduler.held(), shape).covers(&groups);
+            (is_due && !groups.is_empty() && !left_to_cells).then_some((stage, groups))
+        })
+    }
+
+    /// The groups of a stage that have all their pairs, and are not reduced.
+    fn complete_groups(&self, stage: Stage) -> RangeSet {
+        let ready = match stage {
+            Stage::FIRST => {
+                self.ledger.shape().tasks().minus(&self.planner.unfinished(&self.scheduler.done()))
+            }
+            _ => self.ledger.covered(stage),
+        };
+        self.ledger.shape().groups_within(stage, &ready).minus(&self.ledger.reduced(stage))
+    }
+
+    /// Whether a wave will soon free memory. One that has a silent member will not.
+    pub(in crate::coordinator) fn is_relief_due(&self) -> bool {
+        self.silent == 0 && matches!(&self.work, Activity::Wave(wave) if wave.frees_memory())
+    }
+
+    pub(in crate::coordinator) fn handle_step(&mut self, answer: Answer, now: Duration) {
+        if let Some(answers) = &mut self.publishing {
+            answers.add(answer, 0);
+            // A node that never answers ends the epoch, and then any host can publish.
+            if answers.nodes >= self.members.nodes() {
+                let is_done = !answers.has_left_work;
+                (self.publishing, self.effect) = (None, Some(Effect::Publish { is_done }));
+            }
+            return;
+        }
+        if answer.failure.is_some() && !matches!(self.work, Activity::Over) {
+            self.work = Activity::AwaitingEpoch;
+        }
+        let answers = match &mut self.work {
+            Activity::Wave(wave) => &mut wave.answers,
+            Activity::Assembling(answers) | Activity::Verifying(answers) => &mut **answers,
+            _ => return,
+        };
+        answers.add(answer, now.as_nanos() as u64);
+        if answers.nodes < self.members.nodes() {
+            return;
+        }
+        let answers = mem::take(answers);
+        match mem::replace(&mut self.work, Activity::Nothing) {
+            Activity::Verifying(_) => self.conclude_verification(&answers, now),
+            _ if !answers.damaged.is_empty() => self.handle_damage(&answers.damaged),
+            Activity::Wave(mut wave) => {
+                match wave.advance(answers, &self.ledger, &self.members, &mut self.write_id, now) {
+                    Next::Step(step) => {
+                        self.commands.push(Command::Step(step));
+                        self.work = Activity::Wave(wave);
+                    }
+                    Next::Commit(reduced) => {
+                        let took = now - self.last_wave.unwrap_or_default();
+                        self.pacing.handle_wave(reduced.stage, reduced.measures.bytes, took);
+                        let change = Change::Reduced(reduced);
+                        if wave.is_partial() {
+                            self.work = Activity::AwaitingSave(change, wave.unsaved().clone());
+                        } else {
+                            self.changes.push_back(change);
+                        }
+                    }
+                    Next::AuditFailed(what) => self.halt(audit_failed(what)),
+                    Next::Abandon => self.commands.push(Command::Step(Step::Abandon)),
+                }
+            }
+            _ => {
+                self.effect =
+                    Some(Effect::Seal { files: answers.assembled, progress: self.progress() });
+                self.work = Activity::Over;
+            }
+        }
+    }
+
+    pub(in crate::coordinator) fn handle_cell_step(
+        &mut self,
+        cell: Cell,
+        answer: Answer,
+        now: Duration,
+    ) {
+        if answer.failure.is_some() {
+            return self.handle_step(answer, now);
+        }
+        match self.cells.handle_step(cell, answer, &self.ledger, &mut self.write_id, now) {
+            Some(Next::Step(step)) => self.commands.push(Command::CellStep(cell, step)),
+            Some(Next::Commit(reduced)) => self.changes.push_back(Change::Reduced(reduced)),
+            Some(Next::AuditFailed(what)) => self.halt(audit_failed(what)),
+            Some(Next::Abandon) => self.commands.push(Command::CellStep(cell, Step::Abandon)),
+            None => {}
+        }
+    }
+}

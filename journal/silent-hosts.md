@@ -47,9 +47,15 @@ Nodes now also keep their queues from one epoch to the next. That is why hosts t
 
 `bench/recovery silence`, on the rig: 16 hosts of two nodes, with tasks that sleep for half a second. The figure is the rate of
 *first* starts on the other hosts in the 13 s after the fault, over their rate in the 6 s before. The machine was shared with
-other work, which the sleeping tasks make harmless, apart from a few percent either way.
+other work, and all 16 hosts shared four cores, so the figures vary by several percent either way.
 
-FIGURES
+| | 1202b75, one run | 4478dc0, three runs | Goal |
+| --- | --- | --- | --- |
+| A host paused | 0.30 | 0.98, 1.01, 1.03 | 0.85 |
+| A host cut off | 0.30 | 0.99, 1.00, 0.94 | 0.85 |
+| The leader paused | 0.30 | 0.99, 0.98, 0.99 | |
+| The leader cut off | 0.29 | 1.01, 0.95, 0.95 | |
+| Four hosts join (over 3 s) | 1.09 | 1.01, 0.89, 1.08 | |
 
 Within the 10 s of silence itself, 1202b75 started no task at all after the first second. It did not stop for joining hosts in
 this test either, since its queues outlasted the new epoch's start.
@@ -59,5 +65,5 @@ this test either, since its queues outlasted the new epoch's start.
 - The slices of a large gzip file must start in order, so they are never in a reserve. A job that has only those still waits for a
   silent leader.
 - In the last seconds of a job the reserve is all that is left, and orphans may repeat what the others are doing.
-- A host that is cut off works through its reserve in vain. It repeated 60 to 70 tasks in the runs above, which cost only its own time.
+- A host that is cut off works through its reserve in vain. It repeated 64 to 93 tasks in the runs above, which cost only its own time.
 - A wave still needs all its members, so pairs pile up during a silence, and may spill. See [cells](cells.md).

@@ -1,0 +1,54 @@
+# Cells, and what a lost host destroys
+
+Code: `cells.rs`, `coordinator/cell_waves.rs` and `coordinator/pacing.rs` in `crates/protocol`, and `node/resumable.rs` in
+`crates/engine`. Cells came with 73fd75f.
+
+## The problem
+
+[The map goes on](silent-hosts.md) while a host is silent. But a wave needs all its members, and a new epoch threw away every
+wave under way, even if hosts had only joined. That mattered little while aligning was nine tenths of a campaign. Since it
+became cheap, reducing is a large part of the work.
+
+## Cells
+
+With `--cell-size N`, the hosts of `--hosts` are cut into cells of about N. A host's cell depends on its place in that list, so
+it is the same after it returns. The leader deals each group's tasks to one cell, and runs that cell's waves beside the others'.
+
+It is the same code. A cell has a view of its own, with ranks from 0, and a second mesh. The wave, the splitters, the router and
+the audits do not know whether they serve a cell or the cluster. There is still one tree and one leader, and one log.
+
+Where a group's pairs lie is only a preference. After a silence, and for the last tasks, a group may have pairs in several
+cells. The cells then finish their waves, and the whole cluster takes one. It also takes over for the rest of the epoch if a
+group does not fit in its cell, or if a cell meets a damaged file. So cells needed no repair code, and no partial waves, of
+their own. Later stages always span all nodes.
+
+## A reduce that outlives its epoch
+
+Cells alone would gain little, since every loss opens an epoch, and that ended the waves of all cells. Two ways round that:
+
+| Option | |
+| --- | --- |
+| Let waves finish before the epoch opens | Not built. A kill would then cost the longest reduce, and it cannot work when the leader is the one lost. |
+| **Let the reduce go on, and have the next leader adopt it** | Chosen. |
+
+After its shuffle a node needs no other. So it reduces on, and says so in its first report of the next epoch. If every node of
+the wave says the same, the leader has the result written under its own epoch's name, and commits it. The result stays in memory
+until then, so no file of an old epoch is ever named by a new record, and the fence and the clean-up are unchanged.
+
+This helps without cells too: hosts that join no longer wait for a first-stage reduce, and no longer spoil one. An epoch that
+changes no member does cancel the reduce, because that is how a stalled step is got rid of.
+
+## Short waves where hosts are lost often
+
+The first run with 16 hosts (bb766ab, 256 patients, a host lost every 30 s) showed two things that we had not foreseen.
+
+A wave started every 15 s or so and reduced for many seconds, so a loss often destroyed the reduce of 15 s of mapping. In one
+stretch of 31 s, nothing was saved.
+
+Worse, the last stage was one wave of 18 s, and reading the output back before its seal took over 16 s. Both are bound by the
+file server and grow with the cohort, and both began again at every loss. With twice the patients, the job might never have ended.
+
+So once a node has seen two hosts lost, it keeps waves short when it leads: they start every tenth of the time between losses,
+and a stage that is already on storage is cut into waves of about a fifth of that time. A wave writes a file on every host, so
+this is not done where hosts are lost rarely, or never. And a node remembers the large parts that it has read back, and does not
+read them again for the next epoch's folder unless their date has moved.

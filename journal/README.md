@@ -24,6 +24,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Panics, limits and orphans](crashes.md): a job's panic, `ulimit`, and commands that outlived `kill -9`.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
+- [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.
 
 ## Genomics
@@ -33,6 +34,8 @@ names a commit on main, which is often where the option that lost can still be b
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
+- [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
+- [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.
 
 ## Measurements
 

@@ -1,0 +1,47 @@
+# BAM and CRAM as input
+
+**The problem.** The aligner needs both mates of a pair. In a file sorted by position they are usually near
+each other, in a shuffled one anywhere, and a node may have 32 MiB.
+
+## Bringing mates together
+
+| Option | Why not |
+| --- | --- |
+| A shuffle by name before the aligning | Only the first stage has groups. Aligned reads would move to the second, where all of every sample's are saved to storage |
+| One task a file, with an external sort | One host does a genome, cannot resume, and sends every read through storage |
+| Each task reads the whole file, and keeps the names that hash to it | Storage serves the file once for each task |
+| **Slices pair what they can, and pass on the rest** | Chosen, and the only one built |
+
+A slice sorts its reads by a hash of the name. Reads whose mates are elsewhere go to one scratch file, in
+shares by that hash, and one more task for every eight slices pairs a share. So the cost follows the disorder.
+The scratch files are a cache: a task that misses one reads that slice again.
+
+Hash order has a second use. The insert size is estimated from a task's first 256 pairs. In a file sorted by
+position, the first pairs to be complete would be the shortest, from one spot of the genome.
+
+## CRAM without a second copy of the reference
+
+htslib would load each chromosome from the FASTA into every process. We lend it blank pages, and before each
+container fill in only the letters under its reads, from the index that the host already holds. A container
+of several contigs does not say where its reads lie, so a second handle first decodes just their positions.
+
+htslib checks the reference's MD5 only for a container of one contig. For the others, a wrong reference gives
+wrong bases and no error, so each contig's MD5 is compared with the header's.
+
+## Measured
+
+800,000 simulated reads from real chr20, called from their FASTQ files, and from files made of that run's CRAM.
+Every form gave the same 6,728 sites and genotypes. One run each on a busy machine, so the times are rough.
+
+| Input | Size | CPU seconds, 4 threads | On 4 nodes of 32 MiB | Their peak |
+| --- | --- | --- | --- | --- |
+| FASTQ, gzip | 77 MB | 1.9 | 2.3 | 22 MiB |
+| BAM by position | 62 MB | 3.1 | 2.9 | 21 MiB |
+| BAM by name | 94 MB | 3.6 | 3.3 | 19 MiB |
+| CRAM by position | 32 MB | 3.1 | 3.7 | 24 MiB |
+| CRAM, collated | 33 MB | 9.0 | 8.5 | 25 MiB |
+
+The collated CRAM is slow because each of its containers needs letters from all over the reference.
+
+**Not done.** A BAM slice is inflated twice, once to find its end. Reads that are paired already are sorted all the
+same, and spill on a small node. hts-sys 2.2 defines the wrong macro for its LZMA feature, so such CRAMs are refused.

@@ -1,0 +1,61 @@
+# One large pair of gzip files
+
+**The problem.** A genome arrives as a few huge gzip files, and a pair was one task: four hosts were no faster
+than one. `logstep split` cured that by tripling the traffic to storage, which is what limits a campaign.
+gzip can be entered only with the 32 KiB of text before, and the second file must be cut after the same
+record as the first. Neither is known until all that comes before has been inflated.
+
+## The design
+
+Two observations kept it small.
+
+**The number of tasks need not wait for the inflating.** A slice is defined by the first file's own bytes:
+the records that start in the deflate blocks that start in its range. So the plan comes from `stat`, tasks keep
+fixed numbers, and the log, the ledger and the groups did not change. Only *where* a task starts is found while the
+job runs.
+
+**The bytes need not move.** We first meant one node to scan the file and hand out compressed slices. That
+needs buffers, flow control and a fallback, and sends every byte through one host's link. Instead the scan moves.
+Each task fetches its own slice, waits for a cursor of about 10 KB from the task before, inflates the slice while
+counting lines, passes the next cursor on, and only then aligns. Each file has its own chain, so the two overlap.
+The cursor carries gzip's running checksum, so the last task verifies a file that no one process has seen.
+
+A cursor depends on the input alone. So it is a cache, and its loss or a wrong guess about who is alive costs
+only time: a task whose predecessor is gone inflates the gap itself.
+
+## The rivals
+
+All three are in 4a9cb01, chosen by `LOGSTEP_RIVAL`. Each was run twice by `bench/large-files --small --seed 5
+--megabases 25 --mbit 300`: 0.53 GB on eight hosts. The machine was busy, but the file server's link was the limit.
+
+| | Time over task-sized files | Bytes served over the input |
+| --- | --- | --- |
+| Task-sized files | 1 | 1.06 |
+| **Cursors through a broker** | 1.05, 1.06 | 1.15 |
+| Cursors through storage, polled every 20 ms | 1.07, 1.09 | 1.16 |
+| The broker, but tasks scheduled like any others | 1.18, 1.21 | 1.29 |
+| One task scans ahead and publishes every cursor | 1.89, 1.98 | 2.28 |
+
+- **Scanning ahead** reads everything twice, and on a storage-bound cluster takes twice as long.
+- **The scheduler has to know.** It likes to give each thread one task to run and one to queue. A queued slice
+  holds up all after it, until its successor gives up and reads it too. So slices go only to free threads.
+- **We guessed wrong about storage.** We expected cursors to queue behind the bulk reads and stall the chain. With
+  the link saturated, the chain has time to spare. We kept the broker for what this run does not show. A
+  handover through storage takes a write, a close and a poll, against about 30 ms of inflating for each slice.
+  Hundreds of waiting tasks would poll the server. And only the broker can tell a slow predecessor from none at all.
+
+## Inflating once or twice
+
+A task keeps the text that it skims if a third of its scratch memory will hold it. The first version grew a
+vector for that, and the page faults cost as much as inflating again: 10.1 CPU s for 0.43 GB, against 8.2 to 8.6 s
+for the same lane as one task. A pool of buffers brought it to 9.0 to 10.6 s against 8.6 to 9.7 s, on a noisier
+machine. Huge pages do the same job without a pool, and are what is used. A small node inflates twice, and the second
+time reads from the kernel's cache.
+
+## What it cost elsewhere
+
+- **Repairs.** A lane used to be saved whole or not at all, so a damaged file could be replaced. Now some of its
+  slices may be saved first, and the resume would refuse the new file, days into a campaign. So the log records
+  which tasks ended a launch, and a file that one of them read may change. Its work is then done again.
+- **One lane is as fast as one inflating core,** whatever the cluster. For BGZF and plain files that limit could be
+  lifted, since their slices can be counted side by side. That is not done.

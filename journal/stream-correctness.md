@@ -1,0 +1,57 @@
+# What `stream` got wrong with exit status 0
+
+A new user's trial found three ways to commit a wrong output. Each was a sample of a class.
+
+## A stage of a pipeline fails
+
+`sh` takes a pipeline's status from its last stage, so `python m.py | sort` lost a task's lines whenever
+Python was killed. Debian's `sh` has no `pipefail`, so commands now run under bash.
+
+| Option | What it misses or breaks |
+| --- | --- |
+| `set -o pipefail` | Misses `a \| b; c`. Fails `yes \| head`. Worst, it turns `if yes \| grep -q y` false, which is a new wrong answer |
+| `pipefail` with an `ERR` trap that excuses status 141 | Misses `a \| b && c; d`, and still turns the `if` false |
+| Parse the command, and wrap each stage | Needs all of bash's grammar |
+| **Traps that read `PIPESTATUS`, with no `pipefail`** | Misses a pipeline that ends an `eval`, or is sent to the background |
+
+Only the last was built. A `DEBUG` trap looks at the early stages before each command, and gives each subshell
+an `EXIT` trap for its last pipeline. An `ERR` trap looks at last stages, so `||` and `if` still excuse those.
+A trap reports on a copy of stderr, not by its exit status, because `echo $(a | b)` drops that.
+
+The price falls on loops written in the shell itself: `while read` over 50,000 lines took 1.27 s in place of
+0.31 s (one run, on a busy machine). Other programs pay nothing.
+
+## Compressed input was taken for text
+
+`--task-size` counts text, so the number of tasks is unknown until a file has been inflated. Planning now
+reads each compressed file once, and notes a bookmark at the start of a task now and then. That also
+refuses a damaged file before any command has run, which matters for commands with side effects. The cost is a
+second read. `call` [avoids that](large-files.md) by cutting at the file's own bytes.
+
+zstd has no place to enter within a frame, and `zstd` writes one frame however large the file is. Starting
+each task from the top would be quadratic. So a task leaves its decoder for the node's next task.
+
+## A script was edited
+
+A command does not say which files it reads. We considered three rules.
+
+- **Every word that names a file.** That takes `tee -a log` and `cat progress` for scripts, and refuses a job that
+  is sound. Leaving out the targets of `>` is not enough.
+- **Trace what the command opens.** It is exact, but `ptrace` is slow and often forbidden, and the list would
+  be known only after some work is saved.
+- **Files that are run, are given to an interpreter, or look like scripts.** This was chosen. It follows shell
+  scripts and Python's local imports. It misses data files, for which there is `--share`.
+
+The first version of the rule counted any program on the `PATH`, and knew large ones by their date. Its own test
+caught a program outside `/usr`, whose date would differ between hosts that each have a copy. Interpreters are
+now left out, and everything is compared by content.
+
+## Folders of tiny files
+
+Files of up to half a task share one, if there are more than 32. A batch is filled by sizes rounded up to a
+power of two, so that mending one file seldom moves the rest into other tasks and voids their saved work.
+The order within a batch is an input of its own, or swapping two lines of a list would go unnoticed.
+
+100,000 files of five lines, with `cat` as mapper and reducer, took 1.2 to 1.8 s, and
+`find | sort | xargs cat | sort` 2.1 to 2.4 s. Those are three alternating runs on four cores of a busy machine,
+with the files in memory, so they show only that no file costs a process.

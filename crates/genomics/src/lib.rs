@@ -9,6 +9,9 @@
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
 //! | | all windows of a sample | its files and its figures | `archive`, `vcf`, `qc` |
 //!
+//! The built-in caller is `pileup`. It keeps its reads in a `pile`, learns their `errors`, and hands
+//! the hard places to `haplotype`. `repeat` and `prior` say what to expect of a tandem repeat.
+//!
 //! Every step is a function of the input alone, down to the last bit of each number.
 
 mod align;

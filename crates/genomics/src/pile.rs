@@ -32,7 +32,7 @@ pub struct Pile {
 #[derive(Clone)]
 pub struct Read {
     pub span: Range<i32>,
-    /// The bases clipped from each end.
+    /// The bases clipped from each [`Side`].
     pub clips: [u8; 2],
     /// At least 2.
     pub mapping_quality: u8,
@@ -43,6 +43,13 @@ pub struct Read {
     turn: u16,
     /// Where its gaps, its mismatches and its poor matches start in the pile's bytes, and end.
     parts: [u32; 4],
+}
+
+/// One end of a read, as the genome runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Left,
+    Right,
 }
 
 impl Pile {
@@ -152,11 +159,15 @@ impl Pile {
         placed.filter(move |&(position, _)| start < position && position < end)
     }
 
-    /// The [`Call`]s of a read's left clip, or with `side` 1 of its right.
-    pub fn clip(&self, read: &Read, side: usize) -> &[u8] {
-        let offset = side * read.span.len();
-        let clip = Gaps(self.part(read, 0)).find(|gap| usize::from(gap.offset) == offset);
-        clip.map_or(&[], |gap| gap.inserted)
+    /// The bases that were clipped from one side of a read, from the aligned ones outwards.
+    pub fn clip(&self, read: &Read, side: Side) -> impl Iterator<Item = Call> {
+        let offset = read.edge(side) - read.span.start;
+        let clip = Gaps(self.part(read, 0)).find(|gap| i32::from(gap.offset) == offset);
+        let calls = clip.map_or(&[][..], |gap| gap.inserted);
+        (0..calls.len()).map(move |step| match side {
+            Side::Left => Call(calls[calls.len() - 1 - step]),
+            Side::Right => Call(calls[step]),
+        })
     }
 
     pub fn mismatches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
@@ -183,6 +194,11 @@ impl Read {
     /// Its span with its clips laid along the reference.
     pub fn extent(&self) -> Range<i32> {
         self.span.start - i32::from(self.clips[0])..self.span.end + i32::from(self.clips[1])
+    }
+
+    /// Where its aligned bases end on one side.
+    pub fn edge(&self, side: Side) -> i32 {
+        [self.span.start, self.span.end][side as usize]
     }
 
     /// Whether its base at `position` counts as read backwards.

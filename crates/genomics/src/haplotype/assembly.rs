@@ -9,18 +9,19 @@ use std::ops::Range;
 use super::event::Event;
 use crate::{
     allele::{self, BASES},
-    pile::{Pile, Read, Spelling},
+    pile::{Pile, Read, Side, Spelling},
 };
 
-/// Assembles from `seeds`, which are reads clipped near one place on `side` (1 for the right).
-/// Gives the events of each haplotype that was found.
-pub fn assemble(pile: &Pile, seeds: &[&Read], side: usize) -> Vec<Vec<Event>> {
-    let edge = |read: &Read| if side == 1 { read.span.end } else { read.span.start };
-    let place = edge(seeds[0]);
+/// Assembles from `seeds`, which are reads clipped on `side` near one place, best first. Gives the
+/// events of each haplotype that was found.
+pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Vec<Event>> {
+    let place = seeds[0].edge(side);
     let span = pile.reference.clamp(place - REACH..place + REACH);
-    // A left clip is the mirror image of a right one.
+    // A left clip is the mirror image of a right one, so contigs only ever grow to the right.
     let turned = |mut text: Vec<u8>| {
-        (side == 0).then(|| text.reverse());
+        if side == Side::Left {
+            text.reverse();
+        }
         text
     };
     let spell = |read: &Read, window: Range<i32>| {
@@ -29,33 +30,27 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: usize) -> Vec<Vec<Event>> {
         Text { bases: turned(spelling.bases), qualities: turned(spelling.qualities) }
     };
     let reference = turned(pile.reference.get(span.clone()).to_vec());
-    // Beyond a deletion, the reads that matter are clipped on their other side.
-    let matters = |read: &&Read| {
-        read.clips[1 - side] > 0 || read.extent().contains(&place) || read.clips[side] > 0
-    };
+    // At the far end of a deletion, the reads that matter are clipped too.
+    let matters = |read: &&Read| read.clips != [0, 0] || read.span.contains(&place);
     let reads = pile.over(span.clone()).map(|(_, read)| read).filter(matters);
     let reads: Vec<Text> = reads.take(MOST_READS).map(|read| spell(read, span.clone())).collect();
 
-    let (mut contigs, mut found) = (Vec::<Vec<u8>>::new(), Vec::new());
-    let mut tries = 0;
+    let (mut contigs, mut found, mut tries) = (Vec::<Vec<u8>>::new(), Vec::new(), 0);
     for seed in seeds {
-        let stem = STEM.min(seed.span.len() as i32);
+        let (edge, stem) = (seed.edge(side), STEM.min(seed.span.len() as i32));
         let (window, start) = match side {
-            1 => (edge(seed) - stem..span.end, edge(seed) - stem - span.start),
-            _ => (span.start..edge(seed) + stem, span.end - edge(seed) - stem),
+            Side::Left => (span.start..edge + stem, span.end - edge - stem),
+            Side::Right => (edge - stem..span.end, edge - stem - span.start),
         };
-        let seed = spell(seed, window);
-        if contigs.iter().any(|contig| seed.agrees(0, contig)) {
+        let (seed, start) = (spell(seed, window), start.max(0) as usize);
+        if tries == MOST_TRIES || contigs.iter().any(|contig| seed.agrees(0, contig)) {
             continue;
         }
-        let contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
-        if let Some(bases) = grow(contig, &reads, &reference, start.max(0) as usize) {
-            contigs.push(bases[start.max(0) as usize..].to_vec());
-            found.extend(Event::all(&pile.reference, span.clone(), &turned(bases)));
-        }
         tries += 1;
-        if tries == MOST_TRIES {
-            break;
+        let contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
+        if let Some(bases) = grow(contig, &reads, &reference, start) {
+            contigs.push(bases[start..].to_vec());
+            found.extend(Event::all(&pile.reference, span.clone(), &turned(bases)));
         }
     }
     found
@@ -85,6 +80,7 @@ struct Text {
 impl Text {
     /// Whether errors can explain how its bases from `first` on differ from `other`.
     fn agrees(&self, first: usize, other: &[u8]) -> bool {
+        // One good base may be wrong, or a few poor ones.
         let each = self.bases[first..].iter().zip(&self.qualities[first..]).zip(other);
         let cost =
             each.filter(|((a, _), b)| a != b).map(|((_, &quality), _)| u32::from(quality.min(30)));

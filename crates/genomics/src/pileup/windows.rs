@@ -7,17 +7,14 @@ use super::indel::{self, Indel};
 use crate::{
     errors::Slippage,
     haplotype::{self, Event, Window},
-    pile::{Pile, Read},
-    read::packed::Call,
+    pile::{Pile, Read, Side},
 };
 
 /// The windows of a pile, in order. `snps` are its plausible ones, in order.
 pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) -> Vec<Window> {
     let mut seeds = around_gaps(pile, indels, slippage);
-    seeds.extend([0, 1].into_iter().flat_map(|side| around_clips(pile, side)));
-    seeds.extend(
-        snps.iter().map(|snp| Window { snps: vec![snp.clone()], ..seed(snp.replaced(), 0) }),
-    );
+    seeds.extend([Side::Left, Side::Right].into_iter().flat_map(|side| around_clips(pile, side)));
+    seeds.extend(snps.iter().map(|snp| seed(snp.replaced(), 0)));
     seeds.sort_by_key(|seed| seed.span.start);
 
     let mut windows = Vec::<Window>::new();
@@ -27,14 +24,18 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
             Some(last) if (last.span.start..seed.span.end).len() <= Window::LONGEST => {
                 last.span.end = last.span.end.max(seed.span.end);
                 last.longest_gap = last.longest_gap.max(seed.longest_gap);
-                last.snps.append(&mut seed.snps);
                 last.assembled.append(&mut seed.assembled);
             }
             _ if seed.span.len() <= Window::LONGEST => windows.push(seed),
             _ => {}
         }
     }
+    // A SNP that stands alone needs only its column.
     windows.retain(|window| window.longest_gap > 0 || window.span.len() > 2 * MARGIN as usize + 1);
+    for window in &mut windows {
+        let index = |position| snps.partition_point(|snp| snp.position < position);
+        window.snps = snps[index(window.span.start)..index(window.span.end)].to_vec();
+    }
     windows
 }
 
@@ -72,11 +73,12 @@ fn around_gaps(pile: &Pile, indels: &[Indel], slippage: &Slippage) -> Vec<Window
     seeds
 }
 
-/// A generous guess, since the aligner gives a gap to only some of the reads that have it.
+/// Whether the reads with these gaps outweigh the others, in decibels. It errs on the generous side,
+/// since the aligner gives a gap to only some of the reads that have it, and fewer the longer it is.
 fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage) -> bool {
     let weight = |indel: &Indel| {
-        let each = u32::from(indel.quality(slippage).clamp(6, 40))
-            + 3 * (indel.event.change().unsigned_abs() - 1);
+        let for_length = 3 * (indel.event.change().unsigned_abs() - 1);
+        let each = u32::from(indel.quality(slippage).clamp(6, 40)) + for_length;
         each * indel.sure_reads + 3 * indel.reads
     };
     let reads: u32 = cluster.iter().map(|indel| indel.reads).sum();
@@ -93,27 +95,25 @@ fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage)
 }
 
 /// Assembles wherever several reads are clipped on `side` at about one place.
-fn around_clips(pile: &Pile, side: usize) -> Vec<Window> {
+fn around_clips(pile: &Pile, side: Side) -> Vec<Window> {
+    /// A clip tells of a variant only if so many of its first bases are good.
+    const GOOD_BASES: usize = 6;
+    let length = |read: &Read| usize::from(read.clips[side as usize]);
     let is_telling = |read: &&Read| {
-        let clip = pile.clip(read, side);
-        let nearest = if side == 1 {
-            &clip[..clip.len().min(12)]
-        } else {
-            &clip[clip.len().saturating_sub(12)..]
-        };
-        read.sure && nearest.iter().filter(|&&call| Call(call).quality() >= 15).count() >= 6
+        let good = || pile.clip(read, side).take(2 * GOOD_BASES).filter(|it| it.quality() >= 15);
+        length(read) >= GOOD_BASES && read.sure && good().count() >= GOOD_BASES
     };
-    let edge = |read: &Read| [read.span.start, read.span.end][side];
-    let mut clipped: Vec<&Read> =
-        pile.reads.iter().filter(|read| read.clips[side] >= 6).filter(is_telling).collect();
-    clipped.sort_by_key(|read| edge(read));
+    let mut clipped: Vec<&Read> = pile.reads.iter().filter(is_telling).collect();
+    clipped.sort_by_key(|read| read.edge(side));
 
     let mut seeds = Vec::new();
-    for reads in clipped.chunk_by_mut(|a, b| edge(b) - edge(a) <= 8) {
-        if reads.len() < (pile.depth(edge(reads[0]) - side as i32) as usize / 25).max(2) {
+    for reads in clipped.chunk_by_mut(|a, b| b.edge(side) - a.edge(side) <= 8) {
+        // In a deep pile, chimeras and bad tails meet by chance.
+        let edge = reads[0].edge(side);
+        if reads.len() < (pile.depth(edge).max(pile.depth(edge - 1)) as usize / 25).max(2) {
             continue;
         }
-        reads.sort_by_key(|read| Reverse(read.clips[side]));
+        reads.sort_by_key(|read| Reverse(length(read)));
         for events in haplotype::assemble(pile, reads, side) {
             for gap in events.iter().filter(|event| event.change() != 0) {
                 let seed = seed(indel::ambit(gap, &pile.reference), gap.change().abs());

@@ -4,22 +4,13 @@
 //! is a [`Head`], the bases that face no position, the mismatches, then the matches of poor quality.
 //! Every base can be had back from that, so the caller is free to align the read anew.
 
-use std::ops::Range;
+mod packer;
 
 use anyhow::{Context, Result};
-use logstep_align::Genome;
 use serde::{Deserialize, Serialize};
 
-use super::{Envelope, Written, append, segment::Segment};
+pub use self::packer::Packer;
 use crate::allele::{self, BASES};
-
-/// Packs reads.
-pub struct Packer<'a> {
-    genome: &'a Genome,
-    reference: Vec<u8>,
-    /// The gaps, the mismatches and the poor matches.
-    lists: [Vec<u8>; 3],
-}
 
 /// A packed read's body. Offsets count from its start.
 pub struct Body<'a> {
@@ -67,111 +58,6 @@ struct Head {
     turn: u16,
     gap_bytes: usize,
     mismatch_bytes: usize,
-}
-
-impl<'a> Packer<'a> {
-    pub fn new(genome: &'a Genome) -> Self {
-        Self { genome, reference: Vec::new(), lists: Default::default() }
-    }
-
-    /// Appends `read` to `out`, unless none of it is aligned. The envelope's length is filled in,
-    /// and the segment is of no use afterwards.
-    #[inline(always)]
-    pub fn pack(
-        &mut self,
-        read: &mut Segment,
-        envelope: Envelope,
-        out: &mut Vec<u8>,
-    ) -> Result<Option<Written>> {
-        let Some(span) = read.span() else { return Ok(None) };
-        let sum: u32 = read.qualities.iter().map(|&quality| u32::from(quality)).sum();
-        let quality = ((sum / read.qualities.len() as u32) as u8).saturating_sub(b'!');
-        let drawn = (u64::from(sum.wrapping_mul(0x9e37_79b9)) * read.qualities.len() as u64) >> 32;
-
-        self.lists.iter_mut().for_each(Vec::clear);
-        if read.blocks.len() > 1 || read.blocks[0].length < read.bases.len() {
-            self.list_gaps(read, span.start)?;
-        }
-        let probe = read.qualities[drawn as usize].saturating_sub(b'!');
-        // The padding is never looked at, but it lets every comparison be of a whole vector.
-        read.bases.extend_from_slice(&[0; LANES]);
-        read.qualities.extend_from_slice(&[0; LANES]);
-        self.list_marks(read, span.clone(), quality);
-        let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
-        let head = Head {
-            quality,
-            probe,
-            turn: turn.wrapping_add(1),
-            gap_bytes: self.lists[0].len(),
-            mismatch_bytes: self.lists[1].len(),
-        };
-        let envelope = Envelope { length: (span.end - span.start) as u16, ..envelope };
-        out.extend_from_slice(postcard::to_slice(&(envelope, head), &mut [0; 48])?);
-        self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
-        Ok(Some(Written { span, mean_quality: quality }))
-    }
-
-    fn list_gaps(&mut self, read: &Segment, start: u64) -> Result<()> {
-        let (first, last) = (read.blocks[0], read.blocks[read.blocks.len() - 1]);
-        let mut add = |position: u64, deleted: u64, bases: Range<usize>| {
-            if deleted == 0 && bases.is_empty() {
-                return Ok(());
-            }
-            let list = &mut self.lists[0];
-            // As postcard would write a `Gap`.
-            append(&((position - start) as u16, deleted as u16, bases.len()), list)?;
-            list.extend(bases.map(|i| Call::of_text(read.bases[i], read.qualities[i]).0));
-            anyhow::Ok(())
-        };
-
-        // The far end of a clip is worth keeping only as far as it is legible.
-        let is_legible = |&index: &usize| read.qualities[index] >= b'!' + LEGIBLE_QUALITY;
-        let mut left = first.first.saturating_sub(LONGEST_CLIP)..first.first;
-        add(first.start, 0, left.find(is_legible).unwrap_or(first.first)..first.first)?;
-        for [before, after] in read.blocks.array_windows() {
-            add(before.end(), after.start - before.end(), before.bases().end..after.first)?;
-        }
-        let aligned = last.bases().end;
-        let mut right = aligned..read.bases.len().min(aligned + LONGEST_CLIP);
-        add(last.end(), 0, aligned..right.rfind(is_legible).map_or(aligned, |index| index + 1))
-    }
-
-    /// Lists the bases that differ from the reference or are poor.
-    #[inline(always)]
-    fn list_marks(&mut self, read: &Segment, span: Range<u64>, mean_quality: u8) {
-        // From a whole byte of the packed genome on, which spares moving the bases.
-        let origin = span.start & !3;
-        self.genome.fetch(origin..span.end, &mut self.reference);
-        self.reference.extend_from_slice(&[0; LANES]);
-        let poor_below = b'!' + POOR_QUALITY.min(mean_quality.saturating_sub(6));
-        let [_, mismatches, poor_matches] = &mut self.lists;
-        let mut lists = [MarkList::new(mismatches), MarkList::new(poor_matches)];
-        for block in &read.blocks {
-            for done in (0..block.length).step_by(LANES) {
-                let position = block.start + done as u64;
-                let reference = lanes(&self.reference, (position - origin) as usize);
-                let bases = lanes(&read.bases, block.first + done);
-                let qualities = lanes(&read.qualities, block.first + done);
-                let known = (u64::MAX >> LANES.saturating_sub(block.length - done))
-                    & mask(|i| reference[i] != b'N');
-                let mut wrong = known & mask(|i| bases[i] != reference[i]);
-                let mut poor = known & !wrong & mask(|i| qualities[i] < poor_below);
-
-                let offset = (position - span.start) as usize;
-                while let Some(i) = pop_lowest(&mut wrong) {
-                    match allele::is_base(bases[i]) {
-                        true => lists[0].push(offset + i, Call::of_text(bases[i], qualities[i])),
-                        false => poor |= 1 << i,
-                    }
-                }
-                while let Some(i) = pop_lowest(&mut poor) {
-                    let quality = if bases[i] == reference[i] { qualities[i] } else { b'!' };
-                    lists[1]
-                        .push(offset + i, Call::new(reference[i], quality.saturating_sub(b'!')));
-                }
-            }
-        }
-    }
 }
 
 impl<'a> Body<'a> {
@@ -252,54 +138,4 @@ impl Call {
 /// Below this, a matching base is too likely an error to pass for its read's mean.
 pub const POOR_QUALITY: u8 = 15;
 
-const LEGIBLE_QUALITY: u8 = 8;
-const LONGEST_CLIP: usize = 250;
-
 const CUT_SHORT: &str = "a read is cut short";
-
-/// The bases that are compared at once.
-const LANES: usize = 64;
-
-/// Writes what [`Marks`] reads.
-struct MarkList<'a> {
-    bytes: &'a mut Vec<u8>,
-    offset: usize,
-}
-
-impl<'a> MarkList<'a> {
-    fn new(bytes: &'a mut Vec<u8>) -> Self {
-        Self { bytes, offset: 0 }
-    }
-
-    #[inline(always)]
-    fn push(&mut self, offset: usize, call: Call) {
-        let mut step = offset - std::mem::replace(&mut self.offset, offset);
-        while step >= u8::MAX.into() {
-            self.bytes.push(u8::MAX);
-            step -= usize::from(u8::MAX);
-        }
-        self.bytes.extend_from_slice(&[step as u8, call.0]);
-    }
-}
-
-#[inline(always)]
-fn lanes(text: &[u8], first: usize) -> &[u8; LANES] {
-    text[first..].first_chunk().expect("the text is padded")
-}
-
-/// A bit for each lane. It compiles to a few vector instructions.
-#[inline(always)]
-fn mask(test: impl Fn(usize) -> bool) -> u64 {
-    let mut mask = 0;
-    for lane in 0..LANES {
-        mask |= u64::from(test(lane)) << lane;
-    }
-    mask
-}
-
-#[inline(always)]
-fn pop_lowest(mask: &mut u64) -> Option<usize> {
-    let lane = std::num::NonZero::new(*mask)?.trailing_zeros() as usize;
-    *mask &= *mask - 1;
-    Some(lane)
-}

@@ -19,7 +19,9 @@ mod listing;
 mod named_output;
 mod output;
 mod pairs;
+pub mod parallel;
 mod plan;
+pub mod size;
 
 use std::path::PathBuf;
 

@@ -19,6 +19,7 @@ mod sink;
 mod switch;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod wire;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::Stage;
+use logstep_api::{Stage, size::format_size};
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
 use logstep_io::{fs, time::Instant};
 use logstep_launcher::{
     hostlist,
-    options::{ClusterOptions, format_size},
+    options::ClusterOptions,
     resources::{PROGRAM_BYTES, Resources},
 };
 use logstep_protocol::{
@@ -25,10 +25,10 @@ use logstep_store::storage::sync_dir;
 use crate::{
     JobSpec,
     host::secret,
-    launch::{self, Planned, plans::Dependencies, resume},
+    launch::{self, Planned, resume},
     listing::changes,
     output,
-    state::{commit_log::CommitLog, files},
+    state::{commit_log::CommitLog, files, plans::Dependencies},
 };
 
 /// Prints the plan for the hosts of `--hosts` or of the allocation, or else for this one. The hosts
@@ -108,7 +108,7 @@ fn saved_work(
     } else {
         let bad = commit_log.bad_tasks(records)?;
         ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, &bad, new)).transpose()?;
-        launch::check_output_is_free(&spec.output)?;
+        output::check_output_is_free(&spec.output)?;
     }
     Ok(ledger)
 }

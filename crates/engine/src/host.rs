@@ -6,7 +6,9 @@
 
 mod child;
 mod console;
+mod detached;
 pub mod epoch_log;
+mod event;
 mod event_loop;
 mod files;
 mod fitness;
@@ -25,11 +27,11 @@ mod supervisor;
 mod watchdog;
 mod write_coalescer;
 
-use std::{path::Path, process::ExitCode, sync::Arc, time::UNIX_EPOCH};
+use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 pub use child::{Bootstrap, HostLine};
-use logstep_io::{process, task, thread, time};
+use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
 use logstep_protocol::message::{
     local::Ending,
@@ -112,11 +114,6 @@ fn exit_status(ending: Ending) -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-/// Milliseconds since 1970.
-pub(crate) fn unix_ms() -> u64 {
-    time::date().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 
 fn failure(error: &anyhow::Error) -> Ending {

@@ -1,6 +1,5 @@
 //! What is checked and planned once, before a launch's first epoch.
 
-pub(crate) mod plans;
 mod rerun;
 pub(crate) mod resume;
 
@@ -10,22 +9,26 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use logstep_api::{FileStamp, Input, Plan, Setting};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{Launch, Sealed, SharedFile},
     shape::Shape,
 };
-use plans::{Dependencies, NodePlan};
 
 use crate::{
     JobSpec,
-    host::unix_ms,
+    date::unix_ms,
     listing::{self, Expanded, changes},
     output::{self, Fate},
     panics, shared,
-    state::{commit_log::CommitLog, files::Folders},
+    state::{
+        commit_log::CommitLog,
+        files::Folders,
+        plans::{self, Dependencies, NodePlan},
+        refusal::refuse,
+    },
 };
 
 /// A job as one host has planned it.
@@ -43,7 +46,7 @@ pub(crate) struct Planned {
 pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     let JobSpec { output, state, .. } = spec;
     let unix_ms = unix_ms();
-    check_output_is_free(output)?;
+    output::check_output_is_free(output)?;
     let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
     let commit_log = CommitLog::open(state, "planner")?;
     let records = commit_log.count()?;
@@ -80,7 +83,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = settings(spec);
-    resume::refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
+    refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
 }
 
 /// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
@@ -92,7 +95,7 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     if changed.is_empty() || !resume::has_saved_tasks(&CommitLog::open(state, "checker")?)? {
         return Ok(());
     }
-    resume::refuse(state, changed)
+    refuse(state, changed)
 }
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
@@ -120,16 +123,6 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     }
     // Little is left to do, but every host must see the output before it exits.
     Ok(fate.unwrap_or_else(publish)? == Fate::Published)
-}
-
-/// Refuses an output folder that is there already.
-pub fn check_output_is_free(output: &Path) -> Result<()> {
-    ensure!(
-        fs::symlink_metadata(output).is_err(),
-        "{} exists and is not this job's output: choose another --output",
-        output.display()
-    );
-    Ok(())
 }
 
 /// Each shared file by the name that the job will find it under.

@@ -10,35 +10,35 @@
 mod allocator;
 mod attempt;
 pub mod bench;
+mod date;
 mod dry_run;
-pub mod host;
+mod host;
 mod job_spec;
-pub mod launch;
+mod launch;
 mod listing;
 pub mod logs;
 mod node;
-
 mod output;
 mod panics;
-pub mod parallel;
 mod rate;
-pub mod report;
+mod report;
 mod run;
 pub mod serial;
-pub mod shared;
-pub mod state;
+mod shared;
+mod state;
 pub mod status;
 
-/// The parts of the commit protocol that its model checker drives.
+/// The parts that the model checker and the simulators drive directly. They are not for jobs.
 #[doc(hidden)]
 pub mod internals {
     pub use crate::{
         host::epoch_log::{EpochLog, LoggedEpoch, Next},
         output::{Fate, finish_for_leader, is_withdrawn, publish},
         state::{
-            cleanup::sweep,
+            cleanup,
             commit_log::CommitLog,
-            files::{Folders, staging_name},
+            files::{Folders, pack_name, staging_name},
+            manifests,
         },
     };
 }

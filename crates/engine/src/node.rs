@@ -6,6 +6,7 @@
 //! What it has made outlives epochs ([`mapper`], [`map_output`]). What it is doing with others does
 //! not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
+mod blocking;
 mod collector;
 mod communicator;
 mod handover;
@@ -15,6 +16,7 @@ mod lister;
 mod local_runs;
 mod losses;
 mod map_output;
+mod map_worker;
 mod mapper;
 mod member;
 mod monitor;
@@ -23,6 +25,7 @@ mod outbox;
 mod pack;
 mod pair_reader;
 mod parking;
+mod pending_writes;
 mod reducer;
 mod resumable;
 mod runtime;
@@ -35,14 +38,15 @@ use std::{
     sync::Arc,
 };
 
+use blocking::blocking;
 use logstep_io::task;
 use logstep_protocol::message::{
     health::{Mode, Retry},
-    local::ToNode,
+    local::{Loaded, ToNode},
 };
 use logstep_store::ranges::RangeSet;
 use node_state::NodeState;
-use runtime::JobRuntime;
+use runtime::{JobRuntime, RuntimeSlot};
 
 use crate::{JobSpec, host::Bootstrap};
 
@@ -50,6 +54,7 @@ use crate::{JobSpec, host::Bootstrap};
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
     let node_state = Arc::new(NodeState::new(spec, &node_config, &endpoint, to_host));
+    let runtime = RuntimeSlot::default();
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     let mut silence = pin!(node_state.mapper.watch_for_silence());
     let monitor = node_state.monitor.clone();
@@ -67,13 +72,18 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 node_state.handovers.enter(opening.clone());
                 epoch = Box::pin(member::take_part(
                     node_state.clone(),
+                    runtime.clone(),
                     endpoint.clone(),
                     opening,
                     position,
                 ));
             }
             Some(ToNode::Loaded(loaded)) => {
-                JobRuntime::open_in_background(node_state.clone(), loaded)
+                let (node_state, runtime) = (node_state.clone(), runtime.clone());
+                drop(blocking(move || {
+                    start_work(&node_state, &runtime, loaded)
+                        .map_err(|error| node_state.fail(&error))
+                }));
             }
             Some(ToNode::History { epoch, failures, has_recovered }) => {
                 node_state.monitor.handle_history(epoch, failures, has_recovered);
@@ -89,4 +99,18 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             None => return,
         }
     }
+}
+
+/// Reads the plan and starts the map workers.
+fn start_work(
+    node_state: &Arc<NodeState>,
+    slot: &RuntimeSlot,
+    loaded: Loaded,
+) -> anyhow::Result<()> {
+    let runtime = JobRuntime::open(node_state, loaded)?;
+    if slot.set(runtime.clone()).is_ok() {
+        map_worker::start_workers(&runtime)?;
+        node_state.news.notify_one();
+    }
+    Ok(())
 }

@@ -21,7 +21,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use inspection::Dates;
-use logstep_api::{Context, Job, Layout, Table, WrittenPart};
+use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::message::{
     orders::AssemblyOp,
@@ -32,11 +32,12 @@ use logstep_store::{
     storage::sync_dir,
 };
 pub use publish::{
-    Fate, finish_for_leader, is_withdrawn, locate, publish, publish_if, remove_work,
+    Fate, check_output_is_free, finish_for_leader, is_withdrawn, locate, publish, publish_if,
+    remove_work,
 };
 use writer::ContentWriter;
 
-use crate::{panics, parallel};
+use crate::panics;
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {

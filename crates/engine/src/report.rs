@@ -18,7 +18,7 @@ use logstep_protocol::message::{
 use logstep_store::storage;
 use serde::Serialize;
 
-use crate::{launch::plans, state::commit_log::CommitLog};
+use crate::state::{commit_log::CommitLog, plans};
 
 /// What `report.json` holds.
 #[derive(Debug, Default, Serialize)]
@@ -124,7 +124,6 @@ pub struct Event {
 /// What a record says.
 #[derive(Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the fields say what they are")]
 pub enum EventKind {
     /// The job was started or resumed. Its first epoch follows.
     Launch,

@@ -22,18 +22,19 @@ use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_api::{
     Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId, WrittenPart,
+    parallel,
 };
 use logstep_io::sync::Mutex;
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_protocol::shape::Shape;
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
 
-use crate::{JobSpec, allocator, attempt, launch, panics, parallel, report};
+use crate::{JobSpec, allocator, attempt, launch, output, panics, report};
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
-    launch::check_output_is_free(output)?;
+    output::check_output_is_free(output)?;
     let plan = panics::catch("plan", || job.plan())?;
     let mut name = std::ffi::OsString::from(".");
     name.extend([output.file_name().unwrap_or_default(), ".serial-".as_ref()]);
@@ -43,7 +44,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
         let staging = scratch.join("output");
         let warnings = serial.write(&staging)?;
-        launch::check_output_is_free(output)?;
+        output::check_output_is_free(output)?;
         let commit = || {
             sync_dir(&staging)?;
             fs::rename(&staging, output)?;

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_api::parallel;
 use logstep_collective::view::{Host, HostId, View};
 use logstep_io::{fs, task, time::Instant};
 use logstep_launcher::resources::MemoryLimit;
@@ -30,7 +31,7 @@ use logstep_protocol::message::{
 use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
-use crate::{parallel, state::files};
+use crate::state::files;
 
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
 ///

@@ -4,3 +4,5 @@ pub mod cleanup;
 pub mod commit_log;
 pub mod files;
 pub mod manifests;
+pub mod plans;
+pub mod refusal;

@@ -2,8 +2,7 @@
 
 use std::{num::NonZeroU64, path::PathBuf};
 
-use logstep_api::Setting;
-use logstep_engine::options::parse_task_size;
+use logstep_api::{Setting, size::parse_task_size};
 
 use crate::Caller;
 

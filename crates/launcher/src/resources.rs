@@ -3,14 +3,12 @@
 use std::{env, fs, num::NonZero, path::Path, thread};
 
 use anyhow::{Result, ensure};
+use logstep_api::size::format_size;
 
 use super::{task::LauncherRank, ulimits::Ulimits};
-use crate::options::{ClusterOptions, format_size};
+use crate::options::{ClusterOptions, LEAST_BUDGET_BYTES};
 
 const MIB: u64 = 1 << 20;
-
-/// The smallest budget in which a node's buffers fit.
-pub const LEAST_BUDGET_BYTES: u64 = 16 * MIB;
 
 /// What a node may hold beyond its budget: code, stacks and the aligner's scratch space.
 pub const PROGRAM_BYTES: u64 = 48 * MIB;

@@ -6,10 +6,10 @@
 use std::{fs, os::unix::fs::MetadataExt};
 
 use anyhow::{Result, ensure};
+use logstep_api::size::format_size;
 use rustix::process::{Resource, getrlimit, getuid};
 
-use super::resources::LEAST_BUDGET_BYTES;
-use crate::options::format_size;
+use crate::options::LEAST_BUDGET_BYTES;
 
 const MIB: u64 = 1 << 20;
 

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_collective::view::{Epoch, HostId, NodeId};
-use logstep_engine::host::epoch_log::LoggedEpoch;
+use logstep_engine::internals::LoggedEpoch;
 use logstep_protocol::message::{
     local::Ending,
     record::{EpochRecord, Record},

@@ -7,7 +7,7 @@ use logstep_collective::{
     membership::{Action, Config, Local, LogStatus, Membership, Message, Reply, Roster, Seat},
     view::{Host, HostId, Node, View},
 };
-use logstep_engine::host::epoch_log::{EpochLog, LoggedEpoch, Next};
+use logstep_engine::internals::{EpochLog, LoggedEpoch, Next};
 use logstep_protocol::message::{
     heartbeat::Heartbeat,
     local::{Ending, ToHost, ToNode},

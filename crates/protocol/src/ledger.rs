@@ -19,10 +19,10 @@ use crate::{
     manifest::{Manifest, ManifestId},
     message::{
         entry::{Entry, Loss, SavedWave},
-        listing::{Expected, Listing, reserved_for},
+        listing::{Expected, Listing},
         progress::Progress,
     },
-    shape::Shape,
+    shape::{Shape, reserved_for},
 };
 
 /// The saved work of a job.

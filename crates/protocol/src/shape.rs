@@ -7,11 +7,9 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use logstep_api::{Plan, Stage};
+use logstep_api::{Plan, Source, Stage};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
 use serde::{Deserialize, Serialize};
-
-use crate::message::listing::reserved_for;
 
 /// The numbering of a job's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,4 +145,10 @@ impl Shape {
 /// The prefix of a group's keys.
 pub fn prefix(group: u64) -> GroupPrefix {
     (group as u32).to_be_bytes()
+}
+
+/// The task numbers that are set aside for a source.
+pub fn reserved_for(source: u32) -> Range<u64> {
+    let first = u64::from(source) * Source::MAX_TASKS;
+    first..first + Source::MAX_TASKS
 }

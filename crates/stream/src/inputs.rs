@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_engine::parallel;
+use logstep_api::parallel;
 
 use crate::survey::unreadable;
 

@@ -11,9 +11,8 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Input, Plan};
+use logstep_api::{Input, Plan, parallel};
 use logstep_compressed::Format;
-use logstep_engine::parallel;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{

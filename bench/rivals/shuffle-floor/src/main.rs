@@ -13,7 +13,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use logstep_launcher::{hostlist, options::parse_size};
+use logstep_api::size::parse_size;
+use logstep_launcher::hostlist;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 

@@ -4,9 +4,10 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, value_parser};
+use logstep_api::size::parse_size;
 use logstep_engine::{
     bench::{self, Exchanges},
-    options::{ClusterOptions, parse_size},
+    options::ClusterOptions,
 };
 
 /// Measure the collectives on your own machines

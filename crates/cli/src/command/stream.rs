@@ -3,7 +3,8 @@
 use std::{num::NonZeroU64, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use logstep_engine::options::{ClusterOptions, parse_task_size};
+use logstep_api::size::parse_task_size;
+use logstep_engine::options::ClusterOptions;
 use logstep_stream::{Options, Stream, TaskSize};
 
 /// Run shell commands as mapper, combiner and reducer

@@ -6,7 +6,8 @@ use super::{
     Audit, Block, Fault, Tally, Transmit,
     inlet::Inlet,
     outlet::{Outlet, Sealed},
-    switch::{Feeder, Switch, Transit},
+    switch::Switch,
+    transit::{Feeder, Transit},
     wire::{BlockHead, FrameHead},
 };
 use crate::{

@@ -4,7 +4,8 @@ use std::mem;
 
 use super::{
     Fault,
-    switch::{Feeder, Switch, Transit},
+    switch::Switch,
+    transit::{Feeder, Transit},
     wire::BlockHead,
 };
 use crate::{topology::Stage, view::Rank};

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem};
 
 use super::{
     Fault,
-    switch::{Feeder, Transit},
+    transit::{Feeder, Transit},
     wire::{BlockHead, FrameHead},
 };
 use crate::{topology::Stage, view::Rank};

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use super::{
     Audit, Block,
-    switch::{Feeder, Transit},
+    transit::{Feeder, Transit},
 };
 
 /// What a block takes in memory beyond its bytes, which matters when they are few.

@@ -6,6 +6,7 @@ use super::{
     Block, Fault,
     outlet::{Outlet, Sealed},
     sink::Sink,
+    transit::{Exit, Feeder, Transit},
     wire::BlockHead,
 };
 use crate::{
@@ -24,29 +25,6 @@ pub(super) struct Switch {
     pub woken: VecDeque<Feeder>,
     plan: Plan,
     me: Rank,
-}
-
-/// Where blocks come from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Feeder {
-    Source,
-    Inlet(u32),
-}
-
-/// A block on its way through this node.
-#[derive(Debug)]
-pub(super) struct Transit {
-    pub head: BlockHead,
-    pub feeder: Feeder,
-    /// The bytes that have been passed on.
-    pub moved: usize,
-    exit: Exit,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Exit {
-    Outlet(usize),
-    Sink,
 }
 
 impl Switch {

@@ -13,8 +13,7 @@ use logstep_io::{
 use logstep_protocol::message::progress::Progress;
 use tokio::sync::oneshot;
 
-use super::recorder::Recorder;
-use super::storage_threads::LAST_WAIT;
+use super::{detached::LAST_WAIT, recorder::Recorder};
 use crate::{panics, rate::Rate};
 
 /// A log gets its first line of progress soon, and then fewer and fewer.

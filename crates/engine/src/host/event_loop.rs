@@ -2,11 +2,9 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Result, anyhow};
 use logstep_collective::{
-    membership::{
-        Action, Config, Fitness, LinkEvent, Local, LogStatus, Membership, Message, Reply, Seat,
-    },
+    membership::{Action, Config, Fitness, Local, LogStatus, Membership, Seat},
     view::{Epoch, HostId},
 };
 use logstep_io::{
@@ -15,7 +13,7 @@ use logstep_io::{
 };
 use logstep_net::Endpoint;
 use logstep_protocol::{
-    health_check::reading::{Finding, Scope},
+    health_check::reading::Scope,
     message::{
         health::{Cause, Failure},
         local::{Ending, NodeConfig, ToHost, ToNode},
@@ -23,42 +21,30 @@ use logstep_protocol::{
     },
 };
 use tokio::sync::{
-    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
 };
 
 use super::{
     Workload,
     console::Console,
+    detached::LAST_WAIT,
     epoch_log::LoggedEpoch,
+    event::Event,
     failure,
     files::Files,
     fitness::FitnessMonitor,
     host_names::HostNames,
-    nodes::{NodeEvent, Nodes},
-    peers::{LinkId, Peers},
+    nodes::Nodes,
+    peers::Peers,
     probes::Prober,
     progress_reporter::ProgressReporter,
     recorder::Recorder,
     signals::{Stop, StopSignals},
-    storage_threads::{LAST_WAIT, LogClient, LogRequest, Sign, StorageThreads},
+    storage_threads::{LogClient, LogRequest, Sign, StorageThreads},
     supervisor::{ProcessCommand, ReapLock, Supervisor},
     watchdog::alive_period,
 };
-
-pub(super) type Events = UnboundedSender<Event>;
-
-pub(super) enum Event {
-    Peer(Message<LoggedEpoch, Ending>),
-    Link(LinkId, LinkEvent),
-    Reply(Reply<LoggedEpoch, Ending>),
-    /// From the node with this serial.
-    Node(u32, NodeEvent),
-    /// A health check has ended.
-    Checked(Finding),
-    /// This host cannot go on. The others may.
-    Fatal(Error),
-}
 
 /// What start-up hands over.
 pub(super) struct Parts {

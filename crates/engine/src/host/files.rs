@@ -4,15 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use logstep_collective::view::{HostId, View};
-use logstep_io::time;
-use logstep_io::time::Instant;
+use logstep_io::time::{self, Instant};
 use logstep_net::Endpoint;
 use logstep_protocol::message::{local::Loaded, record::EpochRecord};
 use tokio::sync::watch;
 
 use super::{
     Workload,
-    storage_threads::{LAST_WAIT, detached},
+    detached::{LAST_WAIT, detached},
 };
 use crate::shared::SharedFiles;
 

@@ -17,7 +17,7 @@ use logstep_protocol::{
 
 use super::{
     console::Console,
-    event_loop::{Event, Events},
+    event::{Event, Events},
     probes::{Prober, Surroundings},
 };
 

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use logstep_collective::view::{Epoch, Node, NodeId};
 use logstep_io::{
     net::ReadHalf,
-    process::{self, Channel, ChannelWriter},
+    process::{self, ChannelWriter},
     task,
 };
 use logstep_protocol::{
@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     console::Console,
-    event_loop::{Event, Events},
+    event::{Event, Events, NodeEvent},
     pipe::{self, Frame},
     supervisor::{ProcessCommand, Supervisor},
     watchdog::{Watchdog, alive_period},
@@ -38,13 +38,6 @@ const MAX_RESTARTS: u32 = 8;
 const LONG_LIFE: Duration = Duration::from_secs(600);
 /// How long the job waits for a replacement, so that one new epoch does instead of two.
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
-
-pub(super) enum NodeEvent {
-    Started { pid: u32, channel: Channel },
-    Said(ToHost),
-    Closed,
-    Exited(String),
-}
 
 pub(super) struct Nodes {
     /// What every node is told, but for its name and port.

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use super::{
     epoch_log::LoggedEpoch,
-    event_loop::{Event, Events},
+    event::{Event, Events, LinkId},
 };
 
 /// Room for the view of a million nodes.
@@ -36,10 +36,6 @@ pub(super) struct Peers {
     tasks: JoinSet<()>,
     events: Events,
 }
-
-/// Names one dial, so that news of a link that was hung up is not taken for its successor's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct LinkId(pub Seat, u64);
 
 struct Outgoing {
     id: LinkId,

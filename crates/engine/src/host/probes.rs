@@ -25,7 +25,7 @@ use logstep_protocol::health_check::reading::{Ailment, Finding, Reading, Resourc
 use logstep_store::storage::refresh;
 use serde::{Deserialize, Serialize};
 
-use super::storage_threads::detached;
+use super::detached::detached;
 use crate::state::files;
 
 /// A link is probed with round trips of this size. Many small ones show loss as well as a low rate.

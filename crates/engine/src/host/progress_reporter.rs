@@ -11,7 +11,8 @@ use logstep_protocol::message::{
     heartbeat::Heartbeat, progress::Progress, record::ExcludedHost, waiting,
 };
 
-use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames, unix_ms};
+use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames};
+use crate::date::unix_ms;
 
 /// A shorter wait is not worth a line.
 const NOTABLE_WAIT: Duration = Duration::from_secs(3);

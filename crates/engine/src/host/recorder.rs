@@ -16,7 +16,9 @@ use logstep_io::{
 };
 use tokio::sync::oneshot;
 
+use super::detached::LAST_WAIT;
 use crate::{
+    date::unix_ms,
     logs::{Entry, Writer},
     panics, report,
 };
@@ -29,9 +31,6 @@ const BATCH: (Duration, usize) = (Duration::from_secs(1), 64);
 /// A report reads the whole log, so a long job's is written less and less often.
 const LEAST_REPORT_GAP: Duration = Duration::from_secs(2);
 const GAP_PER_REPORT_TIME: u32 = 100;
-
-/// How long an exiting host waits for its last entries to be written.
-const LAST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Recorder {
@@ -54,10 +53,7 @@ impl Recorder {
     }
 
     pub fn log(&self, task: Option<u64>, text: String) {
-        let unix_ms =
-            time::date().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis()
-                as u64;
-        let entry = Entry { unix_ms, host: self.host_name.to_string(), task, text };
+        let entry = Entry { unix_ms: unix_ms(), host: self.host_name.to_string(), task, text };
         let _ = self.requests.try_send(Request::Log(entry));
     }
 

@@ -25,12 +25,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Workload,
+    detached::{LAST_WAIT, detached},
     epoch_log::LoggedEpoch,
     event_loop::{EventLoop, Parts},
     host_names::HostNames,
     secret,
     signals::StopSignals,
-    storage_threads::{LAST_WAIT, LogClient, detached, may_pass},
+    storage_threads::{LogClient, may_pass},
     supervisor::ReapLock,
 };
 use crate::{panics, state::files};

@@ -1,13 +1,13 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use anyhow::Result;
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, View},
 };
-use logstep_io::{sync::mpsc, thread, time::Instant};
+use logstep_io::{sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
 use logstep_protocol::{
     cells::Cell,
@@ -27,16 +27,13 @@ use tokio::sync::oneshot;
 use super::{
     Workload,
     console::Console,
+    detached::LAST_WAIT,
     epoch_log::{EpochLog, LoggedEpoch, Next},
-    event_loop::{Event, Events},
+    event::{Event, Events},
     failure,
     supervisor::ReapLock,
-    unix_ms,
 };
-use crate::panics;
-
-/// How long an exiting host waits for storage.
-pub(super) const LAST_WAIT: Duration = Duration::from_secs(2);
+use crate::{date::unix_ms, panics};
 
 pub(super) enum LogRequest {
     Learn(LoggedEpoch),
@@ -267,15 +264,4 @@ fn serve<T: Send + 'static>(
     handle: impl FnMut(T) + Send + 'static,
 ) -> io::Result<()> {
     panics::spawn(name, || queue.into_iter().for_each(handle))
-}
-
-/// Runs a blocking call on a thread that nobody will wait for at exit.
-pub(super) fn detached<T: Send + 'static>(
-    call: impl FnOnce() -> T + Send + 'static,
-) -> oneshot::Receiver<T> {
-    let (result, receiver) = oneshot::channel();
-    thread::spawn(|| {
-        drop(result.send(call()));
-    });
-    receiver
 }

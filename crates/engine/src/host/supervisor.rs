@@ -13,10 +13,7 @@ use logstep_io::{
 };
 use tokio::sync::oneshot;
 
-use super::{
-    event_loop::{Event, Events},
-    nodes::NodeEvent,
-};
+use super::event::{Event, Events, NodeEvent};
 use crate::panics;
 
 /// How long an exiting host waits for its nodes to die.

@@ -177,8 +177,9 @@ fn command_digest() -> u64 {
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+    use logstep_api::parallel;
+
     use super::*;
-    use crate::parallel;
 
     /// Runs 50 hosts, and gives how many checked and how many refused.
     fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {

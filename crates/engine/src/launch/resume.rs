@@ -9,16 +9,16 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::Result;
 use logstep_api::{Input, Setting, Stage};
 use logstep_protocol::{ledger::Ledger, message::record::Record};
 use logstep_store::ranges::RangeSet;
 
-use super::plans::{self, Dependencies};
-use crate::state::commit_log::CommitLog;
-
-/// Differences that a refusal spells out.
-const SHOWN: usize = 5;
+use crate::state::{
+    commit_log::CommitLog,
+    plans::{self, Dependencies},
+    refusal::{refusal, refuse},
+};
 
 const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
 
@@ -79,24 +79,6 @@ pub fn has_saved_tasks(commit_log: &CommitLog) -> Result<bool> {
         }
     }
     Ok(false)
-}
-
-/// Fails unless there are no differences.
-pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
-    if differences.is_empty() { Ok(()) } else { Err(refusal(state, differences)) }
-}
-
-fn refusal(state: &Path, mut differences: Vec<String>) -> Error {
-    if differences.len() > SHOWN {
-        let more = differences.split_off(SHOWN).len();
-        differences.push(format!("and {more} more"));
-    }
-    anyhow!(
-        "cannot resume from {}, because the job has changed:\n  {}\n\
-         Undo that, or start again with another --output and --state, or with that folder removed.",
-        state.display(),
-        differences.join("\n  ")
-    )
 }
 
 /// Gives what is left of the saved work, or the differences that rule it out. Inputs that no saved

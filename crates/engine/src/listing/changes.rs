@@ -3,18 +3,15 @@
 use std::{ops::Range, path::Path, vec};
 
 use anyhow::Result;
-use logstep_api::{Item, Job, Source};
-use logstep_protocol::{
-    ledger::Ledger,
-    message::listing::{Expected, reserved_for},
-};
+use logstep_api::{Item, Job, Source, parallel};
+use logstep_protocol::{ledger::Ledger, message::listing::Expected, shape::reserved_for};
 use logstep_store::{
     ranges::RangeSet,
     run::{Extent, Folder},
 };
 
 use super::pages::{self, Stored};
-use crate::{launch::resume, parallel, state::files};
+use crate::state::{files, refusal::refuse};
 
 /// Sources that one process checks at once. Each may take some megabytes.
 const THREADS: usize = 8;
@@ -42,7 +39,7 @@ pub fn list_checked(
     let first = reserved_for(place).start;
     let Some(expected) = expected else { return super::list(job, source, first, add) };
     let mut old = OldItems::open(expected, &files::listings(state))?;
-    let refuse = |difference: Option<String>| resume::refuse(state, Vec::from_iter(difference));
+    let refuse = |difference: Option<String>| refuse(state, Vec::from_iter(difference));
     super::list(job, source, first, |tasks, item| {
         let new = (tasks, item);
         if old.settled.meets(&new.0.clone().into()) {

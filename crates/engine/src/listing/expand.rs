@@ -3,12 +3,11 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Input, Item, Job, Plan, Source};
-use logstep_protocol::message::listing::reserved_for;
+use logstep_api::{Input, Item, Job, Plan, Source, parallel};
+use logstep_protocol::shape::reserved_for;
 use logstep_store::run::Extent;
 
 use super::pages::Writer;
-use crate::parallel;
 
 /// The most files that the planning host lists. Task numbers depend on who lists, so the limit is
 /// a count, and not a time.

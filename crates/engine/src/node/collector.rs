@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use logstep_api::{Context, Emit, chained_sequence};
-use logstep_launcher::options::format_size;
+use logstep_api::{Context, Emit, chained_sequence, size::format_size};
 use logstep_protocol::{file_names::Own, shape::GroupPrefix};
 use logstep_store::{
     ranges::RangeSet,
@@ -12,7 +11,7 @@ use logstep_store::{
 };
 
 use super::{
-    local_runs::LocalRuns,
+    map_output::LocalRuns,
     runtime::{Durability, JobRuntime},
 };
 
@@ -90,7 +89,11 @@ impl<'a> Collector<'a> {
             return Ok(());
         }
         let (map_output, bytes) = (&self.runtime.node_state.map_output, self.sorter.run_bytes());
-        let reservation = map_output.make_room(bytes, self.runtime)?;
+        let reservation = map_output.make_room(
+            bytes,
+            || self.runtime.node_state.mapper.held(),
+            |victims| self.runtime.spill(victims, &KeyRange::ALL, Durability::Synced),
+        )?;
         let no_room = reservation.is_none();
         let run = self.sorter.drain(reservation.unwrap_or_else(|| map_output.overdraw(bytes)));
         self.local_runs.pieces.push(Piece::whole(run));

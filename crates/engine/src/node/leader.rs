@@ -23,7 +23,7 @@ use logstep_protocol::{
     },
 };
 
-use super::node_state::{NodeState, blocking};
+use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
 
 /// How often the host hears of progress, apart from commits.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
@@ -31,6 +31,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 /// Leads one epoch.
 pub struct Leader {
     node_state: Arc<NodeState>,
+    runtime: RuntimeSlot,
     epoch: Epoch,
     /// Away while it works.
     committer: Option<Committer>,
@@ -50,11 +51,22 @@ pub struct Leader {
 
 impl Leader {
     /// For the epoch whose record is at `position`.
-    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, position: u64) -> Self {
+    pub fn new(
+        node_state: Arc<NodeState>,
+        runtime: RuntimeSlot,
+        opening: Arc<EpochRecord>,
+        position: u64,
+    ) -> Self {
         Self {
             epoch: opening.view.epoch,
-            committer: Some(Committer::new(node_state.clone(), opening, position + 1)),
+            committer: Some(Committer::new(
+                node_state.clone(),
+                runtime.clone(),
+                opening,
+                position + 1,
+            )),
             node_state,
+            runtime,
             back: None,
             coordinator: None,
             latency_probe: None,
@@ -72,7 +84,7 @@ impl Leader {
             return;
         };
         let node_state = self.node_state.clone();
-        while !node_state.runtime.initialized() {
+        while !self.runtime.initialized() {
             let halt = node_state
                 .failure()
                 .map(Halt::Failed)
@@ -83,7 +95,7 @@ impl Leader {
             }
             node_state.news.notified().await;
         }
-        let task_bytes = node_state.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
+        let task_bytes = self.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
         self.latency_probe =
             (task_bytes > 0).then(|| LatencyProbe::start(node_state.spec.state.join("log")));
         let members = Members::of_epoch(committer.opening());

@@ -7,8 +7,9 @@ use logstep_io::sync::mpsc;
 use logstep_protocol::message::listing::{Batch, BatchResult, Listing};
 
 use super::{
-    node_state::{NodeState, blocking},
-    runtime::JobRuntime,
+    blocking::blocking,
+    node_state::NodeState,
+    runtime::{JobRuntime, RuntimeSlot},
 };
 use crate::listing::{changes, pages::Writer};
 
@@ -29,10 +30,10 @@ impl Lister {
     }
 
     /// Starts on a batch as soon as the node has the plan. The leader sends only a few at a time.
-    pub fn start(&self, batch: Batch, node_state: Arc<NodeState>) {
+    pub fn start(&self, batch: Batch, node_state: Arc<NodeState>, runtime: RuntimeSlot) {
         let (launch, finished) = (self.launch, self.finished.clone());
         drop(blocking(move || {
-            let runtime = logstep_io::thread::block_on(node_state.runtime.wait());
+            let runtime = logstep_io::thread::block_on(runtime.wait());
             let listings = list(&batch, launch, runtime).map_err(|error| format!("{error:#}"));
             node_state.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });

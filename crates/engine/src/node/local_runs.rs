@@ -1,6 +1,4 @@
-//! Sorted pairs in a node's hands, and making them durable.
-
-use std::sync::Arc;
+//! Making the pairs in a node's hands durable.
 
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
@@ -10,14 +8,10 @@ use logstep_protocol::{
         orders::WriteId,
         saved::{SavedPiece, SavedRuns},
     },
-    run_set::RunSet,
 };
-use logstep_store::run::{Error, KeyRange, Merge, OwnedFile, Piece, Run};
+use logstep_store::run::{Error, KeyRange, Merge, Piece, Run};
 
-use super::runtime::JobRuntime;
-
-/// Pairs of one stage, in memory or in this node's own spills.
-pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
+use super::{map_output::LocalRuns, runtime::JobRuntime};
 
 /// Makes the pairs durable. Those in memory become one run in the host's file of the phase, and
 /// stay at hand while there is room. Spills are durable already, and are not written again.

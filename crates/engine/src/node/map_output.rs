@@ -1,19 +1,20 @@
 //! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use logstep_api::{Counters, Stage};
 use logstep_io::sync::Mutex;
-use logstep_protocol::message::{saved::SavedPiece, usage::add_counters};
+use logstep_protocol::{
+    message::{saved::SavedPiece, usage::add_counters},
+    run_set::RunSet,
+};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Error, KeyRange, Piece, Pool, Reservation, Run, StoredRun},
+    run::{Error, OwnedFile, Piece, Pool, Reservation, Run, StoredRun},
 };
 
-use super::{
-    local_runs::LocalRuns,
-    runtime::{Durability, JobRuntime},
-};
+/// Pairs of one stage, in memory or in this node's own spills.
+pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
 
 /// Sorted pairs within one share of the budget. No lock is held across a call to storage, but for
 /// the one that spillers queue on.
@@ -123,7 +124,8 @@ impl MapOutputStore {
     pub fn make_room(
         &self,
         bytes: usize,
-        runtime: &JobRuntime,
+        accepted: impl FnOnce() -> RangeSet,
+        spill: impl FnOnce(&[Piece]) -> Result<Piece, Error>,
     ) -> Result<Option<Reservation>, Error> {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
@@ -133,9 +135,9 @@ impl MapOutputStore {
             return Ok(Some(reservation));
         }
         // Accepted tasks are all saved in one phase, so the file will have one record to answer to.
-        let victims = self.select(&runtime.node_state.mapper.held()).take_memory();
+        let victims = self.select(&accepted()).take_memory();
         if !victims.is_empty() {
-            let spill = runtime.spill(&victims, &KeyRange::ALL, Durability::Synced)?;
+            let spill = spill(&victims)?;
             self.replace(&victims, spill);
         }
         drop(victims);

@@ -26,11 +26,14 @@ use logstep_store::ranges::RangeSet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
+    blocking::blocking,
     communicator::{Break, Communicator},
     leader::Leader,
     lister::Lister,
-    local_runs::{self, LocalRuns},
-    node_state::{NodeState, blocking},
+    local_runs,
+    map_output::LocalRuns,
+    node_state::NodeState,
+    runtime::RuntimeSlot,
     steps::{self, Order, Steps},
 };
 
@@ -47,6 +50,7 @@ const IDLE_PAUSE: Duration = Duration::from_millis(1);
 /// Takes part in an epoch until the future is dropped for the next.
 pub async fn take_part(
     node_state: Arc<NodeState>,
+    runtime: RuntimeSlot,
     endpoint: Endpoint,
     opening: Arc<EpochRecord>,
     position: u64,
@@ -77,6 +81,7 @@ pub async fn take_part(
     let (breaks, mut broken) = unbounded_channel();
     let member = Member {
         node_state: &node_state,
+        runtime: &runtime,
         view,
         me,
         cell,
@@ -86,7 +91,7 @@ pub async fn take_part(
         aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after)
             .with_cells(&cells),
         leader: (me == Rank::LEADER)
-            .then(|| Leader::new(node_state.clone(), opening.clone(), position)),
+            .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
         seen: 0,
         is_drained: false,
@@ -102,7 +107,7 @@ pub async fn take_part(
         if let Some(in_cell) = &mut in_cell {
             in_cell.connect().await?;
         }
-        let steps = Steps::new(node_state.runtime.wait().await.clone(), opening.clone());
+        let steps = Steps::new(runtime.wait().await.clone(), opening.clone());
         steps.serve(in_cluster, in_cell.as_mut(), ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
@@ -129,6 +134,7 @@ async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }
 
 struct Member<'a> {
     node_state: &'a Arc<NodeState>,
+    runtime: &'a RuntimeSlot,
     view: &'a View,
     me: Rank,
     cell: Option<Cell>,
@@ -236,7 +242,7 @@ impl Member<'_> {
             commands.iter().any(|awaited| awaited.under_way && awaited.answers.is_empty());
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
         let idle = || {
-            self.node_state.runtime.initialized()
+            self.runtime.initialized()
                 && self.node_state.mapper.with_task_queue(|task_queue, _| task_queue.is_idle())
         };
         !at_work && !committing && (answered || idle())
@@ -244,8 +250,7 @@ impl Member<'_> {
 
     fn report(&mut self) -> Report {
         let node_state = self.node_state;
-        let (fullest, loaded) =
-            (node_state.map_output.fullness(), node_state.runtime.initialized());
+        let (fullest, loaded) = (node_state.map_output.fullness(), self.runtime.initialized());
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
             let hungry =
                 loaded && !self.is_drained && !(fullest >= FULL && task_queue.pace().relief_due);
@@ -254,7 +259,7 @@ impl Member<'_> {
         if !claims.finished.is_empty() {
             node_state.measure_memory();
         }
-        let mut usage = node_state.take_usage();
+        let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
         let save = self.save.1.take();
         let mut step = self.steps.take();
@@ -295,7 +300,7 @@ impl Member<'_> {
                         map_output.release(&task_queue.handle_saved(&saved))
                     });
                     map_output.release_copies(&consumed);
-                    if let Some(runtime) = self.node_state.runtime.get() {
+                    if let Some(runtime) = self.runtime.get() {
                         let tasks_of =
                             |groups: &_| runtime.plan.shape.units_of(Stage::FIRST, groups);
                         self.node_state.resumable.handle_consumed(&consumed, tasks_of);
@@ -303,7 +308,7 @@ impl Member<'_> {
                 }
                 Command::List(batches) => {
                     for (_, batch) in batches {
-                        self.lister.start(batch, self.node_state.clone());
+                        self.lister.start(batch, self.node_state.clone(), self.runtime.clone());
                     }
                 }
                 Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
@@ -356,6 +361,7 @@ impl Member<'_> {
     }
 
     fn save(&mut self, write_id: WriteId) {
+        let runtime = self.runtime.clone();
         let (node_state, epoch, (answers, awaited)) =
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
@@ -364,7 +370,7 @@ impl Member<'_> {
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
             // A node without the plan has run no task.
-            let saved = node_state.runtime.get().map(|runtime| {
+            let saved = runtime.get().map(|runtime| {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
             });
             let answer = match saved.transpose() {

@@ -5,11 +5,11 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
+use logstep_api::NodeContext;
 use logstep_collective::view::{Epoch, NodeId};
 use logstep_io::{
     process,
     sync::{Mutex, MutexGuard},
-    task,
 };
 use logstep_net::Endpoint;
 use logstep_protocol::{
@@ -21,11 +21,11 @@ use logstep_protocol::{
     },
 };
 use logstep_store::run::Traffic;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::Notify;
 
 use super::{
     handover::HandoverService, losses::LossHistory, map_output::MapOutputStore, mapper::Mapper,
-    monitor::Monitor, pack::PendingWrites, resumable::ResumableSlot, runtime::JobRuntime,
+    monitor::Monitor, pending_writes::PendingWrites, resumable::ResumableSlot,
     saved_pieces::OwnPieces,
 };
 use crate::{
@@ -53,8 +53,6 @@ pub struct NodeState {
     pub losses: Mutex<LossHistory>,
     pub checked_parts: CheckedParts,
     pub items: Arc<ItemTable>,
-    /// Set once the host has the shared files.
-    pub runtime: SetOnce<Arc<JobRuntime>>,
     /// Tells the event loop that it may have something to report.
     pub news: Notify,
     pub traffic: Arc<Traffic>,
@@ -95,7 +93,6 @@ impl NodeState {
             losses: Mutex::new(LossHistory::new()),
             checked_parts: CheckedParts::default(),
             items: Arc::new(ItemTable::new(files::listings(&spec.state))),
-            runtime: SetOnce::new(),
             news: Notify::new(),
             traffic: Arc::default(),
             host_name: node_config.host_name.clone(),
@@ -162,8 +159,8 @@ impl NodeState {
     }
 
     /// What the node has used since this was last asked.
-    pub fn take_usage(&self) -> Usage {
-        let by_job = self.runtime.get().map_or(0, |runtime| runtime.node_context.take_read_bytes());
+    pub fn take_usage(&self, job: Option<&NodeContext>) -> Usage {
+        let by_job = job.map_or(0, NodeContext::take_read_bytes);
         let mut usage = std::mem::take(&mut *self.usage());
         let [read, written] =
             [&self.traffic.read, &self.traffic.written].map(|it| it.swap(0, Relaxed));
@@ -171,17 +168,8 @@ impl NodeState {
             self.monitor.note_progress();
         }
         usage.storage_read_bytes += by_job + read;
-        usage.peak_command_memory_bytes =
-            self.runtime.get().map_or(0, |runtime| runtime.node_context.peak_command_bytes());
+        usage.peak_command_memory_bytes = job.map_or(0, NodeContext::peak_command_bytes);
         usage.storage_written_bytes += written;
         usage
     }
-}
-
-/// Runs blocking work off the event loop. It starts at once, and goes on if the result is dropped.
-pub fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> {
-    let thread = task::spawn_blocking(work);
-    async { thread.await.expect("blocking work is never aborted") }
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use anyhow::Context as _;
-use logstep_api::Stage;
+use logstep_api::{Stage, parallel};
 use logstep_collective::view::Rank;
 use logstep_io::thread;
 use logstep_net::Block;
@@ -13,8 +13,7 @@ use logstep_store::run::{
 };
 use tokio::sync::mpsc::Sender;
 
-use super::{local_runs::LocalRuns, parking, runtime::JobRuntime};
-use crate::parallel;
+use super::{map_output::LocalRuns, parking, runtime::JobRuntime};
 
 const NO_REDUCER: &str =
     "it was told of no reducer for one of its keys; run the same command again, and report this";

@@ -4,13 +4,9 @@
 //! share is left to the host's write coalescer: storage then gets a few requests a host, not a node.
 
 use std::{
-    collections::HashMap,
     io,
     path::PathBuf,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use logstep_io::{
@@ -20,7 +16,7 @@ use logstep_io::{
 use logstep_protocol::message::local::{RequestId, Segment, ToHost, WriteRequest};
 use logstep_store::run::{Medium, open_to_write};
 
-use super::node_state::NodeState;
+use super::{node_state::NodeState, pending_writes::PendingWrites};
 
 /// With more than this, the bytes cost more than the requests, and the node writes them itself.
 const SMALL_BYTES: usize = 64 << 10;
@@ -30,13 +26,6 @@ pub struct Pack {
     path: PathBuf,
     unwritten: Mutex<Vec<Segment>>,
     file: OnceLock<File>,
-}
-
-/// The write requests that a node has asked of its host, and waits for.
-#[derive(Default)]
-pub struct PendingWrites {
-    next_id: AtomicU64,
-    waiting: Mutex<HashMap<RequestId, mpsc::Sender<Result<u64, i32>>>>,
 }
 
 impl Pack {
@@ -86,13 +75,5 @@ impl Medium for Pack {
 
     fn file(&self) -> Option<&File> {
         self.file.get()
-    }
-}
-
-impl PendingWrites {
-    pub fn handle_answer(&self, request_id: RequestId, answer: Result<u64, i32>) {
-        if let Some(waiting) = self.waiting.lock().remove(&request_id) {
-            let _ = waiting.send(answer);
-        }
     }
 }

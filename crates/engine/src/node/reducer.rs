@@ -1,7 +1,7 @@
 //! Reducing a node's ranges of keys, one on each thread, and making the result durable.
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Layout, Pairs, Part, Stage};
+use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::time::Instant;
 use logstep_protocol::{
@@ -14,16 +14,13 @@ use logstep_store::{
 };
 
 use super::{
-    collector::Collector,
-    local_runs::{self, LocalRuns},
-    monitor::Call,
-    pair_reader::PairReader,
-    runtime::JobRuntime,
+    collector::Collector, local_runs, map_output::LocalRuns, monitor::Call,
+    pair_reader::PairReader, runtime::JobRuntime,
 };
 use crate::{
     attempt,
     output::{named, writer::ContentWriter},
-    panics, parallel,
+    panics,
 };
 
 /// What a shuffle has brought to one node.

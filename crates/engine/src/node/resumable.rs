@@ -20,7 +20,7 @@ use logstep_protocol::{
 use logstep_store::{ranges::RangeSet, run::Piece};
 use tokio::sync::SetOnce;
 
-use super::local_runs::LocalRuns;
+use super::map_output::LocalRuns;
 
 /// A node's latest such reduce, until it is saved or of no more use.
 #[derive(Default)]

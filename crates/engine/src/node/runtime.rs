@@ -17,15 +17,12 @@ use logstep_store::{
     ranges::RangeSet,
     run::{Appender, Error, KeyRange, Merge, MergeLimits, Piece, Run},
 };
+use tokio::sync::SetOnce;
 
-use super::{
-    mapper,
-    node_state::{NodeState, blocking},
-    pack::Pack,
-};
-use crate::{
-    launch::plans::{self, NodePlan, Section},
-    state::files::{self, Folders},
+use super::{node_state::NodeState, pack::Pack};
+use crate::state::{
+    files::{self, Folders},
+    plans::{self, NodePlan, Section},
 };
 
 /// A node whose host has the shared files.
@@ -38,6 +35,9 @@ pub struct JobRuntime {
     pub sources: Section,
 }
 
+/// Where the runtime appears, once the host has the shared files.
+pub type RuntimeSlot = Arc<SetOnce<Arc<JobRuntime>>>;
+
 /// Whether a spill may come to be named by a commit record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Durability {
@@ -48,15 +48,6 @@ pub enum Durability {
 }
 
 impl JobRuntime {
-    /// Reads the plan and starts the map workers.
-    pub fn open_in_background(node_state: Arc<NodeState>, loaded: Loaded) {
-        drop(blocking(move || {
-            if let Err(error) = Self::open(&node_state, loaded) {
-                node_state.fail(&error);
-            }
-        }));
-    }
-
     pub fn job(&self) -> &dyn Job {
         self.node_state.spec.job.as_ref()
     }
@@ -117,7 +108,8 @@ impl JobRuntime {
         }
     }
 
-    fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<()> {
+    /// Reads the plan from the shared files.
+    pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, took, storage_read_bytes, .. } = loaded;
         let (plan, [data, listed]) = plans::open_node_plan(&dir)?;
         let folders = Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone());
@@ -143,15 +135,7 @@ impl JobRuntime {
         runtime.node_context.set_log(move |task, text| {
             logger.tell_host(ToHost::Log { task: task.map(|task| task.0), text: text.to_owned() });
         });
-        if node_state.runtime.set(runtime.clone()).is_ok() {
-            node_state.usage().add(Usage {
-                shared_load: took,
-                storage_read_bytes,
-                ..Usage::default()
-            });
-            mapper::start_workers(&runtime)?;
-            node_state.news.notify_one();
-        }
-        Ok(())
+        node_state.usage().add(Usage { shared_load: took, storage_read_bytes, ..Usage::default() });
+        Ok(runtime)
     }
 }

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Stage};
+use logstep_api::{Context, Stage, parallel};
 use logstep_collective::view::{NodeId, Rank};
 use logstep_net::BrokenLink;
 use logstep_protocol::{
@@ -26,10 +26,11 @@ use tokio::sync::{
 };
 
 use super::{
+    blocking::blocking,
     communicator::{Break, Communicator},
-    inbox,
-    local_runs::{self, LocalRuns},
-    node_state::{NodeState, blocking},
+    inbox, local_runs,
+    map_output::LocalRuns,
+    node_state::NodeState,
     outbox::Outbox,
     reducer::{Delivery, Reduction},
     resumable::ResumableReduce,
@@ -38,7 +39,6 @@ use super::{
 };
 use crate::{
     output::{assembly, delegation},
-    parallel,
     state::files,
 };
 

@@ -5,12 +5,13 @@ mod tests;
 
 use std::{collections::HashMap, io::ErrorKind, ops::Range, time::SystemTime};
 
+use logstep_api::parallel;
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::message::{orders::AssemblyOp, saved::Content};
 use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 
 use super::writer::ContentWriter;
-use crate::{parallel, state::files::Folders};
+use crate::state::files::Folders;
 
 /// Stretches of a joined file are whole multiples of this, the most that a file system is known to
 /// lock as one. Two hosts that wrote within one chunk of MooseFS were held up for 30 s.

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use logstep_api::parallel;
 use logstep_io::{fs, thread};
 use logstep_protocol::message::{orders::SealedFile, saved::Content};
 use logstep_store::{
@@ -19,7 +20,6 @@ use logstep_store::{
 };
 
 use super::assembly;
-use crate::parallel;
 
 /// A file that has changed at each of so many looks counts as damaged.
 const LOOKS: usize = 4;

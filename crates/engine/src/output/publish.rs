@@ -20,7 +20,7 @@ use logstep_store::{
 
 use super::{inspection, named};
 use crate::{
-    launch, report,
+    report,
     state::{
         cleanup,
         commit_log::CommitLog,
@@ -59,7 +59,7 @@ pub fn publish(
         // No second name may lead to the output's bytes after their last check.
         files::delete_all(&parts);
         report::write(state, commit_log, sealed);
-        launch::check_output_is_free(&sealed.output)?;
+        check_output_is_free(&sealed.output)?;
         let checked = inspection::trusted(checked, files, staging);
         Ok(inspection::inspect(&inspection::sealed_files(files), folder, checked)?)
     })
@@ -131,7 +131,7 @@ pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
 /// Makes sure that the folder has just the names that it should, and renames it.
 fn put_in_place(sealed: &Sealed, folder: &Folder) -> Result<()> {
     let Sealed { staging, output, files, .. } = sealed;
-    launch::check_output_is_free(output)?;
+    check_output_is_free(output)?;
     let mut names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
     let subfolders = named::subfolders(names.iter().copied());
     for below in subfolders.iter().copied().chain([Path::new("")]) {
@@ -178,7 +178,7 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
             return Ok(false);
         }
         if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {
-            launch::check_output_is_free(output)?;
+            check_output_is_free(output)?;
             bail!(
                 "the job in {} is finished, but this host finds neither its output {} nor {}: \
                  check the mount. If the output has been moved or removed, another --state runs \
@@ -221,4 +221,14 @@ fn exists(folder: &Path) -> bool {
 
 fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
+}
+
+/// Refuses an output folder that is there already.
+pub fn check_output_is_free(output: &Path) -> Result<()> {
+    ensure!(
+        fs::symlink_metadata(output).is_err(),
+        "{} exists and is not this job's output: choose another --output",
+        output.display()
+    );
+    Ok(())
 }

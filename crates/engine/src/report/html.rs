@@ -13,7 +13,7 @@ mod tests;
 mod time;
 mod timeline;
 
-use logstep_launcher::options::format_size;
+use logstep_api::size::format_size;
 use logstep_protocol::message::record::ExcludedHost;
 
 use self::markup::{count, duration, escape, facts, figure, section};

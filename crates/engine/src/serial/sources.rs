@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 use logstep_api::{Job, NodeContext, Plan};
-use logstep_protocol::message::listing::reserved_for;
+use logstep_protocol::shape::reserved_for;
 use logstep_store::ranges::RangeSet;
 
 use crate::{

@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use logstep_api::parallel;
 use logstep_collective::view::View;
 use logstep_io::fs;
 use logstep_protocol::{file_names::writer_of, ledger::Ledger, manifest::Manifest};
@@ -13,7 +14,6 @@ use super::{
     files::{Folders, SCRATCH, WITHDRAWN, delete_all, epoch_of, is_host, list},
     manifests::loose_files,
 };
-use crate::parallel;
 
 /// A sweep looks at the nodes' own files only while the ledger names no more than this many, since
 /// it has to hold their names. Otherwise those of dead nodes stay until the job is complete.

@@ -3,6 +3,7 @@
 use std::{ops::Range, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
+use logstep_api::parallel;
 use logstep_io::thread;
 use logstep_protocol::{
     ledger::Ledger,
@@ -13,8 +14,6 @@ use logstep_store::{
     log::{Appended, Log},
     ranges::RangeSet,
 };
-
-use crate::parallel;
 
 /// The commit log of one job.
 #[derive(Clone)]

@@ -24,6 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
 use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, manifest::ManifestId};
@@ -32,8 +33,6 @@ use logstep_store::{
     run::{Folder, Traffic},
     storage::sync_dir,
 };
-
-use crate::parallel;
 
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";

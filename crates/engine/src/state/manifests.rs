@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use logstep_api::parallel;
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
     ledger::Ledger,
@@ -19,7 +20,6 @@ use logstep_store::{
 use serde::de::DeserializeOwned;
 
 use super::files::Folders;
-use crate::parallel;
 
 /// An open manifest.
 pub struct ManifestReader<'a> {

@@ -16,7 +16,7 @@ use logstep_net::{Channel, Endpoint, Label, LinkError};
 use logstep_protocol::message::{heartbeat::Heartbeat, local::Ending, waiting::Waiting};
 
 use super::LogTail;
-use crate::host::{secret, unix_ms};
+use crate::{date::unix_ms, host::secret};
 
 /// If so many of the most senior hosts are gone, the heartbeat will tell about the rest.
 const HOSTS_TRIED: usize = 16;

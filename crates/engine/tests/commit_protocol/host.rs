@@ -6,8 +6,8 @@ use std::{cell::Cell, path::Path, sync::Arc};
 use anyhow::Result;
 use logstep_collective::view::{Epoch, Host, HostId, View};
 use logstep_engine::internals::{
-    CommitLog, EpochLog, Fate, Folders, LoggedEpoch, Next, finish_for_leader, is_withdrawn,
-    publish, staging_name, sweep,
+    CommitLog, EpochLog, Fate, Folders, LoggedEpoch, Next, cleanup, finish_for_leader,
+    is_withdrawn, publish, staging_name,
 };
 use logstep_io::fs;
 use logstep_protocol::{
@@ -90,7 +90,7 @@ fn lead(
     let epoch = u64::from(view.epoch.0);
     let ledger = log.ledger(positions.start)?.unwrap_or_else(|| Ledger::new(0, fixtures::shape(1)));
     let folders = Folders::new(STATE.as_ref(), STAGING_AREA.as_ref(), Arc::default());
-    sweep(view, &ledger, &folders);
+    cleanup::sweep(view, &ledger, &folders);
 
     let mut append = |record: &Record| log.append(positions.next().unwrap(), record);
     let mut phases = PhaseWriter::new(ledger);

@@ -7,8 +7,7 @@
 use std::{collections::HashMap, ffi::OsStr, fs, path::Path};
 
 use anyhow::{Context, Result};
-use logstep_api::FileStamp;
-use logstep_engine::parallel;
+use logstep_api::{FileStamp, parallel};
 
 use super::Place;
 

@@ -15,7 +15,8 @@ use logstep_store::ranges::RangeSet;
 use super::Members;
 use crate::{
     ledger::Ledger,
-    message::listing::{Batch, BatchId, BatchResult, Listing, reserved_for},
+    message::listing::{Batch, BatchId, BatchResult, Listing},
+    shape::reserved_for,
 };
 
 /// Batches under way in the whole cluster, so that thousands of nodes do not swamp the file server.

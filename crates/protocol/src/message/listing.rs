@@ -7,6 +7,8 @@ use logstep_collective::view::Epoch;
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
 
+use crate::shape::reserved_for;
+
 /// Points at the items of one source, and sums them up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
@@ -75,10 +77,4 @@ impl BatchId {
     pub fn file(self) -> String {
         format!("{}-{}.listing", self.epoch, self.serial)
     }
-}
-
-/// The task numbers that are set aside for a source.
-pub fn reserved_for(source: u32) -> Range<u64> {
-    let first = u64::from(source) * Source::MAX_TASKS;
-    first..first + Source::MAX_TASKS
 }

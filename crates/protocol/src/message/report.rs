@@ -15,11 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     health::HealthReport,
     listing::BatchResult,
-    orders::WriteId,
     saved::{Content, SavedPart, SavedRuns},
     usage::Usage,
 };
-use crate::{cells::Cell, manifest::ManifestId};
+use crate::{cells::Cell, file_names::WriteId, manifest::ManifestId};
 
 /// What some nodes have to say since their last report.
 ///

@@ -4,7 +4,7 @@ use std::{mem, ops::Range};
 
 use logstep_api::{Source, Stage};
 use logstep_collective::view::{Epoch, NodeId, View};
-use logstep_engine::state::files::pack_name;
+use logstep_engine::internals::pack_name;
 use logstep_protocol::{
     file_names::WriteId,
     message::{

@@ -25,17 +25,16 @@ use logstep_collective::{
     tree::Place,
     view::{Epoch, Host, HostId, Node, Rank, View},
 };
-use logstep_engine::state::{cleanup, commit_log::CommitLog, files::Folders, manifests};
+use logstep_engine::internals::{CommitLog, Folders, cleanup, manifests};
 use logstep_protocol::{
     aggregator::Aggregator,
     coordinator::{Coordinator, Effect, Members, Outcome},
     ledger::Ledger,
     message::{
-        listing::reserved_for,
         orders::ToChild,
         record::{EpochRecord, Launch, Record},
     },
-    shape::Shape,
+    shape::{Shape, reserved_for},
     snapshot::{PhaseWriter, SNAPSHOT_EVERY},
 };
 

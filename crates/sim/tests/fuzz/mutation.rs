@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
-use logstep_engine::parallel;
+use logstep_api::parallel;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Runs some cases, and fails with the lowest that panicked.

@@ -9,7 +9,7 @@ use logstep_api::Input;
 use logstep_protocol::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
-use crate::launch::plans::Dependencies;
+use crate::state::plans::Dependencies;
 
 /// Drops the saved work of each sequence that has a `bad` task and whose input has changed. If that
 /// gives later tasks other numbers, drops their work too.

@@ -13,7 +13,7 @@ use logstep_protocol::{
 use tokio::sync::{Notify, mpsc};
 
 use super::{MAX_FRAME_BYTES, archive::Archive};
-use crate::node::node_state::blocking;
+use crate::node::blocking::blocking;
 
 /// While storage is this far behind, further cursors are not archived.
 const UNWRITTEN_CURSORS: usize = 64;

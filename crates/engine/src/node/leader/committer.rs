@@ -22,16 +22,17 @@ use logstep_store::run;
 
 use super::publication::{Asked, Next, Publication};
 use crate::{
-    host::unix_ms,
-    launch::{plans, resume},
+    date::unix_ms,
+    launch::resume,
     node::{
-        node_state::{NodeState, blocking},
-        runtime::JobRuntime,
+        blocking::blocking,
+        node_state::NodeState,
+        runtime::{JobRuntime, RuntimeSlot},
         steps,
     },
     output::{self, Fate, Staged, Staging},
     shared,
-    state::{cleanup, commit_log::CommitLog, files, manifests},
+    state::{cleanup, commit_log::CommitLog, files, manifests, plans},
 };
 
 const NOT_RECOVERED: &str = "the commit log has not been read";
@@ -39,6 +40,7 @@ const NOT_RECOVERED: &str = "the commit log has not been read";
 /// Writes the records of one epoch.
 pub struct Committer {
     node_state: Arc<NodeState>,
+    runtime: RuntimeSlot,
     opening: Arc<EpochRecord>,
     /// The position of the next record. If another takes it, that is a new epoch.
     next: u64,
@@ -53,9 +55,15 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
+    pub fn new(
+        node_state: Arc<NodeState>,
+        runtime: RuntimeSlot,
+        opening: Arc<EpochRecord>,
+        next: u64,
+    ) -> Self {
         Self {
             node_state,
+            runtime,
             opening,
             next,
             phases: None,
@@ -264,6 +272,6 @@ impl Committer {
     }
 
     fn runtime(&self) -> Result<Arc<JobRuntime>> {
-        self.node_state.runtime.get().cloned().context("the plan has not been loaded")
+        self.runtime.get().cloned().context("the plan has not been loaded")
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use logstep_launcher::options::format_size;
+use logstep_api::size::format_size;
 
 use super::{
     chart::{Band, Chart},

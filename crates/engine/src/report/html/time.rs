@@ -1,6 +1,6 @@
 //! The running time, shared out among what the average thread was doing.
 
-use logstep_launcher::options::format_size;
+use logstep_api::size::format_size;
 
 use super::{
     chart::{Band, Chart},

@@ -33,6 +33,9 @@ names a commit on main, which is often where the option that lost can still be b
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
+- [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
+- [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
+- [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples share a file.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
 - [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
 - [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.

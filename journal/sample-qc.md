@@ -1,0 +1,48 @@
+# Sample QC
+
+## The problem
+A 5% contamination broke 7 of 204 genotypes, and nothing said so. Nor did anything notice a wrong sex, or one
+person sequenced twice. The figures must be the serial run's to the byte, and no process may hold all genotypes.
+
+## Where the sums are made
+All are integers, so the order of adding cannot matter. The first plan was a third stage keyed by sample. But
+only the last stage can write files, so the VCF and every CRAM would have crossed one more shuffle. Instead:
+
+- What a sample's own evidence tells (depth, sex, fingerprint) is summed in the first stage, and travels with its key.
+- What takes the cohort (Ts/Tv, contamination) is summed by each reducer, and rides in its part's note: about 30
+  bytes a sample. That is the one cost that grows with samples times parts. For 1,000 samples and 8,000 parts it
+  would be 240 MB in the process that completes the output. The fingerprints would have been ten times that.
+
+## One person twice
+Comparing genotypes takes N^2 sums over all sites. KING's kinship needs only the squared distance between two
+people and their counts of heterozygous sites, and a count sketch of 256 numbers keeps distances to within a
+tenth. It needs no allele frequencies, so it works for two samples. Centring on the cohort's frequencies, as a
+relationship matrix does, would leave nothing of two samples that are one person.
+
+## Contamination
+The likelihood is VerifyBamID's, with the cohort's frequencies for the population's. Summing its slope at nine
+fixed shares needs no logarithms and no second pass. The estimate is where the slope crosses 0.
+
+The first version gave 5.5% and 4.4% on our own test, and looked done. Other populations showed two faults. Each
+cohort has 12 samples over 500 kb at 30x, and each cell is the range over three seeds, for a true 5%.
+
+| | `logstep simulate` | dwgsim, from a member | dwgsim, from an outsider |
+| --- | --- | --- | --- |
+| At first (f585709) | 5.2 to 6.0 | 5.7 to 5.9 | **3.0 to 3.8** |
+| Without alleles that just one other sample has | 5.2 to 6.0 | 6.0 to 6.3 | 4.8 to 5.4 |
+| And with the sample left out of the frequencies, on a finer grid (c35540b) | 4.7 to 5.4 | 5.5 to 5.8 | 4.4 to 5.1 |
+
+dwgsim's people share no variants, so an outsider never has what the cohort's frequencies say that he should.
+Real cohorts are full of such private alleles. Clean samples were at most 0.12% throughout.
+
+`bench/cohort quality` puts real variants in ART's reads. Its figures, on a seed that nothing was tuned on, are in
+[`bench/results`](../bench/results/cohort.json).
+
+On real reads there is only a small trial, made with the first version: HG002 over 100 kb with 5.0% of NA12878.
+It gave 7.2% alone, and 8.2% beside both people's clean samples, which gave 0. So few SNPs and samples give only a
+rough figure. No real contaminated genome has been tried.
+
+## Sex
+X is compared with the autosomes only where there are reads, so that exomes and slices work. That overstates a
+low depth, and so would hide a man's halving. It is corrected as for reads that fall at random. Y is not used:
+in a woman, the few reads that land on it pile up, and look deep by this measure.

@@ -9,7 +9,10 @@ TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix time \
 	python3-cloudpickle python3-numpy python3-pytest \
 	munge openmpi-bin slurm-wlm util-linux
 
-.PHONY: build wheel demo test simulate lint
+FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs-server iproute2 kmod \
+	nfs-kernel-server qemu-system-x86
+
+.PHONY: build wheel demo test test-file-systems simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -27,6 +30,15 @@ test:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
 	$(MAKE) --no-print-directory lint
 	cargo test --workspace --locked --no-fail-fast
+	@if [ "$$(id -u)" = 0 ]; then $(MAKE) --no-print-directory test-file-systems; \
+	else echo "*** SKIPPED NFS and GlusterFS: they need root ***"; fi
+
+# A job whose leader is killed, on other people's file systems.
+test-file-systems:
+	@scripts/need-packages.sh $(BUILD_PACKAGES) $(FILE_SYSTEM_PACKAGES)
+	cargo build --locked --bin logstep
+	rig/file-systems/gluster.sh target/tmp/gluster target/debug/logstep
+	rig/file-systems/nfs.sh target/tmp/nfs target/debug/logstep
 
 # Far more seeds and fuzz cases than `make test` runs. It takes a few minutes.
 simulate:

@@ -32,7 +32,8 @@ if [[ ! -e $policy ]]; then
 fi
 enabled_daemons() {
   find /etc/systemd/system -path '*.wants/*' \
-    \( -name 'moosefs-*' -o -name 'munge*' -o -name 'slurm*' \) 2>/dev/null | sort || true
+    \( -name 'moosefs-*' -o -name 'munge*' -o -name 'slurm*' -o -name 'nfs-*' -o -name 'rpcbind*' \
+    -o -name 'gluster*' \) 2>/dev/null | sort || true
 }
 enabled_before=$(enabled_daemons)
 

@@ -32,7 +32,18 @@ const WRITERS: [&str; 6] = ["tee", "touch", "rm", "echo", "printf", "chmod"];
 const EXTENSIONS: [&str; 15] =
     ["sh", "bash", "py", "pl", "rb", "R", "r", "js", "jl", "lua", "php", "awk", "sed", "jq", "jar"];
 /// Programs there belong to each host's operating system, and may differ from host to host.
-const SYSTEM_FOLDERS: [&str; 7] = ["/bin", "/sbin", "/usr", "/etc", "/dev", "/proc", "/sys"];
+const SYSTEM_FOLDERS: [&str; 10] = [
+    "/bin",
+    "/sbin",
+    "/usr/bin",
+    "/usr/sbin",
+    "/usr/lib",
+    "/usr/share",
+    "/etc",
+    "/dev",
+    "/proc",
+    "/sys",
+];
 const SEARCHED_BYTES: u64 = 256 << 10;
 
 /// The files that `command` runs, as far as can be told without running it.
@@ -80,7 +91,7 @@ impl Search {
         }
         self.program(name);
         // An interpreter may be anywhere, as in `conda run python m`.
-        for (at, word) in words.iter().enumerate() {
+        for (at, word) in words.iter().enumerate().filter(|&(at, word)| at == 0 || word != ".") {
             self.operands_of(word, &words[at + 1..]);
         }
         for word in operands {
@@ -122,12 +133,20 @@ impl Search {
             });
             glued.chain(after("--file").map(String::as_str)).for_each(|f| self.add_named(f, false));
         } else if is_shell || INTERPRETERS.contains(&name) {
-            let is_script = |word: &String| !self.files(word).is_empty();
             let is_inline = |word: &String| {
                 is_short_option(word, 'c') || !is_shell && is_short_option(word, 'e')
             };
-            let at = operands.iter().position(|w| is_script(w) || is_inline(w) || w == "-m");
-            match at.map(|at| &operands[at..]).unwrap_or_default() {
+            // A word that is no file may be the value of an option. Otherwise it is a script that
+            // cannot be found, and what follows are its arguments.
+            let is_passed_over = |at: usize| {
+                let (word, is_option) =
+                    (&operands[at], |word: &String| word.len() > 1 && word.starts_with('-'));
+                let is_value = at > 0 && is_option(&operands[at - 1]) && !word.contains(['$', '/']);
+                !is_inline(word)
+                    && word != "-m"
+                    && (is_option(word) || is_value && self.files(word).is_empty())
+            };
+            match &operands[(0..operands.len()).take_while(|&at| is_passed_over(at)).count()..] {
                 [option, text, ..] if is_inline(option) && is_shell => self.shell_text(text),
                 [option, text, ..] if is_inline(option) => self.imports(Path::new(""), text),
                 [option, module, ..] if option == "-m" => self.module(Path::new(""), module),

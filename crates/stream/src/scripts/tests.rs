@@ -34,6 +34,7 @@ fn scripts_are_found_and_files_that_are_only_written_are_not() {
         ("uv run main.py log", python),
         ("python3.11 -u -m helper", python),
         ("python3 -c 'import sys; import main' log", python),
+        ("python3 -u \"$LOGSTEP_SHARED/m.py\" log; python3 - log; cp -t . log", ""),
         ("echo cat >made.sh; sh made.sh", ""),
         ("perl -ne print log; sort -o log; cut -f 1 log; sh \"$LOGSTEP_SHARED/plain\"", ""),
     ] {

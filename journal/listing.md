@@ -41,7 +41,16 @@ We had expected the nodes to be slower, and they are not. The first path stays f
 mistake is refused before anything is written, tasks are numbered from 0, and their total is known at once.
 
 ## Measured
-`bench/many-files` runs a sheet of 1,000 patterns over millions of empty files.
+`bench/many-files --nodes 4` runs a sheet of 1,000 patterns over millions of empty files, and checks the VCF.
+These runs had 4 cores of a busy machine, and the files were in tmpfs: a file server would be slower.
+
+| Files | First task done | Largest process | Whole job | Rerun when finished |
+| --- | --- | --- | --- | --- |
+| 2 million, three runs | 1.21 to 1.31 s | 32 to 33 MiB | 11.9 to 13.3 s | 7.8 to 10.5 s |
+| 8 million, one run | 1.32 s | 41 MiB | 68 s | 33 s |
+| The goal | 10 s | 80 MiB | | |
+
+The limit is the run's `--memory` of 32 MiB and the slack of 48. A rerun still looks at every file once.
 
 ## A rerun of a finished job
 It must refuse a changed input or script, on every host, and so somebody has to look at the files.

@@ -59,6 +59,20 @@ Most of those bytes are the epoch's own record, which lists 8,000 hosts and is r
 out noticing the failure, gathering the hosts and the file server's delay: the leader reads up to 38
 records, 8 at a time.
 
+## What tiny tasks cost now
+`examples/tiny_tasks.rs` on 256 nodes and 4 cores of a busy machine, in CPU seconds: the median and range of
+nine alternating runs. The two commits differ in much more than manifests.
+
+| Tasks | 1202b75 | 0c182ae |
+| --- | --- | --- |
+| Ten million | 6.07 (5.77 to 7.20) | 7.61 (6.72 to 9.05) |
+| 256,000 | 2.13 (1.91 to 2.53) | 3.22 (2.78 to 3.50) |
+
+So a task costs about 0.45 µs, up from 0.40, and most of the loss is a fixed 4 ms for each node. A second
+series, under more load, gave 6.83 and 9.02 s for ten million. The nodes write to their sockets 40% more
+often, and no function stands out in a profile. Having the leader publish all 256 parts itself changed nothing
+(8.99 s). The cause has not been found. On 32 nodes, three runs each showed no difference.
+
 ## Wrong guesses
 - **That a node's pieces belong to the manifest of the same save.** They do until a save may be committed
   without a silent node. That node has written its piece all the same, and would have sent it twice. A

@@ -24,6 +24,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Panics, limits and orphans](crashes.md): a job's panic, `ulimit`, and commands that outlived `kill -9`.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
+- [Jobs in Python](python.md): workers that outlive steps, and digests of functions.
 - [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.
 

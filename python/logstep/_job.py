@@ -17,6 +17,8 @@ from ._result import Result
 
 # A longer sequence has several of its items in each of the engine's tasks.
 _MOST_TASKS = 1024
+# Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
+_LATER_START_WAIT = "2s"
 _NOTHING: Any = object()
 
 
@@ -40,7 +42,7 @@ class Job:
     ) -> None:
         self._output = os.path.abspath(output)
         self._state = os.path.abspath(state or f"{self._output}.state")
-        self._flags = _engine.flags(cluster_options)
+        self._options = cluster_options
         self._results: list[Result] = []
         self._workers: _engine.Workers | None = None
 
@@ -106,9 +108,10 @@ class Job:
                         f"--tasks={len(batches) if source is None else source._task_count()}",
                         f"--reduce={settings['reduce']}",
                         *(f"--setting={name}={settings[name]}" for name in parts),
-                        *self._flags,
+                        *_engine.flags(self._options),
                     ]
                 )
+            self._options.setdefault("start_wait", _LATER_START_WAIT)
         result = Result(folder)
         if changed := [name for name in settings if settings[name] != result._settings.get(name)]:
             raise JobFailed(

@@ -133,3 +133,19 @@ def test_a_worker_that_dies_costs_one_attempt(run):
             print(list(job.run(range(5), map=fragile, reduce=lambda _, values: values)))
     """
     assert run(script).startswith("[(0, [0, 1, 2, 3, 4])]\n")
+
+
+def test_the_steps_after_a_host_has_died_go_on_without_it(start):
+    script = """
+        hosts = [f"127.0.{sys.argv[1]}.{n}" for n in (1, 2)]
+        with logstep.Job("out", threads=1, hosts=hosts, host_index=sys.argv[2]) as job:
+            pairs = [(0, 0)]
+            for _ in range(3):
+                pairs = job.run(pairs, map=lambda pair: [(0, pair[1] + 1)])
+                if sys.argv[2] == "0":
+                    os._exit(1)
+            print(list(pairs))
+    """
+    subnet = str(random.randrange(1, 255))
+    _, survivor = start(script, subnet, "0"), start(script, subnet, "1")
+    assert survivor.communicate(timeout=120)[0] == "[(0, 3)]\n"

@@ -7,7 +7,11 @@
 mod borders;
 mod worker;
 
-use std::{io::Write, thread};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use logstep_api::{
     Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
@@ -17,6 +21,12 @@ use self::{
     borders::Borders,
     worker::{Request, Workers},
 };
+
+/// The state folder of a script's latest step, if `state` is a script's. Otherwise `state` itself.
+pub fn latest_step(state: &Path) -> PathBuf {
+    let steps = (1..).map(|step| state.join(format!("step-{step}.state")));
+    steps.take_while(|step| step.is_dir()).last().unwrap_or_else(|| state.to_owned())
+}
 
 /// What the Python module says about a step.
 #[derive(clap::Args, Clone, Debug)]

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Result;
 use logstep_engine::logs;
+use logstep_python::latest_step;
 
 /// Show what a job's commands and hosts wrote to stderr, and why attempts failed
 ///
@@ -27,7 +28,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let mut out = io::BufWriter::new(io::stdout().lock());
-        let entries = logs::read(&self.state, self.task)?;
+        let entries = logs::read(&latest_step(&self.state), self.task)?;
         match entries.iter().try_for_each(|entry| write!(out, "{entry}")).and_then(|()| out.flush())
         {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::Result;
 use logstep_engine::status::{self, Rate, State};
+use logstep_python::latest_step;
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -38,7 +39,7 @@ impl Args {
         let (mut out, mut rate) = (io::stdout(), Rate::default());
         let separator = if out.is_terminal() { CLEAR_SCREEN } else { "\n" };
         loop {
-            let status = status::read(&self.state)?;
+            let status = status::read(&latest_step(&self.state))?;
             let (done, total) = (status.done_tasks, status.total_tasks);
             match (self.json, self.watch) {
                 (true, _) => writeln!(out, "{}", serde_json::to_string(&status)?)?,

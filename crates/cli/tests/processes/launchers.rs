@@ -37,7 +37,7 @@ with logstep.Job('out') as job:
     let (variable, python) = (slurm.variable(), PYTHON.join(" "));
     let said = slurm.home.sh(&format!("env {variable} srun --nodes=3 --ntasks=5 {python} job.py"));
     assert_eq!(said.lines().collect::<Vec<_>>(), ["[(0, 249500), (1, 250000)]"; 5]);
-    assert!(slurm.home.sh("logstep status out.state/step-3.state").contains("complete"));
+    assert!(slurm.home.sh("logstep status out.state").contains("complete"));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 # What a failure costs
 
+These figures are of the first version, up to 1202b75, which still had leases and ticks in lock step. For what came after, see
+[silent hosts](silent-hosts.md) and [cells](cells.md). The campaign now has 16 hosts, and pauses as well as kills.
+
 `bench/recovery`, at 64 nodes on 8 hosts. Each host is confined to one core, so a lost host's share is really lost.
 
 ## Until work goes on

@@ -7,12 +7,15 @@ import shlex
 import shutil
 import subprocess
 import sys
+import threading
 import textwrap
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SCRATCH = ROOT / "scratch" / "bench"
 CORES = len(os.sched_getaffinity(0))
+# apt refuses to run twice at once.
+_INSTALLING = threading.Lock()
 
 
 def parser(name, description):
@@ -49,7 +52,8 @@ def build(kind, name):
 
 def need_packages(*packages):
     """Installs the Debian packages that are missing, or says how to."""
-    run(ROOT / "scripts" / "need-packages.sh", *packages)
+    with _INSTALLING:
+        run(ROOT / "scripts" / "need-packages.sh", *packages)
 
 
 def python_with(*packages):

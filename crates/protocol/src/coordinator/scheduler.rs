@@ -151,7 +151,10 @@ impl Scheduler {
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
         let ahead = choose(&sequences.queueable(&self.pending), ahead, |demand| demand.ahead);
         self.pending.remove(&ahead);
-        let reserve = if closed { RangeSet::default() } else { self.last_pending(self.reserve) };
+        // A leader that was held up for a moment deals once more before it hears what was taken.
+        let next_deal = (2 * self.threads).max(now.len().saturating_add(ahead.len()));
+        let reserve = self.reserve.min(self.pending.len().saturating_sub(next_deal));
+        let reserve = self.last_pending(if closed { 0 } else { reserve });
         // A node that is out of touch could get no cursor.
         let reserve = reserve.minus(&sequences.tasks());
 

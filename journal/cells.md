@@ -52,3 +52,29 @@ So once a node has seen two hosts lost, it keeps waves short when it leads: they
 and a stage that is already on storage is cut into waves of about a fifth of that time. A wave writes a file on every host, so
 this is not done where hosts are lost rarely, or never. And a node remembers the large parts that it has read back, and does not
 read them again for the next epoch's folder unless their date has moved.
+
+## Figures
+
+`bench/recovery campaign --cell-size 4`, on a quiet 32-core machine: 16 hosts of one core on the rig, and patients of 12 Mb at
+30x. With faults, a host is killed or paused in turn every 30 s, and is back 15 s later. Each figure is of one run. Neither
+command ran to its end, for reasons in the benchmark itself, so these runs' VCFs were not compared.
+
+| Patients | Commit | | First stage | Whole job | Phases |
+| --- | --- | --- | --- | --- | --- |
+| 256 | bb766ab, before short waves | one cell, with faults | 215 s | over 249 s | 23 |
+| 256 | bb766ab | cells of 4, with faults | 205 s | over 226 s | 79 |
+| 128 | 9d6270a | one cell, no faults | 98.3 s | 112.5 s | 10 |
+| 128 | 9d6270a | cells of 4, with faults | 100.7 s | 115.9 s | 48 |
+
+## Why one cell is still the default
+
+Under frequent faults, cells of 4 lost less than one cell did. But the right size depends on what the engine does not know when
+it opens its first epoch: how many bytes a group will emit, and how long it takes to map. With C cells a group takes C times as
+long, and must fit in a C-th of the memory. If it takes longer than `--save-every`, its reads are written to storage and read
+back, which is the traffic that waves exist to avoid. On the paper target a genome takes the whole cluster about a minute and a
+half, so every cell would be in that position unless `--save-every` were raised to match.
+
+Cells also write more phases, and the leader commits one at a time, in two or three ticks each. By that count 64 cells would
+each wait half a minute for their turn on a large cluster. We have not run cells on more than 16 hosts.
+
+So cells are a setting, for campaigns of many small patients on clusters that lose hosts often.

@@ -7,8 +7,8 @@ import shlex
 import shutil
 import subprocess
 import sys
-import threading
 import textwrap
+import threading
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]

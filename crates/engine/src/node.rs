@@ -3,8 +3,8 @@
 //! Its event loop only ticks and routes. All calls into the job and all calls to storage are on
 //! other threads, so a node that is busy or whose storage has stalled still answers.
 //!
-//! What it has made outlives epochs ([`mapper`], [`map_output`]). What it is doing with others does
-//! not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
+//! What it does alone outlives epochs ([`mapper`], [`map_output`], [`resumable`]). What it is doing
+//! with others does not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
 mod blocking;
 mod collector;

@@ -46,8 +46,6 @@ pub struct Checker {
     pub has_succeeded: bool,
     /// The machine whose only node is all of the latest epoch, if that is so.
     pub sole_node_on: Option<MachineId>,
-    /// How many have been announced.
-    pub epochs: u64,
     /// What failed commands have said last.
     pub complaints: Vec<String>,
     tasks: u64,
@@ -243,7 +241,7 @@ impl Checker {
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);
-            self.epochs += 1;
+            attempts::note_epoch();
             let is_lone = epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
             self.sole_node_on = epoch.contains(": 1 node on").then(|| machines::of(pid));
             self.lone.extend(is_lone.then(|| machines::of(pid)));

@@ -1,6 +1,7 @@
 //! The leader's side of the map: dealing tasks, and choosing the attempt that counts.
 //!
-//! It knows sets of tasks, never who has which. That is known only along the tree, for one tick.
+//! It knows sets of tasks, and never which node has which. Each node of the tree knows that for its
+//! own branches.
 
 use std::{mem, ops::Range, time::Duration};
 

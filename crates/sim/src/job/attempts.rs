@@ -7,7 +7,6 @@ use logstep_api::Context;
 use logstep_io::traits::Exit;
 
 use crate::{
-    check::checker,
     executor::{self, Pid},
     fake::{
         event::{self, Event},
@@ -49,6 +48,8 @@ pub enum Mishap {
 #[derive(Default)]
 struct Record {
     attempts: Vec<Attempt>,
+    /// How many have been announced.
+    epochs: u64,
     next_map: Option<Mishap>,
     next_reduce: Option<Mishap>,
     bad_task: Option<(u64, Mishap)>,
@@ -59,6 +60,11 @@ thread_local!(static RECORD: RefCell<Record> = RefCell::default());
 /// Every attempt so far, by its number.
 pub fn all() -> Vec<Attempt> {
     RECORD.with_borrow(|record| record.attempts.clone())
+}
+
+/// Notes that an epoch has been announced.
+pub fn note_epoch() {
+    RECORD.with_borrow_mut(|record| record.epochs += 1);
 }
 
 /// Has the next map task go wrong, once.
@@ -98,7 +104,7 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     } else {
         Event::MapStarted(pid)
     });
-    let epochs = || checker(|checker| checker.epochs);
+    let epochs = || RECORD.with_borrow(|record| record.epochs);
     let first_epoch = epochs();
     let mut left = time * (1 + machines::health(machine).processor_drag);
     loop {

@@ -58,7 +58,9 @@ We first suspected the saved likelihoods. The third row cleared them. The fault 
 score, which a read of 36 bases cannot reach with two mismatches: one sample mapped 84% of its reads,
 and 97% once the scores were lowered for short reads. `bench/accuracy` shows the second column. The first
 comes from `bench/cohort low-depth` at 07156a6, and by it the built-in caller is 0.9 points behind, at 231 of
-GotCloud's sites against 222. Inbreeding terms of 0, 0.03 and 0.1 gave it 80.1, 80.6 and 80.4, which is noise.
+GotCloud's sites against 222. Inbreeding terms of 0, 0.02, 0.05 and 0.1 gave its passing records 80.1, 80.5, 80.6 and 80.4,
+against bcftools' 81.4. We took 0.05, which is usual in human cohorts, but the differences are near the noise, and this
+set has now been tuned on.
 
 ## Classes of samples
 **The problem.** With 1,000 patients over 50 kb, a profile put over half of the second stage in the model,

@@ -2,7 +2,7 @@
 
 ## The problem
 A campaign of days left only a VCF, so patient 1,001 cost as much as all 1,001. The evidence between the two
-stages is all that genotyping needs, and is 2% to 3% of the input. It only had to be kept.
+stages is all that genotyping needs, and is about 2% of the input. It only had to be kept.
 
 ## The design
 The first stage emits each window twice: under its block's key for genotyping, and in a chunk under its sample's

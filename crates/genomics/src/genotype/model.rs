@@ -32,7 +32,7 @@ pub fn price(locus: &Locus, allele: &Allele, chromosomes: u32) -> f64 {
 const LEAST_QUALITY: f64 = 1.0;
 
 /// Cohorts are not one village, so they have more homozygotes than Hardy and Weinberg expect.
-const INBREEDING: f64 = 0.1;
+const INBREEDING: f64 = 0.05;
 
 const ROUNDS: usize = 12;
 

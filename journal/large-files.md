@@ -44,6 +44,10 @@ All three are in 4a9cb01, chosen by `LOGSTEP_RIVAL`. Each was run twice by `benc
   handover through storage takes a write, a close and a poll, against about 30 ms of inflating for each slice.
   Hundreds of waiting tasks would poll the server. And only the broker can tell a slow predecessor from none at all.
 
+Where the second file's slice lies is unknown until its cursor comes, so at first its reading held up the chain.
+Now a task estimates the place from the cursor three slices earlier, and fetches the middle seven eighths of it. The
+same runs then gave 1.02 and 1.04 for the time, and 1.13 for the bytes. We had expected the bytes to rise.
+
 ## Inflating once or twice
 
 A task keeps the text that it skims if a third of its scratch memory will hold it. The first version grew a

@@ -26,6 +26,9 @@ use crate::slice::Slice;
 /// Raise it with any change to [`Start`] or to where slices end, so that old cursors are ignored.
 const VERSION: u32 = 1;
 
+/// So many slices before its turn, a task fetches its part of the second file.
+const PREFETCH_LEAD: u64 = 3;
+
 /// The slice's records in each of a lane's files.
 pub fn open<'a>(
     folder: &Path,
@@ -36,18 +39,19 @@ pub fn open<'a>(
     // Later tasks wait for this one only once it has joined, so that comes before anything slow.
     let join = |file: usize| {
         let identity = postcard::to_stdvec(&(VERSION, &files[..=file], slice.bytes))?;
-        anyhow::Ok(cx.handover(SequenceId(xxh3_128(&identity)), slice.index))
+        let sequence = SequenceId(xxh3_128(&identity));
+        anyhow::Ok((sequence, cx.handover(sequence, slice.index)))
     };
     let handovers = (0..files.len()).map(join).collect::<Result<Vec<_>>>()?;
 
     let (mut sources, mut records) = (Vec::new(), None);
-    for ((path, stamp), handover) in files.iter().zip(handovers) {
+    for ((path, stamp), (sequence, handover)) in files.iter().zip(handovers) {
         let (path, stamp) = (folder.join(path), *stamp);
         let file = source::open(&path, stamp)?;
         let mut skim = Skim { file: &file, size: stamp.bytes, slice, handover, cx };
         let found = match records {
             None => skim.first_file(),
-            Some(records) => skim.second_file(records),
+            Some(records) => skim.second_file(records, sequence),
         };
         stamp.check(&file, &path)?;
         let (text, found) = found.with_context(|| unreadable(&path))?;
@@ -94,13 +98,34 @@ impl<'a> Skim<'_, 'a> {
         self.read(start, End::Offset(self.slice.range().end))
     }
 
-    fn second_file(&mut self, records: Range<u64>) -> Result<(Text<'a>, Range<u64>)> {
+    fn second_file(
+        &mut self,
+        records: Range<u64>,
+        sequence: SequenceId,
+    ) -> Result<(Text<'a>, Range<u64>)> {
+        source::prefetch(self.file, self.estimate(&records, sequence)?, self.cx)?;
         let (position, mut start) = self.wait()?;
         if position < self.slice.index {
             let end = End::Records(records.start);
             start = self.advance(&start, end, self.slice.index, &mut Keeper::new(0))?;
         }
         self.read(start, End::Records(records.end))
+    }
+
+    /// Bytes of the second file that very likely belong to `records`, going by a cursor that comes
+    /// a little before this task's own.
+    fn estimate(&self, records: &Range<u64>, sequence: SequenceId) -> Result<Range<u64>> {
+        let earlier = self.slice.index.saturating_sub(PREFETCH_LEAD);
+        let Cursor { position, state } = self.cx.handover(sequence, earlier).wait(self.cx)?;
+        if position == 0 || position < earlier {
+            return Ok(0..0);
+        }
+        let known: Start = postcard::from_bytes(&state)?;
+        let record_bytes = known.bookmark.file_offset() as f64 / known.records.max(1) as f64;
+        let [start, end] =
+            [records.start, records.end].map(|it| self.size.min((it as f64 * record_bytes) as u64));
+        let margin = (end - start) / 16;
+        Ok(start + margin..end - margin)
     }
 
     fn wait(&mut self) -> Result<(u64, Start)> {

@@ -1,9 +1,10 @@
-//! Where branches of the tree meet: reports are added up, and orders are split.
+//! One node's part in the tree: it adds up reports on their way to the leader, and splits orders on
+//! their way down.
 //!
-//! A node sends one report, and sends the next only when that has been answered. Its parent waits
-//! for it only briefly, and otherwise puts it in a later sum. So a node that is silent holds up
-//! nobody but those below it. Commands do not wait for a report: every node gets all of them, in
-//! order, and so sees the leader's decisions in the order in which they were made.
+//! A node sends one report, and sends the next only once orders have answered it. Its parent waits
+//! only briefly for a report, and a late one goes into a later sum. So a silent node holds up only
+//! the nodes below it. Commands are passed down even to a child whose report is late, so every node
+//! gets all of them, in the order in which the leader gave them.
 //!
 //! A branch hears only of the tasks and groups that it may have, so its orders grow with its own
 //! size and not with the cluster's.
@@ -28,23 +29,23 @@ use crate::message::{
 /// The least time for which each level of the tree waits for a report that is due.
 const LEAST_SLACK: Duration = Duration::from_millis(50);
 
-/// One node's part of the tree, for one epoch. Times are counted from the start of that.
+/// One node's part of the tree, for one epoch. Times are counted from the epoch's start.
 #[derive(Debug)]
 pub struct Aggregator {
     /// The node itself, and then each child.
     branches: Vec<Branch>,
-    /// The levels below. Each waits longer than the one under it, so that a silent node does not
-    /// make all its ancestors late.
+    /// How many levels of the tree lie below this node. Each level waits longer than the one under
+    /// it, so that a silent node does not make all its ancestors late.
     height: u32,
     /// How long a branch may be late before it counts as silent.
     patience: Duration,
-    /// When the next sum is due, unless the last has yet to be answered.
+    /// When the next sum is due. `None` while the last sum has not been answered.
     due: Option<Duration>,
     pause: Duration,
 }
 
 impl Aggregator {
-    /// For the node `me`, whose children head these ranks.
+    /// For the node `me`. `children` holds the ranks of each child's subtree.
     pub fn new(me: Rank, children: &[Range<u32>], suspect_after: Duration) -> Self {
         let ranks = iter::once(me.0..me.0 + 1).chain(children.iter().cloned());
         let below: usize = children.iter().map(Range::len).sum();
@@ -71,13 +72,14 @@ impl Aggregator {
 
     /// When to make the next sum, unless the last has yet to be answered.
     ///
-    /// If the node itself `is_ready`, because nothing more can happen to it before its next orders,
-    /// that is as soon as every child has reported. So a tick takes its pause while anyone works,
-    /// and no longer than the work.
+    /// Normally that is after the pause between ticks. If the node `is_ready`, which means that
+    /// nothing more can happen on it before its next orders, the pause is skipped, and the sum is
+    /// due as soon as every child has reported.
     pub fn poll_deadline(&self, is_ready: bool) -> Option<Duration> {
         let due = self.due?;
         let wait_for = |branch: &Branch| match branch.turn {
-            // A leader that dealt without these claims would have their tasks run again.
+            // Wait longer for an epoch's first report. It names the tasks that the branch already
+            // has, which the leader would otherwise deal again.
             Turn::Unheard => self.patience * self.height,
             Turn::Expected => due + self.pause.max(LEAST_SLACK) * self.height,
             Turn::Reported(_) => Duration::ZERO,
@@ -98,8 +100,9 @@ impl Aggregator {
         sum
     }
 
-    /// Splits a message from above into the node's own share and that of each child, if it has any.
-    /// A task that several finished is accepted from the first alone.
+    /// Splits a message from the parent into the node's own share, followed by each child's, if
+    /// there is anything for them. A task that several branches finished is accepted only from the
+    /// first.
     pub fn split(&mut self, message: ToChild, now: Duration) -> Vec<Option<ToChild>> {
         let (sequence, assignments, commands) = match message {
             ToChild::Orders(Orders { sequence, assignment, commands }) => {
@@ -146,7 +149,7 @@ impl Aggregator {
             .collect()
     }
 
-    /// Shares each cell's tasks among that cell's nodes, and any others among all.
+    /// Shares each cell's tasks among that cell's nodes, and the remaining tasks among all nodes.
     fn share_by_cell(
         &self,
         mut tasks: RangeSet,

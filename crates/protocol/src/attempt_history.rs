@@ -1,7 +1,8 @@
 //! What a host remembers of its nodes' attempts. No I/O.
 //!
 //! A node cannot report its own crash, and a new leader knows nothing of earlier epochs. The host
-//! outlives both. It hears of each call into the job before that starts, and keeps each failure.
+//! outlives both. So a node tells its host before each call into the job, and the host keeps every
+//! failure.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,7 +22,7 @@ const ERROR_LIFE: Duration = Duration::from_secs(600);
 /// One host's running calls and past failures.
 #[derive(Default)]
 pub struct AttemptHistory {
-    /// By node and attempt.
+    /// By the serial numbers of the node and of the attempt.
     running: BTreeMap<(u32, u64), Attempt>,
     /// Oldest first, each with its time.
     failures: VecDeque<(Failure, Duration)>,
@@ -89,7 +90,7 @@ impl AttemptHistory {
         crashes
     }
 
-    /// What a new leader has to know.
+    /// The failures to repeat to a new leader.
     pub fn replay(&mut self, now: Duration) -> Vec<Failure> {
         self.failures.retain(|(it, then)| {
             !(it.has_recovered && it.cause == Cause::Error && now > *then + ERROR_LIFE)
@@ -97,7 +98,8 @@ impl AttemptHistory {
         self.failures.iter().map(|(it, then)| Failure { age: now - *then, ..it.clone() }).collect()
     }
 
-    /// Forgets all, since the host has been left out. Gives the task of its last failed trial.
+    /// Forgets everything, since the host has been left out. Returns the task of its last failed
+    /// trial, unless a task has succeeded here since.
     pub fn reset(&mut self) -> Option<u64> {
         let Self { failures, .. } = std::mem::take(self);
         let trial = failures.into_iter().rev().find(|(it, _)| it.attempt.is_trial);

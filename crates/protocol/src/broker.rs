@@ -1,8 +1,8 @@
 //! Passes cursors from each task of a sequence to the next, and decides when a task should stop
 //! waiting and catch up by itself.
 //!
-//! A broker is only a cache: every cursor can be found again from the input. So it needs no
-//! agreement with anyone, and a mistake of its costs only time.
+//! A broker is only a cache: every cursor can be found again by reading the input. So brokers need
+//! not agree with each other, and a broker's mistake costs only time.
 
 #[cfg(test)]
 mod tests;
@@ -49,7 +49,7 @@ struct Claimant {
     outlook: Option<(Outlook, Duration)>,
 }
 
-/// What lies before a task. As long as this keeps changing, the sequence is making progress.
+/// What a task is waiting behind. As long as this keeps changing, the sequence is making progress.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Outlook {
     latest_cursor: u64,
@@ -68,8 +68,8 @@ pub fn broker_of(sequence: SequenceId, view: &View) -> Option<Rank> {
 }
 
 impl Broker {
-    /// Keeps the latest `limit_bytes` of cursors. A task that holds up the next for `patience` is
-    /// passed over.
+    /// Keeps the latest `limit_bytes` of cursors. A task waits at most `patience` for a predecessor
+    /// that makes no progress, and then catches up by itself.
     pub fn new(limit_bytes: usize, patience: Duration) -> Self {
         let (cursors, ages, claims) = Default::default();
         Self { cursors, ages, bytes: 0, limit_bytes, claims, next_claim: 0, patience }
@@ -130,7 +130,8 @@ impl Broker {
         claimant.waiting = Some(now);
         match predecessor {
             None if latest_cursor < position && stalled < GRACE => Answer::Unknown,
-            // Only the first in line catches up, and the others gain from that.
+            // If the predecessor is waiting too, let it do the catching up: this task can use the
+            // result.
             Some((_, is_waiting)) if is_waiting || stalled < self.patience => Answer::Expected,
             _ => {
                 claimant.waiting = None;

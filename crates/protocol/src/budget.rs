@@ -2,9 +2,9 @@
 
 use logstep_store::run::MergeLimits;
 
-/// The shares of one node's `--memory`, in bytes. They are fixed, so no user of memory ever waits
-/// for another: whichever fills its share spills. With the eighth that jobs have for scratch space,
-/// they add up to the whole.
+/// The shares of one node's `--memory`, in bytes. They are fixed, so no part of the node waits for
+/// another to free memory: whichever fills its share spills to storage. The remaining eighth is the
+/// job's scratch space.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     /// Worker threads.
@@ -38,8 +38,8 @@ impl Budget {
         }
     }
 
-    /// What a wave plans to bring the node. Ranges come out uneven, and a full inbox costs a trip
-    /// through storage.
+    /// How many bytes a wave should plan to send to this node. It is less than the inbox holds,
+    /// since ranges come out uneven and an overflow is spilled to storage.
     pub fn wave_bytes(&self) -> usize {
         self.inbox / 10 * 7
     }

@@ -17,7 +17,7 @@ pub struct Cell(pub u32);
 /// The cells of one epoch. There are none if all hosts would be in the same.
 #[derive(Clone, Debug, Default)]
 pub struct Cells {
-    /// Of each cell's nodes, in the whole cluster.
+    /// The ranks that each cell's nodes have in the whole cluster.
     ranks: BTreeMap<Cell, RangeSet>,
 }
 

@@ -1,10 +1,10 @@
 //! What the leader decides, as a state machine without I/O.
 //!
-//! Once a tick, its caller gives it a sum of the nodes' reports ([`handle_report`]) and sends its
-//! orders down the tree ([`poll_orders`]). What it wants done on storage it asks for one thing at a
-//! time ([`poll_effect`]), and it acts on nothing before it hears that that is durable
-//! ([`handle_outcome`]). It lives for one epoch, and all that it knows comes from the commit log
-//! and the reports, so any node can take over.
+//! Once a tick, the caller passes in the sum of the nodes' reports ([`handle_report`]) and sends
+//! the resulting orders down the tree ([`poll_orders`]). The coordinator asks for one storage
+//! operation at a time ([`poll_effect`]), and relies on it only after hearing that it is durable
+//! ([`handle_outcome`]). It lives for one epoch. All that it knows comes from the commit log and
+//! the reports, so any node can take over.
 //!
 //! [`handle_report`]: Coordinator::handle_report
 //! [`poll_orders`]: Coordinator::poll_orders
@@ -66,23 +66,25 @@ use crate::{
     },
 };
 
-/// After this many rounds of damage in one epoch, storage is not worth trusting with another.
+/// The job fails once damaged files have been reported more often than this in one epoch.
 const MAX_REPAIRS: u32 = 20;
 
-/// How long a stop waits for a task that does not heed its cancellation.
+/// When the job stops, how long to wait for a running task that ignores its cancellation.
 const DRAIN: Duration = Duration::from_secs(2);
 
-/// Every node hears of this many stretches of consumed units. Its copies of later ones only wait
-/// a little longer, and give way to whatever needs the room.
+/// [`Command::Settle`] names at most this many ranges of consumed units, to keep orders small.
+/// Nodes keep their cached copies of the others a little longer, but evict them if they need the
+/// room.
 const CONSUMED_STRETCHES: usize = 16;
 
 /// The leader of one epoch.
 pub struct Coordinator {
     members: Members,
     save_every: Duration,
-    /// What is durable. It lacks any change that is being committed, so nothing new starts then.
+    /// The work that is durable. A change that is being committed is not in it yet, so no save or
+    /// cluster-wide wave starts during a commit.
     ledger: Ledger,
-    /// Its counts.
+    /// The ledger's counts of saved work, as shown to the user.
     announced: Progress,
     planner: Planner,
     scheduler: Scheduler,
@@ -91,25 +93,27 @@ pub struct Coordinator {
     save: Option<Save>,
     /// When a save last ended without the silent nodes.
     last_partial_save: Option<Duration>,
-    /// What the whole cluster does. Cells start no wave meanwhile.
+    /// What the whole cluster is doing. While that is anything, cells start no wave.
     work: Activity,
     cells: CellWaves,
-    /// Whether the cluster's last work may still have a change to be committed.
+    /// Whether cells must wait, because the whole cluster's last activity may not be committed yet.
     cells_wait: bool,
-    /// Waves of earlier epochs, until all their nodes have been heard from.
+    /// Waves that were still reducing when an earlier epoch ended. Each stays here until all its
+    /// nodes have reported it.
     resumable: BTreeMap<ManifestId, Resumable>,
     /// The answers of the nodes that have done their share in publishing.
     publishing: Option<Answer>,
-    /// While it is, nothing may be added to the log.
+    /// Whether the output is sealed. While it is, nothing may be added to the log.
     is_sealed: bool,
     changes: VecDeque<Change>,
     effect: Option<Effect>,
     awaiting_outcome: bool,
     commands: Vec<Command>,
     health: Health,
-    /// Of the last orders.
+    /// The sequence number of the last orders.
     sequence: u64,
-    /// The orders that told the nodes to forget damaged files, until all have said what they lost.
+    /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
+    /// once every node has obeyed them, and so has reported the tasks that it lost.
     unseen_forget: Option<u64>,
     /// How many nodes do not answer.
     silent: u64,
@@ -120,16 +124,17 @@ pub struct Coordinator {
     fullest: u8,
     loading: u32,
     ending: Option<Halt>,
-    /// While the job ends, until when cancelled batches may hand in the tasks that they finished.
+    /// While the job is ending: the deadline for cancelled batches to report the tasks they
+    /// finished.
     drain_until: Option<Duration>,
 }
 
-/// What the nodes' steps are for.
+/// What the whole cluster is working on, besides mapping and saving.
 enum Activity {
     Nothing,
     Wave(Box<Wave>),
-    /// A wave has reduced part of a group. The rest must see the same pairs, whatever fails, so it
-    /// is not committed before these tasks are.
+    /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
+    /// output, even after a failure, so this change is committed only once these tasks are saved.
     AwaitingSave(Change, RangeSet),
     Staging(WriteId),
     Assembling(Box<Answer>),
@@ -181,20 +186,22 @@ impl Coordinator {
         coordinator
     }
 
-    /// Has the first stage done in these cells of the view.
+    /// Runs the first stage's waves in these cells.
     #[must_use]
     pub fn with_cells(self, cells: &Cells, view: &View) -> Self {
         Self { cells: CellWaves::new(cells, view, self.ledger.shape()), ..self }
     }
 
-    /// Keeps waves short if hosts have been lost often. It is `now` by the clock of the losses.
+    /// Takes the history of lost hosts, to keep waves short if losses are frequent. `now` is on the
+    /// same clock as `losses`.
     #[must_use]
     pub fn after(mut self, losses: &Losses, now: Duration) -> Self {
         self.pacing.handle_losses(losses, now);
         self
     }
 
-    /// Starts gently, since each task reads about this much from storage.
+    /// Sets about how much each task reads from storage, which limits how many tasks start at
+    /// first.
     #[must_use]
     pub fn reading(self, task_bytes: u64) -> Self {
         Self { throttle: Throttle::new(task_bytes), ..self }
@@ -207,14 +214,15 @@ impl Coordinator {
         self
     }
 
-    /// Takes the time that storage took over an empty request, or has taken so far.
+    /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
         self.throttle.handle_delay(delay, now);
     }
 
     /// Takes the sum of the reports that have come in time.
     pub fn handle_report(&mut self, mut report: Report, now: Duration) {
-        // What nodes have lost may be in a save that is still being committed, ahead of the repair.
+        // Deal nothing until the discard is committed. The tasks that nodes lost may be part of a
+        // save that is being committed ahead of it.
         if self.changes.iter().any(|change| matches!(change, Change::Discarded(_))) {
             report.claims.demand = Demand::default();
         }
@@ -234,7 +242,8 @@ impl Coordinator {
             }
         }
         if report.stop {
-            // Ctrl-C reaches the job's own commands too, so a stop outranks their failure.
+            // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
+            // stopped and not as failed.
             self.ending.get_or_insert(Halt::Stopped);
         }
         let health = mem::take(&mut report.health);
@@ -298,7 +307,7 @@ impl Coordinator {
         Some(effect)
     }
 
-    /// The unsaved tasks that an effect will save, if it is a commit of any.
+    /// The held tasks that this effect will make durable, if there are any.
     pub fn tasks_saved_by(&self, effect: &Effect) -> Option<RangeSet> {
         let tasks = match effect {
             Effect::Commit { change: Change::Mapped { tasks, .. }, .. } => tasks.clone(),
@@ -312,7 +321,7 @@ impl Coordinator {
 
     /// Gives the request for a new epoch, once a failure calls for one.
     pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
-        // A job that is ending has no use for one, unless its last save has stalled.
+        // A job that is ending needs no new epoch, unless its last save has stalled.
         let renewal = self.health.poll_renewal(now)?;
         if self.ending.is_some() && renewal.stalls.is_empty() {
             self.health.withdraw_renewal();
@@ -388,7 +397,8 @@ impl Coordinator {
         Progress { done_tasks, activity, longest_running, ..self.announced.clone() }
     }
 
-    /// Whether a new epoch would throw away more than a save.
+    /// Whether a new epoch now would throw away costly work, such as a shuffle. Joining hosts then
+    /// wait.
     pub fn is_busy(&self) -> bool {
         match &self.work {
             Activity::Nothing => !self.is_settled() && self.cells.at_work() == 0,
@@ -397,12 +407,13 @@ impl Coordinator {
         }
     }
 
-    /// Whether the ledger is just what is durable.
+    /// Whether no change is waiting to be committed, so that the ledger is up to date.
     fn is_settled(&self) -> bool {
         !self.awaiting_outcome && self.changes.is_empty()
     }
 
-    /// Tells everyone what has become durable.
+    /// Passes the current ledger on to the coordinator's parts, and tells the nodes what is
+    /// durable.
     fn settle(&mut self) {
         let listed = self.planner.handle_ledger(&self.ledger);
         self.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));

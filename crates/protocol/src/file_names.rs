@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriteId(pub u32);
 
-/// What a file of one node's own holds.
+/// The kinds of file that a node writes by itself, as opposed to a pack that it shares with its
+/// host's other nodes.
 #[derive(Clone, Copy)]
 pub enum Own {
     /// A run that did not fit in memory.

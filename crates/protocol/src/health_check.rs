@@ -1,8 +1,8 @@
 //! When a host checks its own health, and what follows from the result. No I/O.
 //!
-//! A member checks itself only when its nodes are held up, and resigns if it fails several checks in
-//! a row. A host that has been left out is on probation: it applies again only once it has passed.
-//! [`reading`] says what passing means.
+//! A member host checks itself only when its nodes are held up, and leaves the job if it fails
+//! several checks in a row. A host that has been left out is on *probation*: it applies to join
+//! again only once it has passed. [`reading`] says what passing means.
 
 pub mod reading;
 #[cfg(test)]
@@ -18,7 +18,7 @@ const FAILURES: u32 = 3;
 /// An excluded host returns after passing this many in a row.
 const PASSES: u32 = 3;
 
-/// The least and the most time between two checks that had no news.
+/// The shortest pause between two checks that find the same. It grows up to [`LAST_PAUSE`].
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LAST_PAUSE: Duration = Duration::from_secs(600);
 
@@ -35,10 +35,11 @@ const RELAPSE: Duration = Duration::from_secs(1800);
 #[derive(Default)]
 pub struct HealthCheck {
     probation: Option<Probation>,
-    /// What a member has been given reason to check.
+    /// What a member should check next, if anything has given it a reason.
     concern: Option<Scope>,
     is_busy: bool,
-    /// Whether the check under way was started in another role, and so answers another question.
+    /// Whether the host has joined or left since the current check began, so that its result must
+    /// be ignored.
     is_outdated: bool,
     next_check: Duration,
     /// The pause after a member's last sound check.
@@ -52,7 +53,8 @@ pub struct HealthCheck {
 
 struct Probation {
     since: Duration,
-    /// Otherwise it only fell silent, and a quick look at its link will do.
+    /// Whether it was excluded for a fault. If not, it only fell silent, and one check of its link
+    /// is enough.
     is_excluded: bool,
     /// A task that failed here and succeeded elsewhere, until it has succeeded here too.
     trial: Option<u64>,
@@ -72,7 +74,7 @@ pub enum Check {
 /// What some checks have shown.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Conclusion {
-    /// A member has nothing wrong with it that other hosts have not.
+    /// This member is no worse off than other hosts.
     Sound,
     /// This host should be out, and stay out for now.
     Unfit(Ailment),
@@ -110,7 +112,8 @@ impl HealthCheck {
         (self.concern, self.streak, self.next_check, self.conclusion) = (None, 0, now, None);
     }
 
-    /// This host is in the view. Unless its probation was over, it has taken over from the dead.
+    /// This host is in the view. If it was still on probation, it has taken over a job whose
+    /// members are all dead, and the probation ends.
     pub fn handle_member(&mut self) {
         if self.probation.take().is_some() {
             (self.streak, self.is_outdated) = (0, self.is_busy);
@@ -149,7 +152,7 @@ impl HealthCheck {
         }
     }
 
-    /// What the checks have shown, once.
+    /// Takes the conclusion of the checks, if there is a new one.
     pub fn poll_conclusion(&mut self) -> Option<Conclusion> {
         self.conclusion.take()
     }
@@ -169,7 +172,8 @@ impl HealthCheck {
     fn review_probation(&mut self, mut probation: Probation, finding: Finding, now: Duration) {
         match finding {
             Finding::Ailing(ailment) => {
-                // One bad reading may be bad luck, and is no reason to name a host that fell silent.
+                // A host that only fell silent is declared unfit at its second bad reading, since
+                // one may be chance.
                 if probation.has_failed && !std::mem::replace(&mut probation.is_excluded, true) {
                     self.conclusion = Some(Conclusion::Unfit(ailment));
                 }

@@ -1,8 +1,9 @@
 //! What the commit log adds up to: the work that is saved, and the manifests that say where it lies.
 //!
-//! For each stage the ledger knows which units have their pairs on storage. Everything else
-//! follows from that: a group is reduced if the next stage has its pairs or is past needing them.
-//! So when a damaged file takes some pairs away, exactly the work that made them is due again.
+//! For each stage the ledger knows which units (see [`crate::shape`]) have their pairs on storage.
+//! Everything else follows from that: a group counts as reduced if the next stage has its output
+//! stored, or has already consumed it. So when a damaged file takes some pairs away, exactly the
+//! work that made them becomes due again.
 
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
@@ -45,9 +46,10 @@ pub struct Ledger {
 struct StageLedger {
     /// Units all of whose pairs are in the manifests.
     stored: RangeSet,
-    /// Their pairs, and those so far of the group that is open in the stage before.
+    /// The manifests with those units' pairs, and with the output so far of a partly reduced group
+    /// of the stage before.
     manifests: Vec<Manifest>,
-    /// A group that is reduced up to a key.
+    /// The group that is partly reduced, if any, and the key at which its next wave starts.
     open: Option<(u64, Vec<u8>)>,
 }
 
@@ -109,7 +111,7 @@ impl Ledger {
         }
     }
 
-    /// The entries that have saved or discarded work.
+    /// How many entries have saved or discarded work.
     pub fn phases(&self) -> u64 {
         self.phases
     }
@@ -124,8 +126,8 @@ impl Ledger {
         self.covered(Stage::FIRST)
     }
 
-    /// The task numbers that saved work has read, or has counted on there being no task for. A later
-    /// launch may neither change such a task, nor add one.
+    /// The task numbers that saved work depends on, including unused numbers in groups that are
+    /// reduced. A later launch may neither change a task with such a number, nor add one.
     pub fn settled_tasks(&self) -> RangeSet {
         // Once keys of all groups have been reduced together, saved work depends on every input.
         if self.finished || !self.parts.is_empty() {
@@ -283,13 +285,15 @@ impl Ledger {
         }
     }
 
-    /// Takes away all pairs of some units, with any half-done work on either side of them.
+    /// Forgets the pairs of some units. A partly reduced group that was making them, or reading
+    /// them, starts again.
     fn forget(&mut self, stage: Stage, units: &RangeSet) {
         self.stage_mut(stage).remove(units);
         if let Some(previous) = stage.previous() {
             self.stage_mut(previous).open.take_if(|(group, _)| units.contains(*group));
         }
-        // A job need not emit the same pairs twice, and a group's keys must all see one attempt.
+        // A task that runs again may emit different pairs. All keys of a group must come from the
+        // same attempts, so a partly reduced group starts again.
         let fed = self.shape.groups_fed_by(stage, units);
         match self.stage_mut(stage).open.take_if(|(group, _)| fed.contains(*group)) {
             Some(_) if self.shape.is_last(stage) => self.restart_last_stage(),

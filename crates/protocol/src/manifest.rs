@@ -22,8 +22,9 @@ use crate::{
 /// The pieces in one page.
 pub const PAGE_PIECES: u64 = 256;
 
-/// A save's tasks have a gap for each one that was still running. Kept exactly, they would make the
-/// ledger grow with nodes times phases after all.
+/// A manifest's set of units is widened to at most this many ranges. A save's tasks have a gap for
+/// each task that was still running, so the exact set would make the ledger grow with nodes times
+/// phases.
 const UNIT_STRETCHES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// Names a manifest, and the folder of its phase's packs.
@@ -42,11 +43,12 @@ pub struct Manifest {
     pub id: ManifestId,
     /// Where its [`Directory`] lies in the file.
     pub directory: Extent,
-    /// A piece's pairs count only if they are of these units. That leaves out what has been consumed
-    /// or discarded since, and may take in units of which it never had pairs.
+    /// A piece's pairs count only if they belong to these units. Units that have been consumed or
+    /// discarded are removed from the set. It may include units of which the manifest never had
+    /// pairs.
     pub units: RangeSet,
-    /// Tasks of its save whose nodes did not answer in time. They may have written pieces too, and
-    /// it does not list those.
+    /// Tasks that were to be in this save, but whose nodes did not answer in time. Those nodes may
+    /// have written pieces, which the manifest does not list.
     pub left_out: RangeSet,
     /// The number of pieces.
     pub pieces: u64,
@@ -67,7 +69,8 @@ pub struct Directory {
     pub parts: Extent,
 }
 
-/// Some pieces of a manifest, for one node to look through. It takes those whose writers are gone.
+/// A range of a manifest's pieces, for one node to look through. The node sends on those whose
+/// writers take no part in the wave.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
     /// The manifest.

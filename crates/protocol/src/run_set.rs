@@ -1,4 +1,4 @@
-//! Sorted pairs that are known by the units that made them, wherever they lie.
+//! Sorted pairs, in memory or on storage, labelled with the units that made them.
 
 use std::sync::Arc;
 

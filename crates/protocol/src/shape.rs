@@ -1,8 +1,9 @@
 //! How a job's stages, groups and units fit together.
 //!
-//! A *unit* is what feeds a stage: a map task for the first, and a group of the stage before for
-//! each later one. A stage's *groups* are sets of units whose keys are their own. Only the first
-//! stage can have more than one, and only if it is not the last, whose keys must come out in order.
+//! A *unit* is one producer of a stage's pairs: a map task for the first stage, and a group of the
+//! stage before for each later one. A stage's *groups* are sets of units whose keys are reduced
+//! apart from those of other groups. Only the first stage can have more than one group, and only if
+//! it is not also the last, whose keys must come out in order.
 
 use std::ops::Range;
 
@@ -96,7 +97,7 @@ impl Shape {
         }
     }
 
-    /// The groups of a stage that are fed by none but these units.
+    /// The groups of a stage all of whose units are among these.
     pub fn groups_within(&self, stage: Stage, units: &RangeSet) -> RangeSet {
         let all = self.groups(stage);
         let missing = self.units_of(stage, &all).minus(units);

@@ -3,7 +3,7 @@
 //! A snapshot is a field of a phase record: the whole ledger, with that phase applied. So it is
 //! committed and fenced like any other record, and needs no file or protocol of its own.
 //!
-//! The records before a snapshot are never deleted. Once a record's name was free again, a writer
+//! The records before a snapshot are never deleted. If a record's name became free again, a writer
 //! that had been paused for long enough could create it, and believe that it had committed.
 //!
 //! Every epoch's first phase has a snapshot. So the phases that follow one all belong to the same
@@ -33,7 +33,7 @@ pub struct PhaseWriter {
 /// Rebuilds the ledger from the log, read backwards.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Recovery {
-    /// Those after the snapshot, latest first.
+    /// The entries after the snapshot, latest first.
     entries: Vec<Entry>,
     snapshot: Option<Ledger>,
 }

@@ -12,17 +12,18 @@ use crate::message::{
     report::{Claims, Demand, Report},
 };
 
-/// A child with all below it, or the node itself.
+/// A child with its whole subtree, or the node itself.
 #[derive(Debug)]
 pub struct Branch {
     pub ranks: Range<u32>,
     /// The cells of its nodes, and their ranks in each.
     pub cells: BTreeMap<Cell, Range<u32>>,
     pub turn: Turn,
-    /// Stands in for its report while that is late.
+    /// The part of its last report that describes a state, which is repeated while the next is
+    /// late.
     levels: Report,
-    /// All that it has been dealt or has claimed, and has not heard to be saved. So every task that
-    /// it queues, runs or holds is among them.
+    /// The tasks that it has been dealt or has claimed, less those that it was told are saved. They
+    /// include every task that it queues, runs or holds.
     tasks: RangeSet,
     /// The groups that it has pairs of, in the current wave of the cluster and of each cell.
     groups: BTreeMap<Option<Cell>, RangeSet>,
@@ -35,7 +36,7 @@ pub enum Turn {
     Unheard,
     /// It has been answered, and its next report is worth a short wait.
     Expected,
-    /// A sum has gone without its report, first at this time.
+    /// Its report has missed a sum. This is when it first did.
     Late(Duration),
     /// It has been late for so long that it may be paused or cut off.
     Silent,
@@ -51,7 +52,8 @@ impl Branch {
         Self { ranks, cells, turn: Turn::Unheard, levels, tasks, groups }
     }
 
-    /// Its part of a sum that is made now. It counts as silent once it is `patience` late.
+    /// What the branch contributes to the sum that is being made: its report, or a stand-in if that
+    /// is late. Once it is `patience` late, its ranks are reported as silent.
     pub fn take_report(&mut self, now: Duration, patience: Duration) -> Report {
         self.turn = match mem::replace(&mut self.turn, Turn::Silent) {
             Turn::Reported(report) => return self.note(*report),
@@ -77,8 +79,9 @@ impl Branch {
         self.levels.claims.reserve
     }
 
-    /// Completes its answer, if it was part of the last sum. It takes from `accepted` the tasks
-    /// that it finished, so that no later branch has them accepted too.
+    /// Completes the branch's assignment, if its report was in the last sum. The tasks that it
+    /// finished are removed from `accepted`, so that a later branch's attempt at them is not
+    /// accepted too.
     pub fn answer(
         &mut self,
         share: Assignment,

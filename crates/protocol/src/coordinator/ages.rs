@@ -1,13 +1,13 @@
 //! How long finished tasks have waited to be saved.
 //!
-//! The leader's count ends with its epoch, so nodes keep their own and hand it to the next leader.
-//! Otherwise a job whose epochs are shorter than `--save-every` would never save.
+//! The leader's ages are lost with its epoch, so nodes keep their own and report them to the next
+//! leader. Otherwise a job whose epochs are shorter than `--save-every` would never save.
 
 use std::{collections::VecDeque, time::Duration};
 
 use logstep_store::ranges::RangeSet;
 
-/// A coarse clock keeps the list short.
+/// Tasks that finish within this time of each other share an entry, which keeps the list short.
 const GRAIN: Duration = Duration::from_millis(250);
 
 /// Sets of tasks, oldest first.
@@ -17,7 +17,7 @@ pub struct Ages(VecDeque<Entry>);
 struct Entry {
     tasks: RangeSet,
     added: Duration,
-    /// How long they had waited by then.
+    /// How long they had already waited when they were added.
     waited: Duration,
 }
 
@@ -30,7 +30,7 @@ impl Ages {
         }
     }
 
-    /// Drops the oldest sets, up to one that `still_waits`.
+    /// Drops the oldest sets, and stops at the first that `still_waits`.
     pub fn prune(&mut self, still_waits: impl Fn(&RangeSet) -> bool) {
         while self.0.pop_front_if(|entry| !still_waits(&entry.tasks)).is_some() {}
     }

@@ -1,9 +1,8 @@
 //! The first stage in cells: which cell maps which groups, and each cell's wave.
 //!
-//! A group's tasks are dealt to one cell, so that its pairs need travel only there. That is a
-//! preference, and nothing depends on it. A group whose pairs have ended up in several cells,
-//! because of a failure or because one cell helped another with the last tasks, is left to a wave
-//! of the whole cluster.
+//! A group's tasks are dealt to one cell, so that its pairs are shuffled only within that cell.
+//! Correctness does not depend on this. If a group's pairs end up in several cells, after a failure
+//! or because one cell ran another's last tasks, a wave of the whole cluster reduces it.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -37,7 +36,7 @@ pub struct CellWaves {
 
 struct CellState {
     members: Members,
-    /// In the whole cluster.
+    /// The ranks that its nodes have in the whole cluster.
     ranks: RangeSet,
     /// The tasks of its groups.
     home: RangeSet,
@@ -47,7 +46,7 @@ struct CellState {
     demand: Demand,
     fullest: u8,
     is_silent: bool,
-    /// For its next orders.
+    /// The tasks to send it in the next orders.
     dealt: RangeSet,
     activity: Activity,
     last_wave: Duration,
@@ -111,8 +110,9 @@ impl CellWaves {
         }
     }
 
-    /// Takes `count` of the `available` tasks, and shares them among the cells as they have `asked`.
-    /// A cell that has no more tasks adopts another group, first among those that are `begun`.
+    /// Deals up to `count` of the `available` tasks to the cells, as many as each has `asked` for.
+    /// A cell whose own groups have no tasks left adopts another group, preferably one that is
+    /// `begun`.
     pub fn deal(
         &mut self,
         mut available: RangeSet,
@@ -162,13 +162,15 @@ impl CellWaves {
         self.cells.values().filter_map(CellState::groups_at_work).collect()
     }
 
-    /// The groups that a wave of the whole cluster need not take.
+    /// The groups that cells are reducing or can reduce, which a wave of the whole cluster need not
+    /// take.
     pub fn groups(&self, held: &RangeSet, shape: &Shape) -> RangeSet {
         self.own_groups(held, shape).iter().collect::<RangeSet>().plus(&self.groups_at_work())
     }
 
-    /// Starts a wave in each cell that is free, has groups among the `complete`, and `is_due`, given
-    /// when its last wave started and how full its fullest node is.
+    /// Starts a wave in each free cell that has `complete` groups of its own, if one is due there.
+    /// `is_due` is given the start of the cell's last wave, and the percentage to which its fullest
+    /// node is filled.
     pub fn start_waves(
         &mut self,
         complete: &RangeSet,
@@ -191,7 +193,7 @@ impl CellWaves {
         commands
     }
 
-    /// Takes over a wave of an earlier epoch, unless its cell has moved on.
+    /// Resumes a wave of an earlier epoch, unless its cell is already busy with another.
     pub fn resume(&mut self, id: Cell, wave: Wave, step: Step) -> Option<Command> {
         let cell =
             self.cells.get_mut(&id).filter(|cell| matches!(cell.activity, Activity::Nothing))?;
@@ -217,7 +219,8 @@ impl CellWaves {
         let answers = mem::take(&mut wave.answers);
         let is_sound = answers.damaged.is_empty();
         let next = is_sound.then(|| wave.advance(answers, ledger, &cell.members, write_id, now));
-        // Only the whole cluster repairs damage, or reduces a group that is too large for a cell.
+        // Only the whole cluster can repair damage, or reduce a group that is too large for a cell.
+        // In either case abandon the wave, and stop using cells for this epoch.
         let next = next.filter(|_| !wave.is_partial());
         self.is_off |= next.is_none();
         let next = next.unwrap_or(Next::Abandon);

@@ -1,7 +1,8 @@
 //! Second opinions on damaged files.
 //!
-//! A host with a bad mount finds sound files missing. So before saved work is given up, other hosts
-//! look for the same flaw. If they do not find it, the host that reported it is excluded instead.
+//! On a host with a bad mount, good files seem to be missing. So before saved work is discarded,
+//! other hosts look for the same flaw. If they do not find it, the host that reported it is
+//! excluded instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +20,13 @@ const WITNESSES: usize = 3;
 pub struct Findings {
     /// Files that are to be made again.
     pub confirmed: Vec<Damage>,
-    /// Hosts that see other files than the rest do.
+    /// Hosts whose view of storage differs from the others'.
     pub unfit: Vec<Exclusion>,
 }
 
-/// A host that has lost touch with all others cannot tell a missing folder from a bad mount. It waits
-/// for one of them to return. Gives what to tell the user if none does.
+/// A host that has lost touch with all others cannot tell a deleted folder from its own bad mount,
+/// so it must wait for another host to return. In that case, returns the error to show if none
+/// does.
 pub fn needs_witness(reported: &[Damage], members: &Members) -> Option<String> {
     let missing = reported.iter().find(|damage| damage.flaw == Flaw::FolderMissing)?;
     (members.hosts().len() == 1 && members.has_absentees()).then(|| {
@@ -36,7 +38,8 @@ pub fn needs_witness(reported: &[Damage], members: &Members) -> Option<String> {
     })
 }
 
-/// Who is to look at each reported file. Its reporter looks again, in case a cache misled it.
+/// Chooses the nodes that check each reported file: one on each of a few other hosts, on the
+/// writer's host, and on the reporter's, in case a stale cache misled it.
 pub fn witnesses(reported: &[Damage], members: &Members) -> Vec<(Rank, Damage)> {
     let reporters: BTreeSet<_> = reported.iter().map(|damage| damage.seen_by).collect();
     let mut hosts: Vec<_> = members.hosts().iter().collect();
@@ -59,7 +62,8 @@ pub fn weigh(answers: &Answer, members: &Members) -> Findings {
         let readers = answers.sound.iter().filter(|(_, sound)| sound == file);
         let readers: Vec<_> = readers.map(|&(host, _)| host).collect();
         let (flaw, path) = (reports[0].flaw, reports[0].folder.join(file));
-        // A writer may be reading its own cache, so two other hosts outweigh it.
+        // The writer may be reading from its own cache. If two other hosts cannot read the file,
+        // believe them.
         let only_writer_reads = readers.iter().all(|&host| wrote(host, file));
         if readers.is_empty() || only_writer_reads && reports.len() > 1 {
             findings.confirmed.push(reports[0].clone());
@@ -76,7 +80,7 @@ pub fn weigh(answers: &Answer, members: &Members) -> Findings {
         let exclusion = |reason| Exclusion { address: host.address, reason, is_slow: false };
         findings.unfit.extend(reasons.remove(&host.id).map(exclusion));
     }
-    // Where hosts contradict each other all round, the most senior stays.
+    // If every host is found at fault, keep the first, so that the job can go on.
     if findings.unfit.len() == members.hosts().len() {
         findings.unfit.remove(0);
     }
@@ -89,7 +93,7 @@ fn by_file(reports: &[Damage]) -> BTreeMap<&String, Vec<&Damage>> {
     files
 }
 
-/// Every file's name holds that of the host which wrote it.
+/// Whether `host` wrote `file`. Every file's name contains the id of its writer's host.
 fn wrote(host: HostId, file: &str) -> bool {
     file.contains(&host.to_string())
 }

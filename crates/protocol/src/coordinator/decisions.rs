@@ -1,5 +1,5 @@
-//! The coordinator's decisions, by subject. Its inputs and outputs are in the parent module, and
-//! the parts that it decides with are this module's siblings.
+//! The coordinator's decisions, as `impl Coordinator` blocks grouped by subject. Its public inputs
+//! and outputs are in the parent module.
 
 mod repairs;
 mod saves;

@@ -18,7 +18,7 @@ pub enum Effect {
     Commit {
         /// The phase.
         change: Change,
-        /// Where the job stands before it.
+        /// The job's progress before this phase.
         progress: Progress,
     },
     /// Make the folder that will become the output, and divide the work of filling it.
@@ -26,15 +26,15 @@ pub enum Effect {
         /// Names the folder.
         write_id: WriteId,
     },
-    /// Append the record that decides the output, and put it in place. This ends the job, unless
-    /// the last check finds damage.
+    /// Append the seal, and publish the output. This ends the job, unless the final check of the
+    /// files finds damage.
     Seal {
         /// What the nodes put in the folder.
         files: Vec<Content>,
         /// Where the job stands.
         progress: Progress,
     },
-    /// Go on publishing the output, now that the nodes are through with their share.
+    /// Go on publishing the output, now that the nodes have answered for their share of that work.
     Publish {
         /// Whether they did all of it, and found nothing amiss.
         is_done: bool,
@@ -46,7 +46,7 @@ pub enum Effect {
 /// What came of an [`Effect`] after which the epoch goes on.
 #[derive(Debug)]
 pub enum Outcome {
-    /// The phase is durable, and this is all that is saved with it.
+    /// The phase is durable, and this is the ledger with it applied.
     Committed(Box<Ledger>),
     /// The output cannot be prepared, since a manifest of its parts seems damaged.
     Damaged(Vec<Damage>),
@@ -54,6 +54,7 @@ pub enum Outcome {
     Staged(Vec<AssemblyOp>),
     /// The output is sealed, and the nodes are to help publish it.
     Delegated(Vec<PublishOp>),
-    /// The sealed folder of this name was damaged in this way, and is not to be the output.
+    /// The sealed folder was found damaged, and will not become the output. Holds its name and the
+    /// problem.
     Withdrawn(String, String),
 }

@@ -1,8 +1,8 @@
 //! Telling a bad task from a bad host, and a stall from long work.
 //!
-//! Nothing is blamed on one failure. The work is done again somewhere else, and the outcome says
-//! whether the work or the host was at fault. [`tasks`] does that for map tasks, [`suspects`] judges
-//! the hosts on which they fail, and [`steps`] does both for waves, saves and commits.
+//! One failure is never enough to blame anything. The work is done again elsewhere, and the outcome
+//! shows whether the work or the host was at fault. [`tasks`] retries map tasks, [`suspects`]
+//! judges the hosts on which they fail, and [`steps`] does both for waves, saves and commits.
 
 mod steps;
 mod suspects;
@@ -43,24 +43,25 @@ pub struct Health {
     milestone: Milestone,
     /// For the next orders.
     orders: HealthOrders,
-    /// As the nodes last heard.
+    /// The standing orders that were last sent.
     standing: StandingOrders,
-    /// When to ask for a new epoch, and then that it has been asked for.
+    /// When to ask for a new epoch, if one is needed.
     renewal: Option<Duration>,
     has_asked: bool,
     exclusions: Vec<Exclusion>,
     stalls: Vec<Failure>,
     /// Until when a lone host waits for a second opinion, and why the job fails without one.
     awaited_witness: Option<(Duration, String)>,
-    /// As of the last report.
+    /// The time of the last report.
     now: Duration,
 }
 
 /// A request for a new epoch.
 pub struct Renewal {
-    /// The hosts that it is to do without.
+    /// The hosts to exclude from it.
     pub without: Vec<Exclusion>,
-    /// The stalls that end this one. The leader's host is to keep them, as it does its own failures.
+    /// The stalls that are ending the current epoch. The leader's host keeps them with its own
+    /// failures, for later leaders.
     pub stalls: Vec<Failure>,
 }
 
@@ -74,7 +75,8 @@ impl Health {
         self.milestone = Milestone { waves, saves: ledger.saved_tasks().len() };
     }
 
-    /// Takes the nodes' troubles, once the scheduler has taken their claims.
+    /// Takes the nodes' failures and delays. Call it after the scheduler has taken the same
+    /// report's claims.
     pub fn handle_report(
         &mut self,
         report: HealthReport,
@@ -93,7 +95,8 @@ impl Health {
                 continue;
             }
             if failure.epoch == members.epoch() && !failure.is_crash() {
-                // Others may be about to fail too, which would show that the host is not the cause.
+                // Wait a moment before ending the epoch. If other hosts fail too, this host is not
+                // the cause.
                 self.renew(now + steps::GATHERING);
             }
             self.steps.handle_failure(failure);
@@ -121,7 +124,7 @@ impl Health {
         self.exclude(self.steps.unfit(self.milestone, members), now);
     }
 
-    /// Ends the epoch, so that the next does without these hosts.
+    /// Asks for a new epoch without these hosts.
     pub fn exclude(&mut self, hosts: Vec<Exclusion>, now: Duration) {
         if !hosts.is_empty() && self.exclusions.is_empty() && !self.has_asked {
             self.exclusions = hosts;
@@ -129,7 +132,8 @@ impl Health {
         }
     }
 
-    /// Holds back all waves until another host joins, which opens a new epoch.
+    /// Holds back all waves until another host joins, which opens a new epoch. If none joins in
+    /// time, the job fails with the message `otherwise`.
     pub fn await_witness(&mut self, otherwise: String) {
         self.awaited_witness.get_or_insert((self.now + WITNESS_WAIT, otherwise));
     }
@@ -153,7 +157,7 @@ impl Health {
             })
     }
 
-    /// Takes in that the epoch goes on after all, so that stalls are looked for again.
+    /// Cancels the request for a new epoch, so that stalls are looked for again.
     pub fn withdraw_renewal(&mut self) {
         (self.renewal, self.has_asked) = (None, false);
     }
@@ -163,17 +167,18 @@ impl Health {
         self.renewal.is_some()
     }
 
-    /// Whether a host's fate is a moment away, and a wave had better wait for it.
+    /// Whether a verdict on a host is pending, which a new wave should wait for.
     pub fn is_judging(&self, now: Duration) -> bool {
         self.suspects.is_judging(now) || self.awaited_witness.is_some()
     }
 
-    /// Whether a node may well crash soon, and take its unsaved tasks with it.
+    /// Whether work that has crashed nodes is about to run again, so that unsaved tasks are at
+    /// risk.
     pub fn expects_crash(&self, now: Duration) -> bool {
         self.tasks.expects_crash(now) || self.steps.expects_crash(self.milestone)
     }
 
-    /// Whether so many tasks have failed that no others should start before those are settled.
+    /// Whether so many failed tasks await a retry that no new tasks should be dealt.
     pub fn is_swamped(&self, threads: u64) -> bool {
         let limit = if self.keep_going { 1024 } else { 16 };
         self.tasks.unsettled() >= limit + 2 * threads

@@ -21,7 +21,7 @@ pub struct Members {
     ranks: HashMap<NodeId, Rank>,
     /// Worker threads, by rank.
     threads: Vec<u16>,
-    /// The least that any node has room for in a wave, for each of its threads.
+    /// How many bytes one reducer thread can take in a wave, on the node with the least room.
     bytes_a_reducer: u64,
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
@@ -72,7 +72,7 @@ impl Members {
         }
     }
 
-    /// The members of an epoch, which also knows who is missing.
+    /// As [`Self::of`], but also notes whether hosts are missing from the epoch.
     pub fn of_epoch(EpochRecord { view, missing, .. }: &EpochRecord) -> Self {
         Self { has_absentees: !missing.is_empty() && view.excluded.is_empty(), ..Self::of(view) }
     }
@@ -118,7 +118,7 @@ impl Members {
         self.bytes_a_reducer
     }
 
-    /// The least that a whole node can receive without spilling, about.
+    /// About how many bytes the smallest node can receive in a wave without spilling.
     pub(super) fn inbox_bytes(&self) -> u64 {
         self.bytes_a_reducer * self.threads.iter().copied().min().map_or(1, u64::from)
     }
@@ -131,7 +131,8 @@ impl Members {
         self.ranks.get(&node).copied()
     }
 
-    /// If many nodes seem slow, it is their tasks that differ. One host of several is never many.
+    /// Notes the nodes that report being slow. If many do, the cause is uneven tasks, and none
+    /// counts as slow, unless they are all on one host.
     pub(super) fn set_slow(&mut self, slow: &[Rank]) {
         let share_a_host = || {
             let holds_all =
@@ -146,8 +147,8 @@ impl Members {
         self.avoided = ranks;
     }
 
-    /// Makes these the members of a cell, which has these `ranks` among the members of the `whole`
-    /// cluster, and takes over what is known of them there.
+    /// Treats these members as a cell with these `ranks` in the `whole` cluster, and copies from
+    /// there which of them are to be left out of waves.
     pub(super) fn follow(&mut self, whole: &Self, ranks: &RangeSet) {
         let places = ranks.iter().map(|rank| Rank(rank as u32)).zip((0..).map(Rank));
         let able: BTreeSet<_> = whole.able().collect();
@@ -172,8 +173,8 @@ impl Members {
         self.able().flat_map(threads).collect()
     }
 
-    /// Gives each part to the node that wrote it, which can check it from its cache, and spreads the
-    /// other operations.
+    /// Gives each part of the output to the node that wrote it, which can check it from its page
+    /// cache, and spreads the other operations evenly.
     pub(super) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
         let able: BTreeSet<_> = self.able().collect();
         let able = self.ranks.iter().filter(|(_, rank)| able.contains(rank));
@@ -203,8 +204,9 @@ impl Members {
             .collect()
     }
 
-    /// The nodes that share the work of a wave. Everyone waits for the last reducer, so a slow node
-    /// is left to map. So is one on which work has failed, unless that leaves none.
+    /// The nodes that take a share of a wave. Every node waits for the last reducer, so slow nodes
+    /// get no share and only map. The same goes for nodes on which work has failed, unless that
+    /// leaves none.
     fn able(&self) -> impl Iterator<Item = Rank> {
         let all = || (0..self.nodes()).map(Rank);
         let flaws = |rank: &Rank| (self.avoided.contains(rank.0.into()), self.slow.contains(rank));

@@ -1,8 +1,9 @@
 //! How often waves start, and how much they take.
 //!
-//! Large waves are cheapest, since each writes a file on every host. But a lost host takes with it
-//! the wave under way and its own unsaved tasks, and a wave that outlasts the time between two losses
-//! would never end. So where hosts are lost often, waves are kept short beside that time.
+//! Large waves are cheapest, since each wave writes a file on every host. But losing a host
+//! destroys the wave under way and that host's unsaved tasks, and a wave that lasts longer than the
+//! time between two losses would never end. So where hosts are lost often, waves are kept much
+//! shorter than that time.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,24 +12,26 @@ use logstep_api::Stage;
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
-/// The part of the time between losses that a wave may take, or wait for.
+/// About this many waves should fit in the mean time between two losses of a host.
 const WAVES_A_LOSS: u32 = 10;
 
-/// Below this, a wave's fixed costs would outweigh what a loss destroys.
+/// No wave is planned to be shorter, since its fixed costs would then outweigh the work that a loss
+/// destroys.
 const SHORTEST: Duration = Duration::from_secs(2);
 
-/// Until a wave of a stage has been timed, one takes this part of what is left.
+/// Until a wave of a stage has been timed, a limited wave takes one in this many of the bytes that
+/// are left.
 const FIRST_SHARE: u64 = 8;
 
 /// When the last few epochs that lost a host began, by a node's own clock.
 #[derive(Clone, Debug, Default)]
 pub struct Losses(VecDeque<Duration>);
 
-/// The leader's rules, for one epoch.
+/// Decides when waves are due and how large they may be, for one epoch.
 pub struct Pacing {
     save_every: Duration,
-    /// How many gaps there have been between recent losses, and how long before this epoch the first
-    /// began.
+    /// The number of intervals between recent losses, and how long before this epoch the first of
+    /// those losses was.
     losses: Option<(u32, Duration)>,
     /// The stage of the last wave, and the bytes that it reduced in a second.
     rate: Option<(Stage, f64)>,
@@ -38,12 +41,12 @@ pub struct Pacing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
     Bytes(u64),
-    /// Of all that is left.
+    /// One in this many of the bytes that are left.
     OneIn(u64),
 }
 
 impl Losses {
-    /// Notes an epoch that lacks a host of the last.
+    /// Notes that an epoch has begun without a host that the epoch before had.
     pub fn add(&mut self, now: Duration) {
         self.0.push_back(now);
         if self.0.len() > 4 {
@@ -57,7 +60,7 @@ impl Pacing {
         Self { save_every, losses: None, rate: None }
     }
 
-    /// Takes the losses up to this epoch, which starts at `now` by their clock.
+    /// Takes the losses before this epoch. `now` is the epoch's start, on the same clock.
     pub fn handle_losses(&mut self, Losses(times): &Losses, now: Duration) {
         let first = times.front().filter(|_| times.len() > 1);
         self.losses = first.map(|&first| (times.len() as u32 - 1, now.saturating_sub(first)));
@@ -68,7 +71,8 @@ impl Pacing {
         self.rate = Some((stage, bytes as f64 / took.as_secs_f64().max(1e-3)));
     }
 
-    /// Whether complete groups are to be reduced now. One that is reduced in time is never saved.
+    /// Whether complete groups are to be reduced now. Waves come more often than saves, since map
+    /// output that is reduced in time never has to be saved.
     pub fn is_wave_due(&self, since_the_last: Duration, fullest: u8, now: Duration) -> bool {
         let period = (self.save_every / 4).min(self.wave_time(now).unwrap_or(Duration::MAX));
         fullest >= CROWDED || since_the_last >= period
@@ -77,7 +81,8 @@ impl Pacing {
     pub fn limit(&self, stage: Stage, now: Duration) -> Option<Limit> {
         let time = self.wave_time(now)?;
         Some(match self.rate {
-            // The rate of a small wave is mostly that of its fixed costs, so waves grow by themselves.
+            // A small wave's rate is held down by its fixed costs. Doubling it lets successive
+            // waves grow.
             Some((timed, rate)) if timed == stage => {
                 Limit::Bytes((2.0 * rate * time.as_secs_f64()) as u64)
             }
@@ -92,7 +97,8 @@ impl Pacing {
 }
 
 impl Limit {
-    /// The bytes for a wave, when `left` are left. It leaves no small remainder.
+    /// The bytes for the next wave, if `left` remain in the stage. It takes them all rather than
+    /// leave a small remainder.
     pub fn of(self, left: u64) -> u64 {
         let bytes = match self {
             Self::Bytes(bytes) => bytes.max(left / 1024),

@@ -29,17 +29,18 @@ const MOST_SOURCES_A_BATCH: u64 = 256;
 /// A source is tried on this many hosts before the job fails for it, in case one has a bad mount.
 const TRIES: u8 = 3;
 
-/// No batch is overdue sooner. Until one has shown how long they take, it is four times as long.
+/// The least time before a batch is overdue. It is four times as long until the first batch has
+/// been timed.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Listings wait for each other this long, so that they take few records of the log.
+/// The least time between commits of listings, so that many share one record of the log.
 const COMMIT_EVERY: Duration = Duration::from_millis(500);
 
 /// Has the sources of one epoch listed. In a job without sources it has nothing to do.
 pub struct Planner {
     /// Sources that no node has been asked to list.
     waiting: RangeSet,
-    /// Sources that have yet to be found, and then those that have yet to be committed as well.
+    /// Sources that no node has listed yet.
     unfound: RangeSet,
     uncommitted: RangeSet,
     attempts: BTreeMap<u32, Attempt>,
@@ -47,10 +48,10 @@ pub struct Planner {
     retries: Vec<Attempt>,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
-    /// The tasks of the committed sources, and the numbers that are set aside for the others.
+    /// The tasks of the sources whose listings are committed.
     tasks: RangeSet,
     unlisted: RangeSet,
-    /// Among those tasks, ascending.
+    /// The sequences among the committed sources' tasks, ascending.
     sequences: Vec<Range<u64>>,
     next_serial: u32,
     next_rank: u32,
@@ -112,7 +113,8 @@ impl Planner {
         self.uncommitted.len()
     }
 
-    /// The task numbers that a group must wait for, if these tasks are `done`.
+    /// The task numbers that are not `done`, including those of sources that are still to be
+    /// listed.
     pub fn unfinished(&self, done: &RangeSet) -> RangeSet {
         self.tasks.minus(done).plus(&self.unlisted)
     }
@@ -134,7 +136,8 @@ impl Planner {
         new
     }
 
-    /// Takes what came of a batch. Fails, with a message for the user, once that is the last word.
+    /// Takes the result of a batch. Returns an error for the user if the batch has now failed
+    /// [`TRIES`] times.
     pub fn handle_result(&mut self, result: BatchResult, now: Duration) -> Result<(), String> {
         let Some(attempt) = self.attempts.remove(&result.id.serial) else { return Ok(()) };
         match result.listings {
@@ -146,7 +149,7 @@ impl Planner {
                 *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.tasks));
                 *longest = (*longest).max(Some(now - attempt.since));
                 self.found.extend(listings);
-                // Another attempt at the same sources may never end.
+                // Stop waiting for other attempts at the same sources, which may have hung.
                 self.attempts.retain(|_, other| other.sources.meets(&self.unfound));
                 self.retries.retain(|other| other.sources.meets(&self.unfound));
             }
@@ -227,7 +230,8 @@ impl Planner {
         Some(Attempt { sources, rank, since: now, failures: 0, stalls: 0, is_overdue: false })
     }
 
-    /// Those with work left come first, so that a resumed job soon has tasks to deal.
+    /// Chooses the sources for a new batch. Those with unsaved work come first, so that a resumed
+    /// job soon has tasks to deal.
     fn take_sources(&mut self, settled: &RangeSet, batches: u64) -> Option<RangeSet> {
         let Experience { sources, tasks, .. } = self.experience;
         let count = (BATCH_TASKS * sources / tasks.max(1)).min(self.waiting.len() / batches);

@@ -10,13 +10,14 @@ use crate::message::{
 /// A save that is under way.
 pub struct Save {
     pub id: WriteId,
-    /// Of the orders that asked for it.
+    /// The sequence number of the orders that asked for it.
     sequence: u64,
-    /// All that were held when it was ordered.
+    /// The tasks that nodes held when it was ordered.
     pub tasks: RangeSet,
     answers: Answer,
-    /// Whether damage was found meanwhile. Some of its tasks may then have been run again, and a
-    /// wave may have read the new pairs, so the old ones must not come to count.
+    /// Whether it must not be committed, because damage was found while it ran. Some of its tasks
+    /// may have been run again since, and a wave may have read the new pairs, so the old pairs must
+    /// never count.
     pub is_void: bool,
 }
 
@@ -28,7 +29,7 @@ pub enum Saved {
     Part(Answer),
     /// A node could not write.
     Failed(String),
-    /// The nodes did not save just the tasks that they were known to hold.
+    /// The tasks that the nodes saved differ from those that they were known to hold.
     AuditFailed,
 }
 

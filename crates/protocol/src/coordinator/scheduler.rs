@@ -1,7 +1,7 @@
 //! The leader's side of the map: dealing tasks, and choosing the attempt that counts.
 //!
-//! It knows sets of tasks, and never which node has which. Each node of the tree knows that for its
-//! own branches.
+//! It tracks sets of tasks, and never which node has which. Each node of the tree tracks that for
+//! its own branches: see [`crate::aggregator`].
 
 use std::{mem, ops::Range, time::Duration};
 
@@ -19,12 +19,13 @@ use crate::{
 
 /// Deals the tasks of one epoch.
 pub struct Scheduler {
-    /// Those that are known so far.
+    /// The tasks that are known so far. More appear as sources are listed.
     tasks: RangeSet,
     saved: RangeSet,
-    /// Accepted, and in nodes' hands only.
+    /// Tasks that are accepted but not saved, so that their pairs exist only on the nodes that made
+    /// them.
     held: RangeSet,
-    /// Of the held tasks.
+    /// How long the held tasks have waited to be saved.
     ages: Ages,
     /// To be dealt.
     pending: RangeSet,
@@ -32,13 +33,14 @@ pub struct Scheduler {
     withheld: RangeSet,
     /// Tasks of which more than one attempt may be under way.
     contested: RangeSet,
-    /// Overdue tasks that have been dealt again, and when they may be once more.
+    /// Overdue tasks that have been dealt a second time, and when they may be dealt yet again.
     seconded: (RangeSet, Duration),
     accepted: RangeSet,
     demand: Demand,
     /// How many tasks the nodes want in reserve.
     reserve: u64,
-    /// Tasks, and their seconds, with the older ones fading.
+    /// Moving sums of the tasks run and the seconds they took, which give the recent mean task
+    /// time.
     timed: (f64, f64),
     nodes: u32,
     threads: u64,
@@ -99,8 +101,8 @@ impl Scheduler {
         self.timed = (self.timed.0 * kept + tasks, self.timed.1 * kept + seconds);
     }
 
-    /// Takes all tasks that are known now, and those that are durable. After damage those may be
-    /// fewer than before.
+    /// Takes all tasks that are known now, and those that are saved. After damage, fewer may be
+    /// saved than before, and the rest are dealt again.
     pub fn handle_saved(&mut self, tasks: &RangeSet, saved: &RangeSet) {
         let (new, once_saved) = (tasks.minus(&self.tasks), self.saved.within(tasks));
         self.pending = self.pending.plus(&new).plus(&once_saved).minus(saved);
@@ -147,16 +149,19 @@ impl Scheduler {
         let startable = sequences.startable(&self.pending, &self.done(), demand.now);
         let now = choose(&startable, demand.now, |demand| demand.now);
         self.pending.remove(&now);
-        // The last long tasks go to whichever threads come free first, at the price of a tick.
+        // If tasks are long, keep the last ones out of the queues, so that they go to whichever
+        // threads come free first. That costs each a tick's delay.
         let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
         let ahead = choose(&sequences.queueable(&self.pending), ahead, |demand| demand.ahead);
         self.pending.remove(&ahead);
-        // A leader that was held up for a moment deals once more before it hears what was taken.
+        // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
+        // deals once more before it hears what nodes took from their reserves.
         let next_deal = (2 * self.threads).max(now.len().saturating_add(ahead.len()));
         let reserve = self.reserve.min(self.pending.len().saturating_sub(next_deal));
         let reserve = self.last_pending(if closed { 0 } else { reserve });
-        // A node that is out of touch could get no cursor.
+        // Tasks of sequences are never in the reserve, since a node that is out of touch could not
+        // get their cursors.
         let reserve = reserve.minus(&sequences.tasks());
 
         let decided = self.contested.within(&self.done());
@@ -173,8 +178,8 @@ impl Scheduler {
         }
     }
 
-    /// Those that will be dealt last. So a node that is out of touch can run them, and still not
-    /// repeat what the others do meanwhile.
+    /// The `count` pending tasks that will be dealt last. A node that is out of touch can run them
+    /// without repeating what the others are dealt meanwhile.
     fn last_pending(&self, count: u64) -> RangeSet {
         let mut last = self.pending.clone();
         last.take(last.len().saturating_sub(count));
@@ -185,14 +190,16 @@ impl Scheduler {
         Duration::try_from_secs_f64(self.timed.1 / self.timed.0).ok()
     }
 
-    /// Short beside a task, but long beside what a tick costs the cluster.
+    /// The pause between ticks: much shorter than a task, but much longer than the processor time
+    /// that a tick costs.
     fn pause(&self) -> Duration {
         let cost = Duration::from_micros(25) * self.nodes;
         let wanted = self.task_time().unwrap_or_default() / 16;
         wanted.max(cost).clamp(Duration::from_millis(10), Duration::from_millis(200))
     }
 
-    /// Deals overdue tasks again. If that attempt hangs too there will be another, ever later.
+    /// Deals overdue tasks a second time, as speculative attempts. If those hang too they are dealt
+    /// again, at growing intervals.
     fn second(&mut self, overdue: &RangeSet, now: Duration) {
         let (seconded, again_at) = &mut self.seconded;
         if now >= *again_at {
@@ -216,8 +223,8 @@ impl Scheduler {
     }
 }
 
-/// The lowest of some tasks, but first those of groups that are `begun`, whose other pairs fill
-/// memory until the group is complete.
+/// The lowest `count` tasks `among` these. Tasks of groups that are `begun` go first, since the
+/// pairs of such a group take up memory until it is complete.
 fn lowest(among: &RangeSet, count: u64, begun: &RangeSet) -> RangeSet {
     let first = among.within(begun).take(count);
     among.minus(&first).take(count - first.len()).plus(&first)

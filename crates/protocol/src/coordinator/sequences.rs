@@ -1,15 +1,16 @@
 //! Which pending tasks may be assigned, when some belong to sequences, in which each task waits for a
 //! cursor from the one before.
 //!
-//! One sequence keeps only so many threads busy, so threads are spread over several. And a task
-//! that sat in a node's queue would hold up all after it, so these go only to threads that are free.
+//! One sequence keeps only a limited number of threads busy, so threads are spread over several
+//! sequences. A task that sat in a node's queue would hold up all tasks after it, so tasks of
+//! sequences go only to threads that are free.
 
 use std::ops::Range;
 
 use logstep_store::ranges::RangeSet;
 
-/// How many of a sequence's tasks may be under way. Each limit applies only if the one before would
-/// leave threads idle.
+/// Limits on how many tasks of one sequence may be under way. The lowest that leaves no thread idle
+/// is used.
 const WIDTHS: [usize; 6] = [8, 16, 32, 64, 128, 256];
 
 /// The sequences of a job, in ascending order.
@@ -29,8 +30,8 @@ impl Sequences<'_> {
         startable
     }
 
-    /// The pending tasks that may wait in a queue. None comes after a sequence that is still
-    /// pending, or groups would no longer be completed in order.
+    /// The pending tasks that may wait in a node's queue. Tasks after a pending sequence may not,
+    /// or groups would no longer be completed in order.
     pub fn queueable(self, pending: &RangeSet) -> RangeSet {
         let end = pending.within(&self.tasks()).first().unwrap_or(u64::MAX);
         pending.within(&(0..end).into())

@@ -5,7 +5,7 @@ use logstep_store::run::Sketch;
 
 /// The first key that no longer fits a wave of `capacity` bytes, if there is one.
 ///
-/// A key heavier than `heavy` will spill at its reducer whatever is done, so it counts as no more.
+/// A key heavier than `heavy` will be spilled in any case, so its weight counts as only `heavy`.
 pub fn wave_end(sketch: &Sketch, capacity: u64, heavy: u64) -> Option<Vec<u8>> {
     let (mut samples, mut taken) = (sketch.reader(), 0u64);
     while let Some(weight) = samples.advance() {
@@ -29,8 +29,8 @@ pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
 
 /// The first key of each range from `from` on, with the rank that reduces it.
 ///
-/// A key is never split, so a heavy one gets a range to itself, and the heaviest of the other
-/// ranges is as light as can be.
+/// A key is never split, so a heavy one gets a range to itself. A binary search makes the heaviest
+/// of the other ranges as light as possible.
 pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> Vec<(Vec<u8>, Rank)> {
     let mut samples = sketch.reader();
     let weights: Vec<u64> = std::iter::from_fn(|| samples.advance()).collect();
@@ -54,7 +54,8 @@ pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> Vec<(Vec<u8>, 
     std::iter::once((from.to_vec(), rank(0))).chain(later).collect()
 }
 
-/// The samples that open a range after the first, if each is filled as far as `limit` allows.
+/// The indexes of the samples that start the second and later ranges, if each range is filled up to
+/// `limit`.
 fn openings(weights: &[u64], limit: u64) -> impl Iterator<Item = usize> {
     let mut load = 0u64;
     (0..weights.len()).filter(move |&at| {

@@ -1,6 +1,6 @@
 //! A node's side of the map: its queue, its running batches, and its claims. No I/O.
 //!
-//! A task queue outlives epochs, which is how survivors keep their work through a failure.
+//! The queue outlives epochs, which is how surviving nodes keep their work through a failure.
 //!
 //! Every assignment brings a *reserve*: tasks that the leader will deal last. A node whose orders
 //! stop coming, because the leader or a node between them is silent, works through its reserve, and
@@ -24,13 +24,14 @@ use crate::message::{
 /// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
 pub const BATCH_TIME: Duration = Duration::from_millis(40);
 
-/// When a task is overdue if no other has been timed in this epoch. It may be the only one left.
+/// How long a task runs before it is overdue, if no task has been timed in this epoch. Without
+/// this, a hung task that is the only one left would never be overdue.
 const BLIND_PATIENCE: Duration = Duration::from_secs(60);
 
-/// No task is overdue sooner.
+/// The least time that a task runs before it is overdue.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// From the suspicion of a leader to the first orders of the next, with some to spare.
+/// The time from suspecting a leader to the next leader's first orders, with some to spare.
 const RECOVERY_TIME: Duration = Duration::from_secs(3);
 
 /// One node's map tasks.
@@ -40,10 +41,10 @@ pub struct TaskQueue {
     reserve: RangeSet,
     /// How long the reserve should last.
     reserve_time: Duration,
-    /// How many threads may work on it, once the node is out of touch.
+    /// How many threads may work on the reserve, once the node is out of touch.
     reserve_threads: u64,
     is_out_of_touch: bool,
-    /// They go before the queue.
+    /// Failed tasks to try again. They run before those in the queue.
     retries: VecDeque<Retry>,
     /// Tasks that are not to be batched.
     watched: RangeSet,
@@ -55,11 +56,12 @@ pub struct TaskQueue {
     claimed: RangeSet,
     /// Accepted, and not yet saved.
     held: RangeSet,
-    /// Of those three.
+    /// How long the finished, claimed and held tasks have waited to be saved.
     ages: Ages,
     /// For the next report.
     news: Claims,
-    /// Tasks, and their seconds, with the older ones fading.
+    /// Moving sums of the tasks run and the seconds they took, which give this node's recent mean
+    /// task time.
     timed: (f64, f64),
     pace: Pace,
     last_assignment: Duration,
@@ -69,13 +71,13 @@ pub struct TaskQueue {
 /// Tasks for one thread to run in a row.
 #[derive(Clone, Debug)]
 pub struct Batch {
-    /// Names it on its task queue.
+    /// Identifies the batch within its task queue.
     pub id: u64,
     /// The tasks.
     pub tasks: RangeSet,
     /// How to run them.
     pub mode: Mode,
-    /// Whether this is a single task that has been under suspicion.
+    /// Whether this is a single task that has failed before, or was running when a node crashed.
     pub is_watched: bool,
 }
 
@@ -120,7 +122,7 @@ impl TaskQueue {
         }
     }
 
-    /// Tasks that count, and whose pairs only this node has.
+    /// Tasks that the leader has accepted from this node, and that are not yet saved.
     pub fn held(&self) -> &RangeSet {
         &self.held
     }
@@ -146,7 +148,8 @@ impl TaskQueue {
         self.pace.supply == Supply::Closed || self.running.iter().any(revoked)
     }
 
-    /// A new leader knows nothing of what was dealt or accepted, so all is claimed again.
+    /// Starts a new epoch. Its leader knows nothing of what was dealt or accepted, so the next
+    /// report claims every unsaved task again.
     pub fn handle_epoch(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.retries.clear();
@@ -161,7 +164,7 @@ impl TaskQueue {
         self.is_out_of_touch = true;
     }
 
-    /// This node's part of a report. Unless it is `hungry` it asks for nothing.
+    /// The claims for this node's next report. It asks for more tasks only if it is `hungry`.
     pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
         self.claimed = mem::take(&mut self.finished);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
@@ -177,7 +180,8 @@ impl TaskQueue {
         };
         let overdue = self.running.iter().filter(is_overdue).map(|running| &running.batch.tasks);
         let overdue: RangeSet = overdue.collect();
-        // A retry must not wait behind a task that may never end. The leader finds it another node.
+        // A retry must not wait behind an overdue task, which may never end. Return it to the
+        // leader, which will find it another node.
         let needs_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
         if !overdue.is_empty() && (needs_room || self.free_threads() == 0) {
             let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
@@ -205,20 +209,21 @@ impl TaskQueue {
         (self.pace, self.last_assignment) = (assignment.pace.bounded(), now);
         let accepted = self.claimed.within(&assignment.accepted);
         self.held.add(&accepted);
-        // The pairs of these were lost while the claim was on its way.
+        // Any other accepted task lost its pairs while its claim was on the way to the leader.
         self.news.lost.add(&assignment.accepted.minus(&accepted));
         self.revoke(&assignment.decided);
         match assignment.pace.supply {
             Supply::Plenty | Supply::Short => {}
             Supply::Recall => {
-                // What a free thread is about to take is not worth sending round.
+                // Keep the tasks that free threads are about to take, and return the rest.
                 let kept = self.queue.take(self.free_threads());
                 self.news.returned.add(&mem::replace(&mut self.queue, kept));
             }
             // Running batches are cancelled, but what they have finished still counts.
             Supply::Closed => (self.queue, self.retries) = Default::default(),
         }
-        // The leader has yet to hear of what was taken from the reserve since the last report.
+        // Skip tasks that were taken from the reserve since the last report. The leader has not
+        // heard of that yet, and may have dealt them.
         self.queue.add(&assignment.now.plus(&assignment.ahead).minus(&self.news.inherited));
         self.reserve = assignment.reserve.minus(&self.news.inherited);
         let limit = if self.pace.throttled { self.outstanding() } else { u64::MAX };
@@ -226,7 +231,7 @@ impl TaskQueue {
         mem::take(&mut self.claimed).minus(&accepted)
     }
 
-    /// Lets go of saved tasks, and gives those that it held.
+    /// Forgets tasks that are now saved, and returns those of them that this node held.
     pub fn handle_saved(&mut self, saved: &RangeSet) -> RangeSet {
         let released = self.held.within(saved);
         self.held.remove(saved);
@@ -255,7 +260,8 @@ impl TaskQueue {
         let running = self.running.iter_mut().find(|running| running.batch.id == batch);
         if let Some(running) = running.filter(|running| running.counts()) {
             self.news.returned.add(&running.batch.tasks.take(1));
-            // Out of touch, a node on which all fails would go through its whole reserve.
+            // Drop the reserve. Otherwise a broken node that is out of touch would fail every task
+            // in it.
             self.reserve = RangeSet::default();
         }
     }
@@ -330,7 +336,8 @@ impl TaskQueue {
         kept
     }
 
-    /// Trials take turns, since each is needed only if the one before has failed.
+    /// The next retry to run. Trials run one at a time, since each is needed only if the one before
+    /// has failed.
     fn next_retry(&mut self) -> Option<Retry> {
         let is_on_trial = self.running.iter().any(|running| !running.counts());
         let next = self.retries.iter().position(|it| !(is_on_trial && it.mode == Mode::Trial))?;
@@ -374,14 +381,15 @@ impl TaskQueue {
         self.threads.saturating_sub(self.running.len() as u64)
     }
 
-    /// Its own, once it rests on more than a moment's bad luck.
+    /// This node's recent mean task time, once enough has been measured to trust it.
     fn task_time(&self) -> Option<Duration> {
         let (tasks, seconds) = self.timed;
         Duration::try_from_secs_f64(seconds / tasks).ok().filter(|_| seconds >= 0.5)
     }
 
-    /// How many tasks a thread gets through in some time, at least one. A few quick tasks say little
-    /// about the next, so the guess grows only with what it rests on.
+    /// How many tasks a thread gets through in `time`, and at least one. A few quick tasks say
+    /// little about the next ones, so the estimate is at most 16 times the number of tasks
+    /// measured.
     fn tasks_in(&self, time: Duration) -> u64 {
         let (tasks, seconds) = self.timed;
         ((time.as_secs_f64() * tasks / seconds).min(16.0 * tasks) as u64).max(1)

@@ -1,29 +1,32 @@
 //! Keeping the map from swamping the file system.
 //!
 //! Thousands of tasks that read at once get their bytes no sooner than a hundred would. They only
-//! build a queue, behind which every save, commit and sign of life then waits. So the leader times
-//! an empty request, as delay-based congestion control does, and deals fewer tasks while it is slow.
+//! build a queue at the file server, which then delays every save, commit and heartbeat. So the
+//! leader times an empty request, as delay-based congestion control does, and deals fewer tasks
+//! while that is slow.
 
 use std::time::Duration;
 
 use crate::message::report::Demand;
 
-/// A request that takes longer has stood in a queue that is longer than it need be.
+/// A probe that takes longer than this shows that the file server is congested.
 pub const CONGESTED: Duration = Duration::from_millis(200);
 
-/// What the first tasks may read, before anything is known.
+/// How much the first tasks may read between them, before storage has been probed.
 const FIRST_BURST_BYTES: u64 = 64 << 20;
 
-/// However slow storage is, it may be somebody else's doing.
+/// The smallest window. Storage may be slow because of other users, and the job must still make
+/// progress.
 const LEAST_TASKS: f64 = 12.0;
 
-/// A cut shows only once the queue has drained, so there is no other for this long.
+/// The least time between two cuts of the window, since a cut takes effect only once the server's
+/// queue has drained.
 const CUT_EVERY: Duration = Duration::from_millis(500);
 
-/// How many tasks may be out at once.
+/// Limits how many tasks may be running or queued at once. That limit is the *window*.
 pub struct Throttle {
     window: f64,
-    /// As of the last report.
+    /// The tasks that were running or queued after the last deal.
     outstanding: u64,
     /// Whether the window has held anything back since it last grew.
     binding: bool,
@@ -31,13 +34,13 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    /// For tasks that each read about `task_bytes`. If that is nothing, it starts wide open.
+    /// For tasks that each read about `task_bytes`. If that is 0, the window starts out unlimited.
     pub fn new(task_bytes: u64) -> Self {
         let window = (FIRST_BURST_BYTES as f64 / task_bytes as f64).max(LEAST_TASKS);
         Self { window, outstanding: 0, binding: false, last_cut: None }
     }
 
-    /// Takes the time that storage took over a request, or has taken so far.
+    /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_delay(&mut self, delay: Duration, now: Duration) {
         let strain = delay.div_duration_f64(CONGESTED);
         let calm = self.last_cut.map_or(Duration::MAX, |cut| now.saturating_sub(cut));
@@ -46,17 +49,18 @@ impl Throttle {
             self.window = (in_use * strain.recip().clamp(0.6, 0.9)).max(LEAST_TASKS);
             self.last_cut = Some(now);
         } else if delay < Duration::from_micros(50) {
-            // No network is this quick, so there is no server to protect.
+            // Only a local file system answers this fast, so there is no server to protect.
             self.window = f64::INFINITY;
         } else if strain <= 1.0 && std::mem::take(&mut self.binding) {
-            // A short queue drops requests rather than delay them, and then one quick answer proves
-            // little. So the window grows boldly only after a long calm.
+            // A congested network with short queues drops requests instead of delaying them, so one
+            // quick answer proves little. The window grows fast only when the last cut is long
+            // past.
             let boldness = 0.004 * calm.as_secs_f64().powi(2);
             self.window *= 1.0 + boldness.min(if strain < 0.1 { 0.4 } else { 0.05 });
         }
     }
 
-    /// As much of what the nodes ask for as fits beside the tasks that they have.
+    /// Limits the nodes' demand to what fits in the window, beside their `outstanding` tasks.
     pub fn allow(&mut self, asked: Demand, outstanding: u64) -> Demand {
         let room = (self.window as u64).saturating_sub(outstanding);
         let now = asked.now.min(room);
@@ -66,7 +70,7 @@ impl Throttle {
         Demand { now, ahead }
     }
 
-    /// Whether threads would be kept waiting.
+    /// Whether the window is too small to keep this many threads busy.
     pub fn is_below(&self, threads: u64) -> bool {
         self.window < threads as f64
     }

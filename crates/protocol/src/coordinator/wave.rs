@@ -21,33 +21,35 @@ use crate::{
     shape::Shape,
 };
 
-/// Samples in the leader's sketch, about. Ranges are even to within one over the root of the
-/// samples that each gets.
+/// About how many samples the leader's sketch has. With n samples for each range, the ranges are
+/// even to within about 1/sqrt(n).
 const SAMPLES: u64 = 1 << 18;
 
-/// A key is parked only if each sender has about this much of it to write. A lighter one that
-/// overflows its reducer is spilled there, in fewer and larger files.
+/// A giant key is *parked*: each sender writes its values to storage, and sends only a reference.
+/// That is done only if each sender has about this much to write. A lighter key that overflows its
+/// reducer is spilled there, in fewer and larger files.
 const PARKED_BYTES: u64 = 2 << 20;
 
-/// Loads kept for the report.
+/// How many of the nodes' loads are kept for the job's report.
 const LOADS: usize = 129;
 
 pub struct Wave {
-    /// To the step under way.
+    /// The answers so far to the step under way.
     pub answers: Answer,
     step: Kind,
     scope: Scope,
-    /// Whether it covers only part of a group, to its end or not.
+    /// Whether it covers only part of a group. That may be the group's last part.
     partial: bool,
-    /// Whether it covers whole groups of a first stage that is not the last.
+    /// Whether its reduce can outlive the epoch. That holds for whole groups of a first stage that
+    /// is not the last.
     resumable: bool,
     limit: Option<Limit>,
-    /// Where the next wave goes on in that group.
+    /// The key at which the next wave goes on, if this one ends within a group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
-    /// In the manifests that it reads.
+    /// The number of pieces in the manifests that it reads.
     pieces: u64,
-    /// Of its last step.
+    /// Names the files that its reduce step writes.
     write_id: WriteId,
     since: Duration,
     measures: WaveMeasures,
@@ -58,7 +60,7 @@ pub enum Next {
     Step(Step),
     Commit(Box<Reduced>),
     AuditFailed(&'static str),
-    /// Nothing comes of it, and its groups are left to another wave.
+    /// The wave is dropped, and its groups are left to another.
     Abandon,
 }
 
@@ -68,12 +70,13 @@ enum Kind {
     Sample,
     Shuffle,
     Reduce,
-    /// The reduce of an earlier epoch, which had so many nodes.
+    /// Finishing a reduce that began in an earlier epoch, on this many nodes.
     Resume(u32),
 }
 
 impl Wave {
-    /// Starts on some complete groups, of which it may take only the first few or a part.
+    /// Starts a wave over some complete groups. After the survey it may narrow to the first few of
+    /// them, or to part of one.
     pub fn start(
         stage: Stage,
         groups: RangeSet,
@@ -94,7 +97,9 @@ impl Wave {
         let mut manifests: Vec<_> = ledger.manifests(stage).iter().map(narrowed).collect();
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
-        // Whoever has written a piece in this epoch is still in the cluster to send it.
+        // A piece written in this epoch is sent by its writer, which is still a member. Pieces of
+        // earlier epochs, and any in a cell's wave, may lack their writer, so nodes share out the
+        // search for those.
         let earlier =
             manifests.iter().filter(|it| members.is_cell() || it.id.epoch < members.epoch());
         let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
@@ -149,8 +154,9 @@ impl Wave {
         (resumed, Step::Resume { wave, write_id })
     }
 
-    /// Keeps it smaller than memory requires. That is done only where it costs no extra save, and
-    /// where the groups themselves do not divide the stage.
+    /// Limits the wave to less than memory allows. The limit applies only to a stage with a single
+    /// group, all of whose pairs are saved: elsewhere a partial wave would force an extra save, or
+    /// the groups already keep waves small.
     pub fn limited_to(self, limit: Option<Limit>, shape: &Shape) -> Self {
         let is_one_stored_group = self.unsaved.is_empty() && !shape.has_prefix(self.scope.stage);
         Self { limit: limit.filter(|_| is_one_stored_group), ..self }
@@ -169,7 +175,7 @@ impl Wave {
         self.partial
     }
 
-    /// The tasks that it reads from nodes' hands.
+    /// The tasks whose pairs it reads though they are not saved.
     pub fn unsaved(&self) -> &RangeSet {
         &self.unsaved
     }
@@ -224,7 +230,7 @@ impl Wave {
             Kind::Shuffle => {
                 (self.step, self.measures.shuffling) = (Kind::Reduce, took);
                 self.measure(answers.loads);
-                // `wc -l` has something to say about nothing.
+                // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
                 self.write_id = write_id.advance();
@@ -254,7 +260,8 @@ impl Wave {
         }
     }
 
-    /// Keeps to the keys that fit, and to whole groups if any does.
+    /// Narrows the wave to the keys that fit in memory: whole groups if at least one fits, and
+    /// otherwise part of the first. Returns the next step.
     fn narrow(&mut self, survey: &Answer, ledger: &Ledger, members: &Members) -> Step {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let reducers = members.reducers().len() as u64;

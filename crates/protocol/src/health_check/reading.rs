@@ -1,7 +1,8 @@
 //! What a host measures of itself, and how that is judged.
 //!
-//! No speed is bad in itself. A host is ailing only if other hosts, which take the same reading
-//! straight after it, do far better. So a congested network or file server is blamed on nobody.
+//! Readings are judged by comparison, not against fixed limits. A host is ailing only if other
+//! hosts, which take the same reading straight after it, do far better. So a congested network or
+//! file server is blamed on no host.
 
 use std::time::Duration;
 
@@ -31,8 +32,8 @@ pub enum Resource {
 /// The outcome of one probe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reading {
-    /// It moved so many bytes. They include the host's other traffic, since a link that is full is
-    /// not slow.
+    /// The probe succeeded. The byte count includes the host's other traffic, so that a busy link
+    /// is not taken for a slow one.
     Moved {
         /// How many.
         bytes: u64,
@@ -71,8 +72,8 @@ impl Reading {
         matches!(self, Self::Moved { took, .. } if *took <= limit)
     }
 
-    /// Holds it against the readings of other hosts. The best of those is the standard, since any of
-    /// them may be ailing too.
+    /// Compares it with the best reading of the other hosts. The best is used since some of them
+    /// may be ailing too.
     pub fn compare(&self, others: &[Self], resource: Resource, scope: Scope) -> Finding {
         let factor = if scope == Scope::Readmission { 4.0 } else { 8.0 };
         let best = others.iter().filter_map(Self::rate).max_by(f64::total_cmp);

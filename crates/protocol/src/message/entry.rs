@@ -1,6 +1,6 @@
 //! What a phase does to the saved work, as the commit log records it.
 //!
-//! An [`Entry`] is a [`Change`] whose lists of files have gone to a manifest.
+//! An [`Entry`] is a [`Change`] with its lists of files replaced by a pointer to a manifest.
 
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::manifest::{Manifest, ManifestId};
 
-/// One step of the ledger. Its size does not depend on the number of nodes.
+/// One change to the ledger. Its size does not depend on the number of nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
     /// The pairs of these tasks are on storage.
@@ -58,8 +58,8 @@ pub struct Loss {
 }
 
 impl Entry {
-    /// The entry for a change of `epoch`, and the content of its manifest if it has one. It is for
-    /// the caller to find out what a [`Loss`] costs, which takes reading manifests.
+    /// The entry for a change of `epoch`, and the content of its manifest if it has one. A [`Loss`]
+    /// is returned with only its files: the caller reads manifests to fill in the rest.
     pub fn of(change: &Change, epoch: Epoch) -> (Self, Vec<u8>) {
         let encode = |write_id, runs, parts| {
             let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, parts);

@@ -43,11 +43,11 @@ pub struct Running {
     pub host_name: String,
     /// How long it has run.
     pub age: Duration,
-    /// How long its node has moved no pair and no byte.
+    /// How long its node has gone without moving a pair or a byte.
     pub silence: Duration,
 }
 
-/// An attempt that came to nothing.
+/// A failed attempt.
 ///
 /// Its host keeps it, and repeats it to every later leader. So attempts are counted across crashes,
 /// and are forgotten with the launch.
@@ -65,9 +65,9 @@ pub struct Failure {
     pub cause: Cause,
     /// The error, for people.
     pub message: String,
-    /// Whether a task had ever succeeded there.
+    /// Whether any task had succeeded on that host before.
     pub has_worked: bool,
-    /// Whether one has succeeded there since.
+    /// Whether a task has succeeded on that host since.
     pub has_recovered: bool,
     /// How long ago it was.
     pub age: Duration,
@@ -104,8 +104,8 @@ pub enum Cause {
     Stall,
 }
 
-/// Fingerprints of what is saved. While they stay the same, a failed wave or save has yet to be
-/// made good.
+/// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that
+/// work has not succeeded since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Milestone {
     /// Changes with each wave.
@@ -114,10 +114,10 @@ pub struct Milestone {
     pub saves: u64,
 }
 
-/// Some nodes' troubles.
+/// The failures and delays of some nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HealthReport {
-    /// Since the last report. One may come twice.
+    /// New since the last report. The same failure may be reported twice.
     pub failures: Vec<Failure>,
     /// A rank of each host on which a task has succeeded again, since the last report.
     pub recovered: RangeSet,
@@ -128,30 +128,31 @@ pub struct HealthReport {
 /// Work that has taken more than a moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delays {
-    /// The oldest of any kind.
+    /// The work that has been running longest, of any kind.
     pub longest: Option<Running>,
-    /// The ranks that hold up a step, a save or a commit. To wait in a shuffle is not to hold it up.
+    /// The ranks that hold up a step, a save or a commit. Nodes that only wait for others in a
+    /// shuffle are not among them.
     pub ranks: RangeSet,
-    /// Their most silent work, the most silent first.
+    /// The work of those ranks that has gone longest without progress, longest first.
     pub most_silent: Vec<Running>,
-    /// The least silent node in a shuffle.
+    /// Of the nodes in a shuffle, the one that made progress most recently.
     pub shuffle: Option<Running>,
-    /// The longest silence that has ended by itself.
+    /// The longest time without progress after which work went on by itself.
     pub harmless_silence: Duration,
 }
 
-/// The leader's answer to troubles. It is sent only when there is news.
+/// The leader's response to failures and delays. It is sent only when it has changed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HealthOrders {
     /// Tasks for chosen nodes, ahead of their queues.
     pub retries: Vec<(Rank, Retry)>,
     /// Ranks whose hosts are to check their links and their storage.
     pub examine: RangeSet,
-    /// Holds until the next orders.
+    /// In force until the next health orders.
     pub standing: StandingOrders,
 }
 
-/// What every node has to bear in mind.
+/// Orders that every node follows until they are replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StandingOrders {
     /// Tasks that are not to be batched, so that a crash shows which one caused it.
@@ -176,7 +177,7 @@ pub struct Retry {
 pub enum Mode {
     /// Beside other tasks.
     Shared,
-    /// With no other task on its node, since it may crash that.
+    /// With no other task on its node, since it may crash the node.
     Alone,
     /// As a test of the host. The task has succeeded elsewhere, and this attempt never counts.
     Trial,
@@ -230,7 +231,7 @@ impl fmt::Display for Attempt {
 }
 
 impl Failure {
-    /// The same in every copy of it, and in no other failure.
+    /// Identifies the failure, so that a repeated report of it is recognised.
     pub fn id(&self) -> (NodeId, u64) {
         (self.node, self.attempt.serial)
     }

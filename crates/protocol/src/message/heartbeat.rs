@@ -34,7 +34,7 @@ pub struct Heartbeat {
     pub log_len: u64,
     /// Where the job stands, once the leader has said.
     pub progress: Option<Progress>,
-    /// What holds up the hosts, as opposed to the nodes.
+    /// What the hosts are waiting for, if anything. What the nodes are doing is in `progress`.
     pub waiting_for: Option<String>,
     /// The launch's `--suspect-after`. The heartbeat can pause for that long while a leader is replaced.
     pub suspect_after: Duration,
@@ -85,7 +85,7 @@ impl Heartbeat {
         file?.write_all_at(&bytes, 0)
     }
 
-    /// What follows the checksum is left over from a longer heartbeat.
+    /// Ignores any bytes after the checksum, which are left over from an earlier, longer heartbeat.
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (heartbeat, rest) = postcard::take_from_bytes(bytes).ok()?;
         let checksum = xxh3_64(&bytes[..bytes.len() - rest.len()]);

@@ -42,7 +42,7 @@ pub enum ToNode {
     },
     /// The launch's shared files are in this host's memory.
     Loaded(Loaded),
-    /// For the leader of an epoch, by way of this node's report.
+    /// The host's record of failures, which this node is to pass to the leader in its next report.
     History {
         /// The epoch.
         epoch: Epoch,
@@ -57,9 +57,9 @@ pub enum ToNode {
     Stop,
     /// Answers [`ToHost::Ask`].
     Answer {
-        /// The question's.
+        /// The id of the request that this answers.
         request_id: RequestId,
-        /// The offset, if one was asked for, or the system's number for what went wrong.
+        /// The reserved offset, if one was asked for, or else the `errno` of a failure.
         answer: Result<u64, i32>,
     },
 }
@@ -82,7 +82,7 @@ pub struct Loaded {
 pub enum ToHost {
     /// The node accepts links on this port.
     Listening(u16),
-    /// The node's event loop is turning.
+    /// The node's event loop is running.
     Alive,
     /// A link failed, so this epoch cannot go on.
     LinkBroken {
@@ -97,7 +97,7 @@ pub enum ToHost {
     CallStarted(Attempt),
     /// That call is over.
     CallEnded {
-        /// Its attempt's.
+        /// The serial number of its attempt.
         serial: u64,
         /// Whether a map task was finished.
         has_mapped: bool,
@@ -108,11 +108,11 @@ pub enum ToHost {
     Straggling,
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
-    /// For the host to keep.
+    /// An attempt has failed. The host keeps the failure for later leaders.
     Failed(Failure),
     /// A call has run out of time and does not heed its cancellation, so the node must be replaced.
     Stuck,
-    /// The leader wants a new epoch, in which to make good a failure.
+    /// The leader asks for a new epoch, in which to do failed work again.
     Renew {
         /// The epoch that is to end.
         epoch: Epoch,
@@ -143,7 +143,7 @@ pub enum ToHost {
         progress: Progress,
         /// The number of records in the log.
         log_len: u64,
-        /// Whether a new epoch would now throw away a shuffle, so that newcomers had better wait.
+        /// Whether a new epoch would now throw away a shuffle, so that joining hosts should wait.
         busy: bool,
     },
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has

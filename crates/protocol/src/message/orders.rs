@@ -33,8 +33,8 @@ use crate::manifest::{Manifest, ManifestId, Scan};
 pub enum ToChild {
     /// Answers the child's last report.
     Orders(Orders),
-    /// The commands of the orders with this sequence number, for a child that was too late to be
-    /// answered by them.
+    /// Only the commands of the orders with this sequence number. They go to a child whose report
+    /// missed the sum that those orders answer.
     Commands(u64, Vec<Command>),
 }
 
@@ -60,7 +60,8 @@ pub struct Assignment {
     pub ahead: RangeSet,
     /// Tasks that are not dealt, for the nodes to go on with should their next orders not come.
     pub reserve: RangeSet,
-    /// Accepted tasks of which another attempt may be under way.
+    /// Tasks that have been accepted from some node, so that any other attempt at them is to be
+    /// cancelled.
     pub decided: RangeSet,
     /// Which of the tasks are for which cell, if there are cells.
     pub cells: BTreeMap<Cell, CellShare>,
@@ -73,7 +74,7 @@ pub struct Assignment {
 pub struct CellShare {
     /// The tasks that are dealt to its nodes.
     pub tasks: RangeSet,
-    /// As [`Pace::relief_due`], by a wave of this cell.
+    /// As [`Pace::relief_due`], for a wave of this cell.
     pub relief_due: bool,
 }
 
@@ -112,7 +113,7 @@ pub enum Supply {
 /// Something for every node to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Let go of what is durable.
+    /// Announces what is now durable, so that nodes can free its memory.
     Settle {
         /// Tasks that are saved.
         saved: RangeSet,
@@ -152,7 +153,8 @@ pub enum Step {
         unsaved: RangeSet,
         /// Its pairs on storage. Each node sends the pieces that it wrote itself.
         manifests: Vec<Manifest>,
-        /// Who is to look where for the pieces whose writers take no part in the wave.
+        /// Which node looks through which part of the manifests, for pieces whose writers take no
+        /// part in the wave.
         scans: Vec<(Rank, Scan)>,
     },
     /// Sketch finely the keys that the wave does cover.
@@ -161,7 +163,7 @@ pub enum Step {
     Shuffle {
         /// Who reduces which keys.
         splitters: Splitters,
-        /// About how much each node sends each other.
+        /// About how many bytes each node sends to each other node. Here a pair is a pair of nodes.
         bytes_per_pair: u64,
         /// Keys too heavy for any inbox, ascending. Senders leave their values on storage.
         giants: Vec<Vec<u8>>,
@@ -202,9 +204,9 @@ pub enum Step {
 pub struct Scope {
     /// The stage.
     pub stage: Stage,
-    /// Only keys of these groups,
+    /// The groups that the keys belong to.
     pub groups: RangeSet,
-    /// and within this range.
+    /// The range that the keys lie in.
     pub keys: KeyRange,
 }
 
@@ -217,7 +219,8 @@ pub enum AssemblyOp {
         part: Content,
         /// Its name there.
         name: String,
-        /// To date it with before the check, so that any later write shows.
+        /// The modification time to give the file before checking it, so that any later write can
+        /// be detected.
         date: SystemTime,
     },
     /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
@@ -255,12 +258,13 @@ pub struct SealedFile {
     pub content: Content,
     /// The size of the whole file.
     pub size: u64,
-    /// The name that it was written under, if it is a link. That is deleted before the check.
+    /// If it is a hard link, the name that it was written under. That name is deleted before the
+    /// check.
     pub first_name: Option<String>,
 }
 
 impl Pace {
-    /// With times that are safe to calculate with, whatever a peer sent.
+    /// Caps the times, so that no value from a peer can overflow a calculation.
     #[must_use]
     pub fn bounded(self) -> Self {
         let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));

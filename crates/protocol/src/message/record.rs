@@ -82,7 +82,8 @@ pub struct SharedFile {
 pub struct SavedPhase {
     /// What is saved.
     pub entry: Entry,
-    /// Now and then, all that is saved with it. See [`snapshot`](crate::snapshot).
+    /// A snapshot of the ledger with this phase applied, in some records only. See
+    /// [`snapshot`](crate::snapshot).
     pub snapshot: Option<Box<Ledger>>,
     /// What the nodes have used since the last record.
     pub usage: Usage,

@@ -22,8 +22,8 @@ use crate::{cells::Cell, file_names::WriteId, manifest::ManifestId};
 
 /// What some nodes have to say since their last report.
 ///
-/// A sum of reports need not cover every node, since nobody waits long for one that is late. News
-/// of an event reaches the leader exactly once, sooner or later. What describes a state is repeated
+/// A sum of reports need not cover every node, since a late report is left for a later sum. Fields
+/// that tell of an event reach the leader exactly once. Fields that describe a state are repeated
 /// on behalf of a late node: see [`Report::levels`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -35,7 +35,7 @@ pub struct Report {
     pub silent: RangeSet,
     /// From nodes that have finished a save.
     pub save: Answer,
-    /// Which save. Answers to an earlier one came too late, and are dropped.
+    /// The save that `save` answers. Answers to an earlier save came too late, and are dropped.
     pub save_id: WriteId,
     /// Nodes that are still at work on a save.
     pub saving: u32,
@@ -57,7 +57,7 @@ pub struct Report {
     pub failure: Option<String>,
     /// What has failed, and what takes long.
     pub health: HealthReport,
-    /// For the report.
+    /// Resources used, for the job's final report.
     pub usage: Usage,
 }
 
@@ -83,7 +83,7 @@ pub struct Resumable {
     pub cell: Option<Cell>,
     /// How many nodes it had.
     pub nodes: u32,
-    /// How many of them this speaks for.
+    /// How many of those nodes are covered by this report.
     pub present: u32,
 }
 
@@ -124,22 +124,24 @@ pub struct Demand {
     pub ahead: u64,
 }
 
-/// What some nodes have made of a command. Each command fills only its own few fields.
+/// The combined results of a step or a save on some nodes. Each kind of command fills only a few of
+/// the fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
-    /// How many nodes this speaks for.
+    /// How many nodes' results are combined here.
     pub nodes: u32,
     /// The unsaved tasks whose pairs they used.
     pub tasks: RangeSet,
-    /// The same, counted by each node and added up, which would show a task used twice.
+    /// The sum of each node's count of those tasks. It exceeds the size of `tasks` if a task was
+    /// used twice.
     pub task_count: u64,
-    /// The pieces of a survey's manifests that they took, which would show one that nobody did.
+    /// How many pieces of a survey's manifests they took. The leader checks that none was missed.
     pub piece_count: u64,
     /// The groups that they have pairs of. Only the answer to a survey has any.
     pub groups: RangeSet,
-    /// Their keys.
+    /// A weighted sample of their keys.
     pub sketch: Sketch,
-    /// How fine that is to be. Without one it keeps to about a thousand samples.
+    /// The resolution to keep the sketch at. Without one it keeps to about a thousand samples.
     pub resolution: Option<Resolution>,
     /// What they sent in a shuffle.
     pub sent: Audit,
@@ -155,7 +157,7 @@ pub struct Answer {
     pub assembled: Vec<Content>,
     /// Whether any has left some of its share in publishing to the leader.
     pub has_left_work: bool,
-    /// Files that they found damaged. The answer is then worthless.
+    /// Files that they found damaged. If there are any, the other fields are not to be used.
     pub damaged: Vec<Damage>,
     /// Files that they were asked to verify and found sound, each with the host that did.
     pub sound: Vec<(HostId, String)>,
@@ -163,7 +165,7 @@ pub struct Answer {
     pub failure: Option<String>,
 }
 
-/// One host's word that a file is damaged.
+/// One host's report that a file is damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Damage {
     /// The file, as records name it.
@@ -183,7 +185,8 @@ impl fmt::Display for Damage {
 }
 
 impl Report {
-    /// The part that holds until the next report, and stands in for that while it is late.
+    /// The fields that describe a state rather than an event. They are repeated in each sum while
+    /// the next report is late.
     #[must_use]
     pub fn levels(&self) -> Self {
         let Self { seen, saving, fullest, loading, .. } = *self;
@@ -255,7 +258,7 @@ impl Claims {
 }
 
 impl Answer {
-    /// One node's answer, from the unsaved pairs of these tasks.
+    /// One node's answer, for a command in which it used the unsaved pairs of these tasks.
     pub fn using(tasks: RangeSet) -> Self {
         Self { nodes: 1, task_count: tasks.len(), tasks, ..Self::default() }
     }

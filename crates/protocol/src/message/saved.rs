@@ -60,14 +60,14 @@ pub struct Reduced {
 /// Pairs on storage.
 pub type SavedRuns = RunSet<SavedPiece, String>;
 
-/// The records of a stored run that count.
+/// A stored run, and which of its records count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedPiece {
     /// The run.
     pub run: StoredRun,
     /// The units that count.
     pub units: RangeSet,
-    /// While this node lives, it may still have the records in memory.
+    /// The node that wrote it, which may still have the records in memory.
     pub writer: NodeId,
 }
 

@@ -20,10 +20,10 @@ use crate::shape::GroupPrefix;
 /// Ranges of keys, each with its reducer. Keys and ranks ascend together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Splitters {
-    /// The first key of each range, with one more than the step from the last range's rank. A 0
-    /// starts a gap, where ranges are left out.
+    /// The first key of each range, with a number. 0 starts a gap, where ranges are left out. Any
+    /// other is 1 plus the difference between this range's rank and the one before.
     starts: KeyList,
-    /// How many are left out before those of the nodes that this is for.
+    /// How many ranges are left out before the first that the receiving nodes reduce.
     skipped: u32,
     /// Whether keys start with a [`GroupPrefix`].
     grouped: bool,
@@ -37,7 +37,7 @@ pub struct Finder<'a> {
     next: Option<Owner>,
 }
 
-/// A gap has none.
+/// The reducer of a range, or `None` for a gap.
 type Owner = Option<Rank>;
 
 struct Reader<'a> {
@@ -151,7 +151,7 @@ impl Writer {
     }
 }
 
-/// A cut may be shorter than a prefix. It then counts as the first group that can follow it.
+/// The group that a splitter key falls in. A key shorter than a group prefix is padded with zeros.
 fn group_of(key: &[u8]) -> u64 {
     let prefix: GroupPrefix = std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
     u32::from_be_bytes(prefix).into()

@@ -1,4 +1,4 @@
-//! What follows a report of damage: a second opinion, and then making the lost work again.
+//! What follows a report of damage: other hosts confirm it, and then the lost work is done again.
 
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ impl Coordinator {
         )));
     }
 
-    /// Has whatever lay in damaged files made again.
+    /// Gives up the work that lay in these damaged files, so that it is done again.
     pub(in crate::coordinator) fn discard(&mut self, mut files: Vec<String>) {
         files.sort();
         files.dedup();

@@ -1,4 +1,4 @@
-//! When finished tasks are saved as they are, because their wave is too long in coming.
+//! When to save map output unreduced, because it has waited too long for a wave.
 
 use std::{mem, time::Duration};
 
@@ -18,7 +18,8 @@ use crate::message::{
 impl Coordinator {
     pub(in crate::coordinator) fn start_save(&mut self, now: Duration) {
         let draining = self.drain_until.is_some_and(|until| now < until);
-        // The tasks of silent nodes stay overdue, and must not set off one save after another.
+        // Silent nodes cannot save, so their tasks stay overdue. Wait a full interval after a save
+        // without them, or they would set off one save after another.
         let resting = self.silent > 0
             && self.last_partial_save.is_some_and(|end| now < end + self.save_every);
         if self.save.is_some() || draining || resting || matches!(self.work, Activity::Over) {
@@ -30,7 +31,8 @@ impl Coordinator {
             Activity::AwaitingSave(..) => true,
             _ => false,
         };
-        // A wave that has just started will save most of it at a fraction of the size.
+        // Skip the save if a wave has just started. That wave will make most of these tasks
+        // durable, and its result is much smaller than their map output.
         let spared = self.is_relief_due()
             && !self.ledger.shape().is_last(Stage::FIRST)
             && self.last_wave.is_some_and(|start| now - start < self.save_every / 2);

@@ -53,7 +53,8 @@ impl Coordinator {
         }
     }
 
-    /// Whether the last tasks are to be saved before a reducer gets another chance to crash.
+    /// Whether the remaining tasks must be saved before the next wave, whose reducer may crash a
+    /// node again.
     fn must_save_first(&self, now: Duration) -> bool {
         self.health.expects_crash(now) && self.is_map_over() && !self.scheduler.held().is_empty()
     }
@@ -132,7 +133,7 @@ impl Coordinator {
         })
     }
 
-    /// The groups of a stage that have all their pairs, and are not reduced.
+    /// The groups of a stage whose pairs have all been made, and which are not yet reduced.
     fn complete_groups(&self, stage: Stage) -> RangeSet {
         let ready = match stage {
             Stage::FIRST => {
@@ -151,7 +152,8 @@ impl Coordinator {
     pub(in crate::coordinator) fn handle_step(&mut self, answer: Answer, now: Duration) {
         if let Some(answers) = &mut self.publishing {
             answers.add(answer, 0);
-            // A node that never answers ends the epoch, and then any host can publish.
+            // This cannot wait for ever: a node that never answers ends the epoch, and then any
+            // host can finish publishing.
             if answers.nodes >= self.members.nodes() {
                 let is_done = !answers.has_left_work;
                 (self.publishing, self.effect) = (None, Some(Effect::Publish { is_done }));

@@ -1,7 +1,7 @@
 //! Waves, saves and commits that fail or stall.
 //!
-//! Such work is given up with its epoch, and the next does it again without the nodes that failed.
-//! If it then succeeds, they were at fault. If it fails again, the work is.
+//! Such a failure ends the epoch, and the next epoch does the work again without the nodes that
+//! failed. If the work then succeeds, those nodes were at fault. If it fails again, the work is.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,22 +19,23 @@ use crate::{
 /// How long the epoch goes on after a failure, to see who else fails.
 pub const GATHERING: Duration = Duration::from_secs(1);
 
-/// The job fails once the same work has ended in an error or a timeout in this many epochs,
+/// The job fails once the same work has ended in an error or a timeout in this many epochs.
 const ERRORS: usize = 3;
 
-/// or once a reducer of the same key has been running in this many crashes.
+/// The job fails once a reducer of the same key has been running in this many crashes.
 const CRASHES: usize = 5;
 
-/// No silence is a stall sooner.
+/// Work must make no progress for at least this long to count as stalled.
 const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 
-/// Work that stalls again elsewhere is probably just long, so patience grows by this much each time.
+/// Work that stalls again elsewhere is probably just long, so each stall multiplies the time
+/// allowed by this.
 const PATIENCE_GROWTH: u32 = 10;
 
 /// How long a stall or a timeout counts against its host.
 const STRIKE_LIFE: Duration = Duration::from_secs(1800);
 
-/// How often hosts that hold the others up are told to examine themselves.
+/// How often hosts that hold the others up are told to run a health check.
 const EXAMINE_EVERY: Duration = Duration::from_secs(1);
 
 /// This launch's failures, other than those of map tasks.
@@ -49,7 +50,7 @@ impl FailedSteps {
         self.failures.push(failure);
     }
 
-    /// The work that has been silent for too long, if any.
+    /// The work that has made no progress for too long, if any.
     pub fn find_stalls(
         &self,
         delays: &Delays,
@@ -64,11 +65,13 @@ impl FailedSteps {
         let patience = |running: &Running| {
             let earlier: Vec<_> =
                 self.open(milestone).filter(|it| it.cause == Cause::Stall).collect();
-            // The same host again, while the others are done: this time it is the host that goes.
+            // If the same host stalls again while the others are done, suspect the host and not the
+            // work, and do not allow it more time.
             let is_relapse =
                 are_few() && earlier.iter().any(|it| it.node.host == running.node.host);
             let stalls = (epochs(earlier) as u32).saturating_sub(is_relapse.into());
-            // Where many are silent, that may be the work's nature, or the file server's doing.
+            // If many nodes make no progress, the work may just be long or the file server slow, so
+            // allow twice the time.
             let crowd = if are_few() || members.nodes() == 1 { 1 } else { 2 };
             usual.saturating_mul(crowd).saturating_mul(PATIENCE_GROWTH.saturating_pow(stalls))
         };
@@ -80,7 +83,8 @@ impl FailedSteps {
         };
         let stall = |(running, place): (&Running, u64)| Failure {
             attempt: Attempt {
-                // No node counts this far.
+                // Count down from the top, so as not to collide with the serials that nodes give
+                // out.
                 serial: u64::MAX - (u64::from(members.epoch().0) << 8 | place),
                 work: running.work.clone(),
                 input: None,
@@ -116,12 +120,12 @@ impl FailedSteps {
         stragglers(delays, members).filter(|_| members.hosts().len() > 1).unwrap_or_default()
     }
 
-    /// The ranks that are to have no part in work that has failed on them: whole hosts if those are
-    /// few, and otherwise just the nodes.
+    /// The ranks to leave out when failed work is done again. These are all ranks of the hosts on
+    /// which it failed, or only the failed nodes if that would be more than half of the hosts.
     pub fn avoided(&self, milestone: Milestone, members: &Members) -> RangeSet {
         let is_movable = |it: &&Failure| !matches!(it.attempt.work, Work::Save | Work::Shuffle);
         let open: Vec<_> = self.open(milestone).filter(is_movable).collect();
-        // A single crash is most often an outsider's doing.
+        // A single crash usually has an outside cause, such as a kill, so avoid nobody for it.
         if epochs(open.iter().copied()) < 2 && open.iter().all(|it| it.is_crash()) {
             return RangeSet::default();
         }
@@ -175,7 +179,7 @@ impl FailedSteps {
         by_host.into_iter().filter_map(judge).collect()
     }
 
-    /// Why the job has to fail, if some work has had its chances.
+    /// The error with which the job must fail, if some work has failed too often.
     pub fn fatal(&self, milestone: Milestone, members: &Members) -> Option<String> {
         let of_cause = |cause| self.open(milestone).filter(move |it| it.cause == cause);
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len();
@@ -198,13 +202,15 @@ impl FailedSteps {
         })
     }
 
-    /// Whether a failure says anything about its host. It does not if most hosts shared it. Nor does
-    /// a storage error, which only the host's own examination can tell from a full disk.
+    /// Whether a failure counts against its host. It does not if most hosts failed in the same
+    /// epoch. Nor do most storage errors: only the host's own health check can tell a bad mount
+    /// from a full disk.
     fn is_charge(&self, failure: &Failure, members: &Members) -> bool {
         let is_telling = match (&failure.attempt.work, failure.cause) {
             (Work::Shuffle, _) => false,
             (work, Cause::Error) => *work == Work::Store,
-            // The leader's host keeps stalls. A host that has been out and back has new nodes.
+            // Stalls are kept by the leader's host, so they outlast the stalled host's exclusion.
+            // Once that host has rejoined it has new nodes, and its old stalls no longer count.
             (_, Cause::Stall) => members.rank_of(failure.node).is_some(),
             _ => true,
         };
@@ -214,7 +220,7 @@ impl FailedSteps {
             && 2 * hosts_of(company).len() <= members.hosts().len()
     }
 
-    /// The failures that have yet to be made good.
+    /// The failures whose work has not succeeded since.
     fn open(&self, milestone: Milestone) -> impl Iterator<Item = &Failure> + Clone {
         self.failures.iter().filter(move |failure| is_open(failure, milestone))
     }

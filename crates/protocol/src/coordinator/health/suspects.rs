@@ -1,8 +1,8 @@
 //! Hosts on which map tasks fail.
 //!
-//! A row of failures proves nothing: the tasks may be bad, or the file server may have been away.
-//! So once such a task has succeeded on another host, the suspect runs it again, as a trial. Only a
-//! host that still fails it is excluded.
+//! Several failures in a row prove nothing: the tasks may be bad, or the file server may have been
+//! down. So once such a task has succeeded on another host, the suspect host runs it again, as a
+//! *trial*. The host is excluded only if it fails that too.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,7 +17,8 @@ use crate::{
 /// After this many failures in a row, a host gets no new tasks.
 const LONG_STREAK: usize = 3;
 
-/// The chance of excluding a sound host for one row of failures, where tasks fail at random.
+/// The accepted chance of excluding a healthy host for one streak, in a job whose tasks fail at
+/// random.
 const FALSE_POSITIVES: f64 = 1e-4;
 
 /// How long a wave waits for the outcome of a host's trials.
@@ -91,7 +92,8 @@ impl Suspects {
             let is_own = |it: &&Failure| !task_of(it).is_some_and(|task| is_explained(task, id));
             let own: Vec<_> = streak.failures.iter().filter(is_own).collect();
             streak.is_long = own.len() >= LONG_STREAK;
-            // A crash or a timeout costs too much to be had many times over.
+            // How many more failures it takes to exclude the host. Crashes and timeouts are costly,
+            // so fewer of them are needed.
             let lacking = |last: &Failure| match last.cause {
                 Cause::Error => conclusive.saturating_sub(own.len()),
                 _ => LONG_STREAK.saturating_sub(own.len()),
@@ -103,7 +105,8 @@ impl Suspects {
                 findings.unfit.push(Exclusion { address: host.address, reason, is_slow: false });
             }
 
-            // No saved task is dealt again, so trials are ordered the moment that one succeeds.
+            // A saved task must never be dealt again, so a trial has to use a task that has
+            // succeeded elsewhere and is not yet saved.
             let has_just_succeeded =
                 |it: &&&Failure| task_of(it).is_some_and(|it| unsaved.contains(it));
             let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
@@ -118,7 +121,8 @@ impl Suspects {
                 findings.trials.extend(std::iter::repeat_n(trial, streak.trials_due));
             }
 
-            // With no task to try it on, only new ones can show whether it has recovered.
+            // Deal the host no new tasks while a trial is under way or may yet be. Otherwise it
+            // must get new tasks, since nothing else can show whether it has recovered.
             let is_pending = |it: &&Failure| task_of(it).is_some_and(|task| !done.contains(task));
             if streak.is_long && (streak.trials_due > 0 || own.iter().any(is_pending)) {
                 findings.drained.add(&host.rank_set());
@@ -144,7 +148,7 @@ impl Suspects {
         self.streaks.values().any(|streak| streak.trials_due > 0 && is_prompt(streak))
     }
 
-    /// How many errors in a row are too many for chance, going by what has happened so far.
+    /// How many errors in a row are too many to be chance, at the failure rate seen so far.
     fn conclusive_streak(&self, successes: u64) -> usize {
         let failures = self.chance_failures as f64;
         let rate = (failures + 0.25) / (failures + successes as f64 + 1.0);

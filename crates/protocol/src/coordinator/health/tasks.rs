@@ -10,19 +10,23 @@ use crate::{
     message::health::{Cause, Failure, Mode, Retry, Work},
 };
 
-/// A task has failed for good after this many errors or timeouts,
+/// A task has failed for good after this many errors or timeouts.
 const ERRORS: usize = 4;
 
-/// or after this many crashes, which may be an outsider's doing.
+/// A task has failed for good after this many crashes. It is more than [`ERRORS`], since a crash
+/// may have an outside cause.
 const CRASHES: usize = 5;
 
-/// The pause after each failure, in milliseconds. Only an outage gets as far as the last two.
+/// The pause after each successive failure, in milliseconds. The last two are reached only during
+/// an outage, when all tasks fail.
 const PAUSES: [u64; 5] = [20, 400, 1500, 5000, 15_000];
 
-/// The pause before a task that has crashed twice runs again. Other work is saved meanwhile.
+/// The pause, in milliseconds, before a task that has crashed twice runs again. Other work is saved
+/// meanwhile.
 const TIME_TO_SAVE: u64 = 1000;
 
-/// An error message spells out this many bad tasks. The rest get their number and input.
+/// An error message gives the full error of this many bad tasks. For the rest it gives only their
+/// number and input.
 const SPELLED_OUT: usize = 20;
 
 /// The tasks that have failed in this launch, and are not done.
@@ -57,7 +61,8 @@ impl FailedTasks {
         if failure.cause != Cause::Error && !failure.attempt.is_trial {
             self.watched.add(tasks);
         }
-        // The tasks of a batch share no blame. Each now runs by itself, and answers for itself.
+        // The failure of a batch counts against none of its tasks, since any may be the cause. They
+        // now run one at a time, and only those failures count.
         let Some(task) = failure.attempt.work.task().filter(|_| !failure.attempt.is_trial) else {
             return;
         };
@@ -76,7 +81,7 @@ impl FailedTasks {
         }
     }
 
-    /// Closes the cases of tasks that are done, and of those that have had their chances.
+    /// Stops tracking tasks that are done, and marks as bad those that have failed too often.
     pub fn settle(&mut self, done: &RangeSet, members: &Members, now: Duration) {
         if self.done_count.replace(done.len()).is_some_and(|before| before < done.len()) {
             self.last_success = Some(now);
@@ -86,7 +91,8 @@ impl FailedTasks {
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
 
-        // Tasks used to succeed, and now all fail. The cause may pass, as a file server's does.
+        // If tasks used to succeed and now all fail, the cause may be a passing outage, such as the
+        // file server's. Allow more attempts then.
         let all_fail = self.unsettled() >= members.threads().max(8);
         let is_outage = |case: &Case| {
             let since = case.first_failure + Duration::from_secs(1);
@@ -161,7 +167,7 @@ impl FailedTasks {
         &self.watched
     }
 
-    /// Names the first `most` tasks that have failed for good, if there are any.
+    /// An error message that names up to `most` tasks that have failed for good, if there are any.
     pub fn indictment(&self, most: usize) -> Option<String> {
         let line = |(at, (name, error)): (usize, &(String, String))| match at {
             ..SPELLED_OUT => format!("{name} failed: {error}"),
@@ -184,7 +190,7 @@ impl Case {
         is_exhausted && self.host_names().len() >= members.hosts().len().min(3)
     }
 
-    /// The task's name, and what became of it.
+    /// The task's name and its error message.
     fn verdict(&self) -> Option<(String, String)> {
         let last = self.failures.iter().max_by_key(|it| it.epoch)?;
         let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);

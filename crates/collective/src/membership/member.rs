@@ -22,12 +22,13 @@ const FLAKY_STRIKES: u32 = 6;
 /// A broken link usually has a cause that another host is about to report.
 const FIRST_RENEWAL_DELAY: Duration = Duration::from_millis(50);
 
-/// How long a member waits for another to replace an accused leader before it reads the log itself.
-const SUCCESSION_TIME: Duration = Duration::from_secs(30);
+/// How long a member waits for the epoch that an accusation calls for, before it reads the log.
+const PROPOSER_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Member {
-    leader_accused_since: Option<Duration>,
+    /// Since when some member has stood accused.
+    accused_since: Option<Duration>,
     /// Since when the leader, if it is here, has had work that a new epoch would lose.
     busy_since: Option<Duration>,
     index: usize,
@@ -66,7 +67,7 @@ impl Member {
             host_state.links.beat(neighbour.seat, host_state.now + host_state.timing.suspect_after);
         }
         Self {
-            leader_accused_since: None,
+            accused_since: None,
             busy_since: None,
             index,
             joined: host_state.now,
@@ -162,10 +163,8 @@ impl Member {
             host_state.links.ping(doubt.seat, keep_until);
         }
         self.speak(host_state, view);
-        let accuses_leader = |says: &Statement| says.accused.iter().any(|&(index, _)| index == 0);
-        let is_accused = host_state.roll.member_statements().any(|(_, says)| accuses_leader(says));
-        self.leader_accused_since =
-            is_accused.then(|| self.leader_accused_since.unwrap_or(host_state.now));
+        let is_accused = host_state.roll.member_statements().any(|(_, it)| !it.accused.is_empty());
+        self.accused_since = is_accused.then(|| self.accused_since.unwrap_or(host_state.now));
         // One wave may follow another at once, so the start of each has to do for a gap.
         let busy = self
             .busy_since
@@ -184,15 +183,13 @@ impl Member {
     }
 
     /// The leader's host looks out for a takeover that it slept through. The others look only
-    /// if a successor is long in coming. It may be waiting for a sealed output that has been taken
-    /// away, and each would otherwise begin that wait when the one before had given up.
+    /// if a new epoch is long in coming. Its proposer may be waiting for a sealed output that has been
+    /// taken away, and each would otherwise begin that wait when the one before had given up.
     pub fn look_every(&self, now: Duration) -> Option<Duration> {
         if self.index == 0 {
             return Some(Duration::from_secs(3));
         }
-        self.leader_accused_since
-            .filter(|&since| now > since + SUCCESSION_TIME)
-            .map(|_| SUCCESSION_TIME)
+        self.accused_since.filter(|&since| now > since + PROPOSER_WAIT).map(|_| PROPOSER_WAIT)
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {

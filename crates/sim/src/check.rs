@@ -74,6 +74,8 @@ pub struct Excuses {
     pub may_stop: bool,
     /// Work has been held up, so the engine may take it for stalled.
     pub may_stall: bool,
+    /// Storage has failed, so the leader may retry a commit until it takes that for stalled.
+    pub commit_may_stall: bool,
     /// Files have been damaged, so saved work may have to be done again.
     pub may_lose_saved_work: bool,
     /// The user has moved the output away.
@@ -235,7 +237,8 @@ impl Checker {
         // The engine gets past a stall by itself, which would hide a hang of its own making.
         if line.contains("made no progress") {
             trace::count("stalls", 1);
-            if !self.excuses.may_stall {
+            let is_excused = self.excuses.commit_may_stall && line.contains(": a commit on ");
+            if !self.excuses.may_stall && !is_excused {
                 violation(format!("hang: nothing was held up, and yet {line}"));
             }
         }

@@ -159,6 +159,7 @@ impl Fault {
             Self::StuckWrite => machines::change(machine, |health| health.next_write_hangs = true),
             Self::StorageErrors => {
                 afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
+                checker(|checker| checker.excuses.commit_may_stall = true);
                 excuse_failure(term, || ());
             }
             Self::DiskFull => {

@@ -140,7 +140,7 @@ impl Processes for Kernel {
     }
 
     fn guard_descendants(&self) -> io::Result<Box<dyn Any>> {
-        // Simulated nodes start no commands, and must end by themselves when their host does.
+        // See `close`. Simulated nodes start no commands.
         Ok(Box::new(()))
     }
 
@@ -252,7 +252,13 @@ fn close(pid: Pid, exit: Exit) {
             note!(Calls, "machine {}: process {pid} {exit}", machines::of(pid));
             signal(parent, Signal::ChildExited);
         }
-        None => note!(Events, "machine {}: the command {exit}", machines::of(pid)),
+        None => {
+            note!(Events, "machine {}: the command {exit}", machines::of(pid));
+            // The real guard kills all that is left. This one spares those that can end by themselves.
+            let is_stranded =
+                |child, it: &Process| it.parent == Some(pid) && executor::is_paused(child);
+            all(is_stranded).into_iter().for_each(kill);
+        }
     }
     event::emit(Event::Exited(pid, exit));
     // A real host leaves a shell that kills its orphans. Those that can run must end by themselves.

@@ -12,7 +12,7 @@ use std::{
 
 use crate::{
     chance,
-    check::checker,
+    check::{Checker, checker},
     cluster::{OUTPUT, STATE},
     fake::{
         event::Call,
@@ -77,8 +77,8 @@ pub fn take_output() {
     if server(|server| server.exists(OUTPUT.as_ref())) {
         trace::count("outputs taken", 1);
         server(|server| server.rename(OUTPUT.as_ref(), "/shared/taken".as_ref()));
-        checker(|checker| {
-            (checker.excuses.output_is_taken, checker.excuses.may_fail) = (true, true)
+        checker(|Checker { excuses, .. }| {
+            (excuses.output_is_taken, excuses.may_fail, excuses.may_stall) = (true, true, true)
         });
     }
 }

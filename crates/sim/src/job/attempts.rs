@@ -7,6 +7,7 @@ use logstep_api::Context;
 use logstep_io::traits::Exit;
 
 use crate::{
+    check::checker,
     executor::{self, Pid},
     fake::{
         event::{self, Event},
@@ -18,6 +19,9 @@ use crate::{
 
 /// How often a call that is at work asks whether it is still wanted.
 const HEED_EVERY: Duration = Duration::from_millis(500);
+
+/// A task that has gone wrong so many times, if only by chance, may fail the job.
+const BAD_AFTER: usize = 4;
 
 /// One call of `map`.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +57,7 @@ struct Record {
     next_map: Option<Mishap>,
     next_reduce: Option<Mishap>,
     bad_task: Option<(u64, Mishap)>,
+    spoilt: Vec<Call>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -129,6 +134,13 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     let Some(mishap) = mishap else { return Ok(()) };
     note!(Events, "machine {machine}: {call:?} {mishap:?}");
     trace::count("calls into the job that went wrong", 1);
+    let times = RECORD.with_borrow_mut(|record| {
+        record.spoilt.push(call);
+        record.spoilt.iter().filter(|&&it| it == call).count()
+    });
+    if call != Call::Reduce && times >= BAD_AFTER {
+        checker(|checker| checker.excuses.may_fail = true);
+    }
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),
         Mishap::Panics => panic!("the call went wrong"),

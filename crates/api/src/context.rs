@@ -7,6 +7,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use logstep_io::sync::{Condvar, Mutex};
@@ -48,7 +49,7 @@ pub struct NodeContext {
 type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
 
 /// The right to hold a pair larger than [`Context::scratch_bytes`], until dropped.
-pub struct LargePair(Arc<Gate>);
+pub struct LargePair(Arc<Gate>, Arc<Call>);
 
 #[derive(Default)]
 struct Call {
@@ -59,7 +60,7 @@ struct Call {
 /// A lock whose guard may pass from thread to thread.
 #[derive(Default)]
 struct Gate {
-    held: Mutex<bool>,
+    holder: Mutex<Option<Arc<Call>>>,
     freed: Condvar,
 }
 
@@ -132,7 +133,7 @@ impl Context {
 
     /// Waits until no other map call on this node is building a pair larger than its scratch space.
     pub fn hold_large_pair(&self) -> LargePair {
-        self.node.building.enter()
+        self.node.building.enter(&self.call)
     }
 
     /// Joins a sequence, as its task number `position`.
@@ -191,7 +192,7 @@ impl Context {
     /// Waits until no other reducer on this node has a large pair before it.
     #[doc(hidden)]
     pub fn load_large_pair(&self) -> LargePair {
-        self.node.loading.enter()
+        self.node.loading.enter(&self.call)
     }
 
     /// Fails if the call has been cancelled.
@@ -266,16 +267,33 @@ impl NodeContext {
 }
 
 impl Gate {
-    fn enter(self: &Arc<Self>) -> LargePair {
-        let held = self.held.lock();
-        *self.freed.wait_while(held, |held| *held) = true;
-        LargePair(self.clone())
+    /// A cancelled call that holds on for this long has hung, and is passed over.
+    const GRACE: Duration = Duration::from_secs(5);
+
+    fn enter(self: &Arc<Self>, call: &Arc<Call>) -> LargePair {
+        let mut holder = self.holder.lock();
+        while let Some(other) = holder.clone() {
+            let was_cancelled = other.cancelled.load(Ordering::Relaxed);
+            holder = self.freed.wait_timeout_while(holder, Self::GRACE, |it| other.is(it));
+            if was_cancelled && other.is(&holder) {
+                break;
+            }
+        }
+        *holder = Some(call.clone());
+        LargePair(self.clone(), call.clone())
+    }
+}
+
+impl Call {
+    fn is(self: &Arc<Self>, holder: &Option<Arc<Self>>) -> bool {
+        holder.as_ref().is_some_and(|it| Arc::ptr_eq(it, self))
     }
 }
 
 impl Drop for LargePair {
     fn drop(&mut self) {
-        *self.0.held.lock() = false;
-        self.0.freed.notify_one();
+        let Self(gate, call) = self;
+        gate.holder.lock().take_if(|holder| Arc::ptr_eq(holder, call));
+        gate.freed.notify_one();
     }
 }

@@ -31,13 +31,16 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
 fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
     let (slow_limit, mut slow) = (view.room_for_slow_exclusions(), 0);
     let mut unfit = BTreeMap::new();
-    let has_answered =
-        |index| host_state.roll.members().contains(index) && !is_replaced(host_state, view, index);
+    let can_propose = |index| {
+        host_state.roll.members().contains(index)
+            && !is_replaced(host_state, view, index)
+            && host_state.roll.statement(Author::Member(index)).is_none_or(|says| !says.stalled)
+    };
     for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
         let index = view.hosts.iter().position(|host| host.address == exclusion.address);
-        // A member that has died since it asked would leave nobody to propose the next view.
+        // A member that has since died, or lost its storage, would leave nobody to propose the next view.
         let would_stay =
-            |other| Some(other) != index && !unfit.contains_key(&other) && has_answered(other);
+            |other| Some(other) != index && !unfit.contains_key(&other) && can_propose(other);
         let has_room =
             (0..view.hosts.len()).any(would_stay) && !(exclusion.is_slow && slow >= slow_limit);
         if let Some(index) = index.filter(|index| has_room && !unfit.contains_key(index)) {

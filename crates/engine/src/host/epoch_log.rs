@@ -1,6 +1,6 @@
 //! A host's dealings with the commit log: finding its end, and opening epochs.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use logstep_collective::{
@@ -135,6 +135,11 @@ impl<S: Storage> EpochLog<S> {
             self.append(&Record::Halt(halt)).await?;
         }
         Ok(())
+    }
+
+    /// Where the log begins.
+    pub fn first_path(&self) -> PathBuf {
+        self.log.path(0)
     }
 
     /// The record of the latest epoch.

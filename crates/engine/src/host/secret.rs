@@ -26,12 +26,13 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
             return Ok(secret);
         }
         thread::sleep(Duration::from_millis(pause_ms));
-        // Another host may have made the secret and much else meanwhile.
-        if let Err(refusal) = files::check_state_is_free(state) {
-            return find(state)?.ok_or(refusal);
+        match files::check_state_is_free(state) {
+            Ok(()) => offer(state, &path)
+                .with_context(|| format!("cannot write in the state folder {}", state.display()))?,
+            // Another host has made the secret and much else meanwhile.
+            Err(_) if files::is_listed(&path) => {}
+            Err(refusal) => return find(state)?.ok_or(refusal),
         }
-        offer(state, &path)
-            .with_context(|| format!("cannot write in the state folder {}", state.display()))?;
     }
     bail!("{} was created, but cannot be found", path.display())
 }

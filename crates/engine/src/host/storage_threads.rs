@@ -7,7 +7,7 @@ use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, View},
 };
-use logstep_io::{sync::mpsc, time::Instant};
+use logstep_io::{fs, sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
 use logstep_protocol::{
     cells::Cell,
@@ -33,7 +33,7 @@ use super::{
     failure,
     supervisor::ReapLock,
 };
-use crate::{date::unix_ms, panics};
+use crate::{date::unix_ms, panics, state::files::is_listed};
 
 pub(super) enum LogRequest {
     Learn(LoggedEpoch),
@@ -182,6 +182,7 @@ impl LogClient {
                     let heartbeat = self.heartbeat()?;
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
+                        _ if self.is_log_hidden() => None,
                         _ if view.hosts.len() > 1 && refusal.root_cause().is::<io::Error>() => {
                             let reason = format!(
                                 "it cannot plan the job, and another host can: {refusal:#}"
@@ -221,6 +222,14 @@ impl LogClient {
             None => {}
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// Whether this machine still takes the log for absent, though another has begun it.
+    fn is_log_hidden(&self) -> bool {
+        let log = self.workload.state().join("log");
+        self.epoch_log.opened().is_none()
+            && is_listed(&log)
+            && (!fs::exists(&log) || is_listed(&self.epoch_log.first_path()))
     }
 
     /// Runs the job's own code.

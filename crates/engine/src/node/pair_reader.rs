@@ -114,7 +114,7 @@ impl PairSource for PairReader<'_> {
     fn advance(&mut self) -> Result<()> {
         self.cx.check_wanted()?;
         if let Some(monitor) = &self.monitor {
-            monitor.note_progress();
+            monitor.note_reduced();
         }
         match self.place {
             Place::Before => self.place = Place::Within,

@@ -24,7 +24,7 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
-        files::{self, Folders},
+        files::{self, Folders, is_listed},
     },
 };
 
@@ -207,10 +207,6 @@ fn unreadable(folder: &Path) -> String {
 
 fn withdrawn(sealed: &Sealed) -> PathBuf {
     sealed.staging.with_extension(files::WITHDRAWN)
-}
-
-fn is_listed(path: &Path) -> bool {
-    !files::list(parent(path), |name| path.file_name().is_some_and(|own| own == name)).is_empty()
 }
 
 /// Opening a folder and its parent, unlike a look at its name, gets past an NFS client's cache.

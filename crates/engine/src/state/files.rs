@@ -144,6 +144,12 @@ pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf>
     entries.map(|entry| entry.path()).collect()
 }
 
+/// Whether a path's folder lists it. That often gets past a client's cache of absent names.
+pub(crate) fn is_listed(path: &Path) -> bool {
+    let is_it = |name: &str| path.file_name().is_some_and(|own| own == name);
+    path.parent().is_some_and(|folder| !list(folder, is_it).is_empty())
+}
+
 /// A failure here costs only space, and the next sweep tries again.
 pub(crate) fn delete_all(paths: &[PathBuf]) {
     parallel::map(paths, |path| _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)));

@@ -325,8 +325,11 @@ impl TaskQueue {
             self.timed =
                 (self.timed.0 * kept + tasks as f64, self.timed.1 * kept + time.as_secs_f64());
         }
-        if self.pace.supply != Supply::Closed {
-            self.queue.add(&batch.tasks.minus(done).minus(&revoked));
+        let rest = batch.tasks.minus(done).minus(&revoked);
+        match self.pace.supply {
+            // A new leader may have been told that they are running, and will go on with the job.
+            Supply::Closed => self.news.returned.add(&rest),
+            _ => self.queue.add(&rest),
         }
         // Two attempts at a task can meet on one node, and it must keep the pairs of only one.
         let known = self.finished.plus(&self.claimed).plus(&self.held);

@@ -2,7 +2,7 @@ use std::{ops::Range, time::UNIX_EPOCH};
 
 use logstep_collective::{
     router::Audit,
-    view::{Epoch, Host, HostId, Node, NodeId, View},
+    view::{Epoch, Host, HostId, Node, NodeId, Rank, View},
 };
 
 use super::*;
@@ -10,6 +10,7 @@ use crate::{
     file_names::{Own, own_name},
     ledger::fixtures::{entry_for, saved_runs, shape},
     message::{
+        health::{Attempt, Cause, Failure, HealthReport, Milestone, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Damage, Demand},
         saved::Content,
@@ -27,9 +28,16 @@ struct Bench {
 
 impl Bench {
     fn new(stages: u8) -> Self {
-        let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
-        let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
-        let members = Members::of(&View::new(Epoch(1), vec![host]));
+        Self::with_hosts(stages, 1)
+    }
+
+    fn with_hosts(stages: u8, hosts: u8) -> Self {
+        let host = |number: u8| {
+            let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 1).into());
+            let nodes = vec![Node { serial: 0, port: 2 }];
+            Host { id, address, threads: 1, memory_bytes: 1 << 20, nodes }
+        };
+        let members = Members::of(&View::new(Epoch(1), (1..=hosts).map(host).collect()));
         let coordinator = Coordinator::new(members, Ledger::new(1, shape(stages)), SAVE_EVERY);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
@@ -134,6 +142,35 @@ fn an_overdue_task_is_dealt_once_more_when_threads_idle_and_the_loser_is_told() 
     assert_eq!(bench.claim(overdue()).assignment.now, 0.into());
     assert!(bench.claim(overdue()).assignment.now.is_empty());
     assert_eq!(bench.finish(0..2).assignment.decided, 0.into());
+}
+
+#[test]
+fn a_retry_that_is_given_back_goes_to_another_host_even_if_it_failed_there() {
+    let mut bench = Bench::with_hosts(1, 2);
+    bench.claim(asking(1));
+    let (work, milestone) = (Work::Map(0.into()), Milestone::default());
+    let failure = Failure {
+        attempt: Attempt { serial: 0, work, input: None, is_trial: false, milestone },
+        node: NodeId { host: HostId(1), serial: 0 },
+        host_name: "first".into(),
+        epoch: Epoch(1),
+        cause: Cause::Error,
+        message: "it failed".into(),
+        has_worked: true,
+        has_recovered: false,
+        age: Duration::from_secs(1),
+    };
+    let mut give_back = |failures| {
+        let claims = Claims { returned: 0.into(), ..Claims::default() };
+        let health = HealthReport { failures, ..HealthReport::default() };
+        let orders = bench.tick(Report { claims, health, ..Report::default() });
+        orders.commands.into_iter().find_map(|command| match command {
+            Command::Health(orders) => Some(orders.retries.first()?.0),
+            _ => None,
+        })
+    };
+    assert_eq!(give_back(vec![failure]), Some(Rank(1)));
+    assert_eq!(give_back(Vec::new()), Some(Rank(0)));
 }
 
 #[test]

@@ -17,6 +17,10 @@ const ERRORS: usize = 4;
 /// may have an outside cause.
 const CRASHES: usize = 5;
 
+/// A task must fail on three hosts to fail for good. But if the other hosts keep giving it back,
+/// this many failures are enough.
+const ATTEMPTS: usize = 12;
+
 /// The pause after each successive failure, in milliseconds. The last two are reached only during
 /// an outage, when all tasks fail.
 const PAUSES: [u64; 5] = [20, 400, 1500, 5000, 15_000];
@@ -187,7 +191,8 @@ impl Case {
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
         let is_exhausted =
             self.failures.len() - crashes >= error_limit || crashes >= CRASHES && has_crashed_alone;
-        is_exhausted && self.host_names().len() >= members.hosts().len().min(3)
+        let has_been_round = self.host_names().len() >= members.hosts().len().min(3);
+        is_exhausted && (has_been_round || self.failures.len() >= ATTEMPTS)
     }
 
     /// The task's name and its error message.

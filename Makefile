@@ -40,7 +40,7 @@ test-file-systems:
 	rig/file-systems/gluster.sh target/tmp/gluster target/debug/logstep
 	rig/file-systems/nfs.sh target/tmp/nfs target/debug/logstep
 
-# Far more seeds and fuzz cases than `make test` runs. It takes a few minutes.
+# Far more seeds and fuzz cases than `make test` runs. It takes about an hour and a half of one core.
 simulate:
 	cargo run --locked -p logstep-sim -- seeds 100000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000

@@ -54,7 +54,9 @@ names a commit on main, which is often where the option that lost can still be b
 
 ## Testing
 
-- [Simulating whole jobs](simulator.md): seeded faults that can be replayed, and fuzzing.
+- [One implementation, real or simulated](io.md): the five traits between the engine and its machine.
+- [Simulating the production code](simulator.md): seeded faults that can be replayed, the bugs they found, and fuzzing.
+- [The first simulator](first-simulator.md): a model of the node, what it found, and its run of 64,000 nodes.
 - [Checking the commit protocol exhaustively](model-checking.md): every interleaving of three hosts.
 - [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.

@@ -41,7 +41,7 @@ So catching up on a long log costs one sync.
 The protocol is `async` over a small `Storage` trait. The real folder blocks, so its futures are
 polled once. The simulator yields at every call, and there injects errors before and after the
 effect, echoed links, stale "not found", stalls, and crashes that lose unsynced names.
-`cargo test -p logstep-sim` also shows that a missing sync or fence is caught.
+`scripts/old-bugs.py record-not-synced no-fence` shows that a missing sync or fence is caught.
 
 ## Finding the end
 Listing a folder is slow and can be stale. The `pulse` file names the latest Epoch record and the

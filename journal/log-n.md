@@ -9,8 +9,8 @@ The cuts of a stage without groups still grow with N at every node, and so does 
 Orders were split by rank, but every node got whole the sets of saved, decided and unsaved tasks, the wave's groups, and a
 cut for every reducer. Reading the real node, we also found a table of every rank's team, and a second copy of the member list.
 
-`logstep-sim scale-campaign` now gives each figure for the median node, the 99th percentile, the worst and the leader
-([the job and its failures](simulator.md#scale)). *Memory* is the most that a node has at once of reports or orders, and of
+The first simulator's `scale-campaign` (last at 1202b75) gives each figure for the median node, the 99th percentile, the worst and the leader
+([the job and its failures](first-simulator.md#scale)). *Memory* is the most that a node has at once of reports or orders, and of
 task sets. It is counted as encoded; decoded, a stretch of tasks takes 16 bytes where it had 2 to 4. It is not resident
 memory, and the leader's figure leaves out its ledger.
 

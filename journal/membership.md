@@ -1,6 +1,6 @@
 # Membership
 
-Code: `crates/collective/src/membership`, driven by `crates/engine/src/host` and by `crates/sim`.
+Code: `crates/collective/src/membership`, driven by `crates/engine/src/host` and by `crates/membership-sim`.
 
 ## The problem
 A thousand hosts must agree on who takes part, with no master and no full mesh. Work should go on
@@ -52,9 +52,9 @@ Real processes found two more. The sweep for orphans killed the `tee` of a shell
 And a host that met two unrelated faults in a row stayed out for 20 to 30 s; the back-off is now half that.
 
 ## Measured in the simulator
-`logstep-sim seeds 10000`: 152,216 faults and 55,524 epochs in 785 simulated hours; all pass.
+`logstep-membership-sim seeds 10000`: 152,216 faults and 55,524 epochs in 785 simulated hours; all pass.
 
-`logstep-sim scale HOSTS`, one seed, 8 nodes a host, `--suspect-after 10s`, first packets up to 3 s
+`logstep-membership-sim scale HOSTS`, one seed, 8 nodes a host, `--suspect-after 10s`, first packets up to 3 s
 late. Seconds are simulated, until work goes on. The next three are the most of any one host (bytes:
 of a sample of 64). No healthy host was dropped. The simulator has no limit on CPU or bandwidth.
 

@@ -5,7 +5,7 @@ never finished, and cost most of the machine hours that we had. Two later reques
 
 The hosts were one-core virtual machines, whose links go through a tunnel on the same core. Their speeds differ by up to
 a factor of two. One MooseFS server held everything. `bench/scale/host` is the script, and `bench/scale/plot` draws the
-results. The earlier steps are in [simulator.md](simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
+results. The earlier steps are in [first-simulator.md](first-simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
 
 Up to 300 hosts, each had 8 nodes. Those figures, and `bench/results/scale.json`, are copied from what the runs printed,
 since the logs were lost. Most are of one or two runs, on commits between 80f637b and 17a9abe.

@@ -1,94 +1,108 @@
-# Simulating whole jobs
+# Simulating the production code
+
+    cargo run -p logstep-sim -- seeds 1000      # on all cores
+    cargo run -p logstep-sim -- replay 7249     # add --calls for every file call, --log debug for the engine's log
 
 ## The problem
-The bugs that matter in recovery need two or three things to happen within milliseconds of each other. Tests on
-real processes try few schedules, and cannot replay one. Two of the bugs below each
-showed in one seed of 7,500.
+The bugs that matter in recovery need two or three things to happen within milliseconds of each other. Tests on real
+processes try few schedules, and cannot replay one. [The first simulator](first-simulator.md) could, but it ran a model of the
+node, and the worst bugs lay in the real one.
 
-## What runs
-`crates/sim` runs hosts (see [membership.md](membership.md)) and their nodes in one thread, on one seed.
+## The design
+Each simulated host calls `logstep_engine::run`, as a job's program does. It plans, starts its nodes, saves, joins and renames
+with the code that ships. `crates/sim` holds no model of any of that. It supplies fakes of [the five traits](io.md), a job,
+faults and checkers.
 
-- **Production code:** membership, the registrar, the commit log, `Director`, `Desk`, `Ledger`, `Shape`, sketches and
-  cuts, `Junction`, the tree's `Place`, `Topology`, `Router`, file names and the rule for sweeping.
-- **Models:** the threads, sockets and files of `engine/src/node`. A bug in that folder is not found here. Nor are
-  combiners, large pairs, joined output, the last rename, or a changed plan simulated. Unit tests and the tests on real
-  processes cover those.
+**One real thread runs everything.** Each simulated thread or task is a stackful coroutine, which gives way whenever it waits for a
+file, a lock, a channel or the time. There its process can be paused, or killed without unwinding. The seed picks what runs
+next, and when nothing can run the clock jumps.
 
-A seed draws a job (0 to 200 tasks, one to three stages, groups, a hot key, stragglers, slow nodes) and a cluster (1 to 36
-nodes, down to room for 20 pairs each). Up to 24 faults follow, each aimed just after some order or commit of the leader:
-kills, pauses, cuts, stalls and crashes of storage, damaged files, stops, and power cuts with a restart on another cluster.
+We did not use tokio's paused clock. It would leave the order of tasks to tokio, and has no way to pause or kill the tasks of
+one process among many. Real threads that take turns would do, but would cost a switch in the kernel at every file call.
 
-The checkers follow the durable log:
+**Each seed has a process of its own.** A killed simulated process leaks what it held, and the libraries keep global state, so
+a seed that ran after others would not find what its replay finds. The simulator defines its own `getrandom`, which puts
+the order of a `HashMap` and the first branch of a `select!` under the seed too. Every event goes into a fingerprint, and
+`seeds N --twice` compares the fingerprints of two runs.
 
-- The output equals a serial run's. Each pair carries how many values its key had, so a key split between reducers shows.
-- Every attempt at a task marks its pairs, and the output has one attempt of each task.
-- At every record, each pair of each saved task lies in a synced file with a synced name.
-- Saved work shrinks only where a fault damaged a file. No file is deleted while the log names it.
-- No phase is announced before it is durable. No member of the latest epoch starts a saved task.
-- One seal, and nothing after it. Once faults stop, every host exits 0.
+**A seed draws** a job of up to 60 tasks and three stages, which may have a combiner, large pairs, a giant key, a shared file,
+sources that the nodes list, and a joined or named output. It draws a cluster of up to six hosts of up to three nodes, with so
+little memory that small jobs spill. And it draws up to 24 faults.
 
-Eight planted bugs are caught in `make test`: pairs not synced, records not synced, no fence, a dropped frame, a block
-dropped before the router, a task accepted twice, a run sent twice, and a sweep of live spills. All are planted in the
-models. The dropped block and the run sent twice get past the engine's own audits, so they test the checkers.
+| Where | What goes wrong |
+| --- | --- |
+| Processes | A node, a command or a host is killed, paused or stopped. A machine or the whole site loses power. A second launch starts. |
+| Network | Partitions, one-way cuts, one cut link, slow and lossy links. |
+| Storage | Each machine caches absent names, present names, listings and dates. Unsynced bytes and names are lost. The disk fills. A write never returns. A call fails but takes effect. The server stalls, or is slow or gone for one machine. A machine sees an empty folder, or another one. |
+| Work | A map or reduce call fails, panics, crashes its node or hangs. A task is bad everywhere. A host fails every task, or is ten times slower. |
+| The user | Damages or deletes a saved file, leaves a stray one, or takes the output as soon as it appears. |
 
-`make simulate` on the code of 973cb48: 10,000 campaigns with 95,816 faults, 49,162 epochs, 53,526 waves (22,400 of them partial) and
-11,124 repairs. All pass. `logstep-sim replay-campaign SEED` prints one.
+Most faults are aimed: each waits for some event, such as a record's link or the last rename, and strikes the process behind
+it before that hears how its call went. Many seeds have only a few kinds of fault, so that rare combinations recur.
 
-In those runs a node that had been left out, and did not know it yet, started a batch with saved tasks 73 times. We took
-that for unavoidable, but it was a bug in the lease: see [the independent check](independent-check.md).
+## The checkers
+They see what a user could: the file server, what the commands print, their exit statuses, and the calls into the job.
+
+- The output equals a reference run's. Each value names the attempt that made it, and just one whole attempt at each task counts.
+- The output appears once, by one rename, and never changes. Status 0 means that it is there, even after a power cut.
+- What was announced as saved stays saved. No saved task is dealt to a node that started later, or counts from a later attempt.
+- A command fails or stops only if a fault explains it. A pair that is too large is refused in so many words.
+- The job ends. It has hung after 300 s with no fault and no new phase, or if the engine reports a stall that no fault explains.
+- No process outlives the commands, a finished job runs no task again, and `status` agrees with what was announced.
+- No event loop calls storage.
+
+They excuse the following. We met most of these as failing seeds, while writing the checkers.
+
+| Excused | Why |
+| --- | --- |
+| Saved work is done again after damage, or after a host saved into the wrong folder | It is gone. |
+| So it is if a host that cannot see the saved files has an epoch to itself, or if two such hosts agree | **A gap in the engine:** it has nobody else to ask. The answer is still right. |
+| An excluded host runs saved tasks | Those are its trials, and do not count. |
+| A job whose only thread hangs, with no `--task-timeout`, needs its node killed | The engine has no other thread to try. |
+| A command that slept through one launch may pass that launch's failure on to the next | It ends with the launch that it belongs to. |
+
+And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
+for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
+protected. And a stray file is never hidden by a cached listing, which would come to the same.
+
+@@RESULTS@@
 
 ## Bugs found
-| Bug | Effect | Found by | Fix |
-| --- | --- | --- | --- |
-| A mended input with another number of tasks shifts the tasks of later inputs. The resume check passed if the saved ones stayed inside their input. | **Wrong answer** | a unit test | 5f979f2 |
-| Work undone by damage came back when the log was read under a new plan's groups. | Wrong answer | reading | 5f979f2 |
-| A save under way when damage was found put old attempts in the place of new ones that a wave had read. | Output mixed two attempts | reading; 2 of 15,000 seeds | f5e3df6 |
-| Tasks lost to damage were dealt while a save of them was being committed. | Saved task run again | 2 of 15,000 seeds | 462cb6c |
-| A woken node took orders that had lain in its socket for fresh. | Saved task run again | reading | f5e3df6 |
-| A commit failed but took effect. The leader's halt then lost to its own record, and it waited for an epoch that never came. | Hang | reading | 260a2d5 |
-| Absurd times, demands or ranks from a peer. | Panic | reading; a property test; the fuzzer finds the first | f5e3df6 |
-| With plain CRC-32, zeros pass for empty frames, and some runs of ones for short ones. | Damage unseen | the fuzzer | 138b875 |
+All were in production code that the first simulator did not run, or that was new. None gave a wrong answer.
 
-Our wrong guess: the first 6,000 seeds all passed, with the third and fourth bugs in the code. They need damage to a spill
-that is in a save and a wave at once. We aimed half of all damage at spills, ran 15,000, and saw them. The few hundred seeds of
-`make test` would not, so each has a unit test. The test of random seeds also fails if
-they stop reaching repairs, rejected claims, fenced leaders and other such corners.
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| A write that never returned on one of the host's own threads: the secret, the plan, an epoch record, the report | Hang | 14b4e3a |
+| A halt lost to the leader's own seal | Hang | 14b4e3a |
+| A host was excluded while the only other member was dead, so nobody proposed an epoch | Hang | 14b4e3a |
+| A hung task was never overdue, if no other had been timed in its epoch | Hang | 14b4e3a |
+| A retry waited behind a hung task | Hang | 95f5439 |
+| A job that was stopping no longer noticed a stalled save | Hang | 498d945 |
+| The secret's name was not durable | The state folder was refused after a power cut | 14b4e3a |
+| A stale look at the log | A new launch stopped at once, or was refused | 14b4e3a |
+| A passing I/O error was kept as the verdict on a rerun | The rerun was refused after the cause had gone | 14b4e3a |
+| A leading node whose host had been killed halted the job | One death failed the job | 1c53535 |
+| A retry always went to the host where it had failed least, though that one gave it back | Hang | 029d632 |
+| With the output taken and the leader gone, each host in turn waited 65 s for it | Over a minute for each host to exit | 93c7281 |
+
+Our wrong guess: the checker first called any job hung 900 s after its last fault. Some jobs with a giant key and a slow link
+were still saving phases then, while a real hang was often hidden by the engine's own recovery from stalls. Now the deadline
+counts from the last phase too, and a stall needs a cause.
+
+## Old bugs, put back
+@@OLD@@
+
+## Limits
+- Six hosts and 18 nodes a launch. `crates/membership-sim` runs membership alone on thousands of hosts, and the example `large_leader`
+  runs one real leader over modelled branches. Nothing simulates thousands of whole nodes any more.
+- The launcher, `stream` and `genomics` are not simulated.
+- Threads give way only where they wait, so a race between two atomic operations is not tried.
+- Clients do not cache the contents of files, and unsynced names are lost only when the whole site loses power.
+- Nodes get less memory than the command allows, and their resident size is not measured.
+- The fakes are our own idea of NFS, MooseFS and TCP. [Tests on real processes](fault-tests.md) remain the check on that.
 
 ## Fuzzing
 `crates/sim/tests/fuzz` mutates sound bytes, with no coverage guidance, so that it runs on stable Rust in `make test`:
 about 200,000 cases, or N times as many with `LOGSTEP_FUZZ=N`. It covers frames, blocks, indexes, sketches, locations of
 large pairs, record files, records, reports and orders. Mutations get past the checksums, and what is decoded is then used:
 merged, applied to a ledger, or played to a director or a desk in the middle of a recorded job. Ten million cases pass.
-
-## Scale
-`logstep-sim scale-campaign HOSTS`, one seed, with the changes of 2ff2cb5 on 8c6b4ab. Two stages, eight groups, four tasks a
-node, eight nodes a host. After the first save 1% of the hosts are killed, the leader's among them, 1% paused and 1% cut off.
-Every run's output is checked. Figures are the busiest node's, unless marked; "worst" leaves out the leaders. Hosts' own
-traffic is in [membership.md](membership.md).
-
-| Nodes | 1,000 | 8,000 | 32,000 | 64,000 |
-| --- | --- | --- | --- | --- |
-| Simulated seconds | 20 | 20 | 21 | 24 |
-| Epochs | 2 | 2 | 2 | 2 |
-| Waves | 5 | 4 | 4 | 4 |
-| Peers | 28 | 78 | 141 | 125 |
-| Control messages a tick | 9 | 9 | 9 | 9 |
-| Shuffle frames a wave | 19 | 68 | 132 | 119 |
-| Bytes in the router | 19,333 | 52,380 | 97,196 | 122,719 |
-| Control bytes a tick, median | 379 | 1,963 | 4,911 | 13,977 |
-| Control bytes a tick, worst | 4,637 | 33,084 | 120,394 | 233,987 |
-| Control memory without cuts, median | 369 | 291 | 206 | 301 |
-| Control memory without cuts, 99th percentile | 6,842 | 12,161 | 8,970 | 16,423 |
-| Control memory without cuts, worst | 23,026 | 135,843 | 567,496 | 1,101,750 |
-| Control memory without cuts, leader | 181,239 | 1,082,051 | 4,490,316 | 8,766,076 |
-| Cuts of the first stage, median | 4,640 | 34,770 | 109,317 | 255,107 |
-| Cuts of the last stage | 5,355 | 41,390 | 162,382 | 326,665 |
-| Member list, bytes | 5,951 | 47,515 | 189,947 | 380,006 |
-| Largest phase record, bytes | 47,329 | 411,046 | 1,650,589 | 3,300,029 |
-
-Control messages do not grow, peers stay within 150, and an ordinary node's task sets do not grow. **Cuts, the top of the
-tree and the leader still grow in proportion to N, which misses the goal of log N.** [What grows with the cluster](log-n.md)
-has the reasons, and a job of many small groups, whose first stage's cuts do not grow.
-
-The simulator counts messages and bytes; it does not measure a real node's resident memory, nor charge time for CPU or
-bandwidth. The largest run takes about 45 minutes of one core, and 13 GB.

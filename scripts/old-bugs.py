@@ -5,6 +5,7 @@ It works on a copy of the committed tree, in target/old-bugs, where a seed can t
 """
 
 import argparse
+import re
 import shutil
 import subprocess
 import sys
@@ -37,8 +38,8 @@ def build():
     return COPY / "target/debug/logstep-sim"
 
 
-def first_failure(seeds):
-    """The line of the lowest seed that fails with the bug and passes without it, if there is one."""
+def first_failure(bug, seeds):
+    """The line of the lowest seed that shows the bug's symptom and passes without the bug, if there is one."""
     simulator, first = build(), 0
     while first < seeds:
         batch = [simulator, "seeds", str(seeds - first), "--first", str(first), "--fail-fast"]
@@ -47,7 +48,8 @@ def first_failure(seeds):
         if not failures:
             return None
         seed = min(failures)
-        if subprocess.run([SOUND, "replay", str(seed)], capture_output=True).returncode == 0:
+        passes = subprocess.run([SOUND, "replay", str(seed)], capture_output=True).returncode == 0
+        if passes and re.search(bug["symptom"], failures[seed]):
             return failures[seed]
         first = seed + 1
     return None
@@ -58,7 +60,7 @@ def is_caught(name, bug, seeds):
     sound = path.read_text()
     try:
         path.write_text(planted(sound, bug))
-        failure = first_failure(seeds)
+        failure = first_failure(bug, seeds)
         print(f"{name}: {failure or f'NOT CAUGHT by {seeds} seeds'}", flush=True)
         return failure is not None
     except ValueError as error:

@@ -1,4 +1,4 @@
-//! A seeded, deterministic simulator that runs the engine's protocols under faults.
+//! Simulates membership alone, on far more hosts than `logstep-sim` can run in full.
 //!
 //! A [`World`] has machines, a network between them and one file server. Its hosts run the
 //! production membership, epoch log and commit log. One thread does it all, on a simulated clock

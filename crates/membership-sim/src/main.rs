@@ -9,7 +9,7 @@ use logstep_membership_sim::{
     trial::{self, Summary},
 };
 
-/// The deterministic simulator of logstep.
+/// Simulates the membership of hosts that have no nodes.
 #[derive(Parser)]
 enum Cli {
     /// Run the trials of many seeds, on all cores

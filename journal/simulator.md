@@ -56,16 +56,17 @@ They excuse the following. We met most of these as failing seeds, while writing 
 | Excused | Why |
 | --- | --- |
 | Saved work is done again after damage, or after a host saved into the wrong folder | It is gone. |
-| So it is if a host that cannot see the saved files has an epoch to itself, or if two such hosts agree | **A gap in the engine:** it has nobody else to ask. The answer is still right. |
+| So it may be if a host that cannot see the saved files has an epoch to itself, or if two such hosts agree | **A gap in the engine:** it has no sound witness. The answer is still right. |
 | An excluded host runs saved tasks | Those are its trials, and do not count. |
 | A job whose only thread hangs, with no `--task-timeout`, needs its node killed | The engine has no other thread to try. |
+| A stalled commit, once storage has returned errors | The log retries, for longer than a stall takes. |
+| Any stall, once the output has been taken | A host waits 65 s for it to show. |
+| A failure, once one task has gone wrong four times by chance | That is what makes a task bad. |
 | A command that slept through one launch may pass that launch's failure on to the next | It ends with the launch that it belongs to. |
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
 protected. And a stray file is never hidden by a cached listing, which would come to the same.
-
-@@RESULTS@@
 
 ## Bugs found
 All were in production code that the first simulator did not run, or that was new. None gave a wrong answer.
@@ -83,14 +84,21 @@ All were in production code that the first simulator did not run, or that was ne
 | A passing I/O error was kept as the verdict on a rerun | The rerun was refused after the cause had gone | 14b4e3a |
 | A leading node whose host had been killed halted the job | One death failed the job | 1c53535 |
 | A retry always went to the host where it had failed least, though that one gave it back | Hang | 029d632 |
-| With the output taken and the leader gone, each host in turn waited 65 s for it | Over a minute for each host to exit | 93c7281 |
+| With the output taken and the leader gone, each host in turn waited 65 s for it | Over a minute for each host to exit | 93c7281, and the next commit there |
+| A batch that was cancelled for a stop ended after a new leader had been told that it was running | Hang, one task short | "mend the hangs" |
+| A bad task had to fail on a second host, whose only thread was hung | Hang | "mend the hangs" |
+| A hung reducer kept its node's turn for large pairs | Hang | "mend the hangs" |
+| A hung reducer outlived epoch after epoch, and each one's traffic passed for its progress | Hang | "mend the hangs" |
+| A host was excluded in favour of one that had lost its storage | Hang | "mend the hangs" |
+| A cached absence of the secret, or of the log | A sound launch was refused | "mend the hangs" |
+
+The last six came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 15 were the
+simulator's own: the three excuses above for stalls and chance, and a fake that left the paused nodes of a killed command alive,
+where the real guard kills them. All 55 seeds passed once both were mended.
 
 Our wrong guess: the checker first called any job hung 900 s after its last fault. Some jobs with a giant key and a slow link
 were still saving phases then, while a real hang was often hidden by the engine's own recovery from stalls. Now the deadline
 counts from the last phase too, and a stall needs a cause.
-
-## Old bugs, put back
-@@OLD@@
 
 ## Limits
 - Six hosts and 18 nodes a launch. `crates/membership-sim` runs membership alone on thousands of hosts, and the example `large_leader`

@@ -92,7 +92,7 @@ All were in production code that the first simulator did not run, or that was ne
 | A host was excluded in favour of one that had lost its storage | Hang | "mend the hangs" |
 | A cached absence of the secret, or of the log | A sound launch was refused | "mend the hangs" |
 
-The last six came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 15 were the
+The last six came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
 simulator's own: the three excuses above for stalls and chance, and a fake that left the paused nodes of a killed command alive,
 where the real guard kills them. All 55 seeds passed once both were mended.
 

@@ -273,7 +273,7 @@ impl Checker {
                 self.check_output_is_unchanged();
             }
             (STOPPED, _) if self.excuses.may_stop => trace::count("commands that stopped", 1),
-            (1, Some(cause)) if self.excuses.may_fail => {
+            (1, Some(cause)) if self.excuses.may_fail || blames_an_unlucky_task(&cause) => {
                 trace::count("commands that failed with a cause", 1);
                 self.complaints.push(cause);
             }
@@ -283,6 +283,10 @@ impl Checker {
             )),
         }
     }
+}
+
+fn blames_an_unlucky_task(cause: &str) -> bool {
+    attempts::unlucky_tasks().iter().any(|task| cause.contains(&format!("task {task} failed")))
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

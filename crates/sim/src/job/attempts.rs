@@ -7,7 +7,6 @@ use logstep_api::Context;
 use logstep_io::traits::Exit;
 
 use crate::{
-    check::checker,
     executor::{self, Pid},
     fake::{
         event::{self, Event},
@@ -20,7 +19,7 @@ use crate::{
 /// How often a call that is at work asks whether it is still wanted.
 const HEED_EVERY: Duration = Duration::from_millis(500);
 
-/// A task that has gone wrong so many times, if only by chance, may fail the job.
+/// A task that has gone wrong so many times may fail the job.
 const BAD_AFTER: usize = 4;
 
 /// One call of `map`.
@@ -57,7 +56,8 @@ struct Record {
     next_map: Option<Mishap>,
     next_reduce: Option<Mishap>,
     bad_task: Option<(u64, Mishap)>,
-    spoilt: Vec<Call>,
+    /// The task of each map call that has gone wrong by chance.
+    spoilt: Vec<u64>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -70,6 +70,14 @@ pub fn all() -> Vec<Attempt> {
 /// Notes that an epoch has been announced.
 pub fn note_epoch() {
     RECORD.with_borrow_mut(|record| record.epochs += 1);
+}
+
+/// The tasks that chance has made go wrong as often as a bad one must.
+pub fn unlucky_tasks() -> Vec<u64> {
+    RECORD.with_borrow(|Record { spoilt, .. }| {
+        let times = |task| spoilt.iter().filter(|&it| it == task).count();
+        spoilt.iter().filter(|&task| times(task) >= BAD_AFTER).copied().collect()
+    })
 }
 
 /// Has the next map task go wrong, once.
@@ -128,19 +136,12 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     ensure!(!machines::health(machine).fails_tasks, "a library is missing");
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),
-        (Call::Map(_), _) => record.next_map.take(),
+        (Call::Map(task), _) => record.next_map.take().inspect(|_| record.spoilt.push(task)),
         (Call::Reduce, _) => record.next_reduce.take(),
     });
     let Some(mishap) = mishap else { return Ok(()) };
     note!(Events, "machine {machine}: {call:?} {mishap:?}");
     trace::count("calls into the job that went wrong", 1);
-    let times = RECORD.with_borrow_mut(|record| {
-        record.spoilt.push(call);
-        record.spoilt.iter().filter(|&&it| it == call).count()
-    });
-    if call != Call::Reduce && times >= BAD_AFTER {
-        checker(|checker| checker.excuses.may_fail = true);
-    }
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),
         Mishap::Panics => panic!("the call went wrong"),

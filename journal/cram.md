@@ -37,3 +37,21 @@ The caller drops duplicates read by read. A file must flag both mates alike, tho
 different bins. So each read sends ahead a small *candidate*, with both ends of its molecule and its
 pair's score. The two bins then see the same rivals, and agree without talking. On the test's sample the
 count equals that of `samtools markdup`.
+
+## Measured
+`bench/cohort cram`: 16 samples at 30x over 2 Mb of chromosome 20, on 32 nodes. The input is 483 MB and the
+index 205 MB. This is one run on a busy machine, so trust the bytes more than the times.
+
+| | Output | Storage traffic over input + index + output | CPU time | Time |
+| --- | --- | --- | --- | --- |
+| Without `--cram` | 12 MB | 1.05x | 18 s | 1.7 s |
+| With it | 114 MB | 1.30x (the goal is 1.4x) | 97 s | 9.8 s |
+| With it, on nodes of 32 MiB | the same CRAM files | **10.5x** | 113 s | 14.9 s |
+
+The index flatters that ratio: on a campaign so large that the index does not count, it would be about 1.4x.
+
+Whole reads take 3.1 GB in the shuffle, 6.5x their size in gzip. Nodes that cannot hold their share spill it, which
+explains the last row. Compressing each batch of reads before the shuffle is the next thing to try.
+
+The seal lists a checksum for each MiB of each file. That is too much for a thousand CRAM files of 20 GB, and
+should move into manifests as the parts' checksums did.

@@ -80,7 +80,7 @@ impl Window {
             diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
         }
         Verdict {
-            sites: sites::sites(&candidates, &diplotypes, pile),
+            sites: sites::sites(&candidates, &diplotypes, pile, &model.slippage),
             realigned: realigned(&candidates),
         }
     }

@@ -36,6 +36,8 @@ pub struct Slippage {
     further: f64,
     /// The rate of gaps for each base outside tandem repeats.
     plain: f64,
+    /// The slips that all this was learnt from.
+    seen: f64,
 }
 
 impl SlipCounts {
@@ -56,7 +58,7 @@ impl SlipCounts {
         let plain = (self.plain_gaps + 1.0) / (self.bases + 1.0 / USUAL_PLAIN_RATE);
         // Starting high lets a sample that does slip show it. One that does not soon comes down.
         let rates = [TRACTS.map(|tract| (0.005 * (tract - 5) as f64).min(0.25)); UNITS];
-        let start = Slippage { rates, shortening: 0.5, further: 0.2, plain };
+        let start = Slippage { rates, shortening: 0.5, further: 0.2, plain, seen: 0.0 };
         (0..ROUNDS).fold(start, |last, _| self.improve(&last))
     }
 
@@ -76,7 +78,8 @@ impl SlipCounts {
             }
         }
         let rates = smooth(&slips, &reads);
-        Slippage { rates, shortening: shorter / all, further: 1.0 - all / steps, plain: last.plain }
+        let (shortening, further) = (shorter / all, 1.0 - all / steps);
+        Slippage { rates, shortening, further, plain: last.plain, seen: all }
     }
 }
 
@@ -91,6 +94,14 @@ impl Slippage {
             true => plain.max(self.slip(repeat, change / repeat.unit as i32)),
             false => plain,
         }
+    }
+
+    /// Multiples of these chances, and how likely each is to hold at any one repeat. Repeats of one
+    /// length differ, and a fit to few slips may be well off.
+    pub fn scales(&self) -> [(f64, f64); 3] {
+        let doubt = self.seen.max(16.0).sqrt().recip();
+        let (high, share) = (1.0 + 9.0 * doubt, 0.9 * doubt);
+        [(0.6, 0.2), (1.0, 0.8 - share), (high, share)]
     }
 
     fn rate(&self, repeat: Repeat) -> f64 {

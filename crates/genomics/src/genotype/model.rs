@@ -34,6 +34,10 @@ const LEAST_QUALITY: f64 = 1.0;
 /// Cohorts are not one village, so they have more homozygotes than Hardy and Weinberg expect.
 const INBREEDING: f64 = 0.05;
 
+/// People have more rare alleles than a population of constant size would. So, after Pitman and Yor,
+/// this much of a copy of each allele says nothing about the next person.
+const DISCOUNT: f64 = 0.7;
+
 const ROUNDS: usize = 12;
 
 fn call(Candidate { locus, classes, .. }: &Candidate) -> Option<Genotypes> {
@@ -212,6 +216,8 @@ struct Chooser<'a> {
     urn: Vec<f64>,
     total: f64,
     fresh: Vec<f64>,
+    /// The same fraction for all alleles that nobody shows. In a repeat, those are many.
+    unlisted: f64,
     /// The alternate allele, if there is just one.
     sole_alternate: Option<u32>,
 }
@@ -231,6 +237,7 @@ impl<'a> Chooser<'a> {
             frequencies: fit.frequencies(),
             total: urn.iter().sum(),
             urn,
+            unlisted: fresh[1..].iter().copied().fold(0.0, f64::max),
             fresh,
             sole_alternate,
         }
@@ -271,9 +278,10 @@ impl<'a> Chooser<'a> {
         let own = sample.expected_copies(&sample.local_frequencies(&self.frequencies));
         let numbers = sample.reads.alleles.iter().map(|&(number, _)| number as usize);
         let rest = self.total - numbers.clone().map(|number| self.urn[number]).sum::<f64>();
-        let held =
-            numbers.map(|number| (self.urn[number], self.fresh[number])).chain([(rest, 0.0)]);
-        held.zip(own).map(|((held, fresh), own)| (held - own).max(fresh)).collect()
+        let held = numbers
+            .map(|number| (self.urn[number], self.fresh[number]))
+            .chain([(rest, self.unlisted)]);
+        held.zip(own).map(|((held, fresh), own)| (held - own - DISCOUNT).max(fresh)).collect()
     }
 }
 

@@ -24,9 +24,8 @@ impl Diplotypes {
     pub fn new(candidates: &Candidates, pile: &Pile, slippage: &Slippage) -> Self {
         let fits = fits(candidates, pile);
         let slips = slips(&candidates.haplotypes, slippage);
-        // Repeats of one length and unit differ in how often they slip, so several rates are tried.
-        let slippery = slips.iter().any(|slip| slip.chance > 1e-4);
-        let scales: &[_] = if slippery { &SCALES } else { &[(1.0, 1.0)] };
+        let slippery = slips.iter().any(|slip| slip.chance > SLIPPERY);
+        let scales: &[_] = if slippery { &slippage.scales() } else { &[(1.0, 1.0)] };
         let tables = scales.iter().map(|&(scale, _)| pairs(&with_slips(&fits, &slips, scale)));
         let tables: Vec<Vec<f64>> = tables.collect();
 
@@ -79,8 +78,8 @@ impl Diplotypes {
 /// The odds in decibels against the other chromosome's having an event too.
 pub const SECOND_COPY: f64 = 3.0;
 
-/// Multiples of the fitted rate of slips, and the share of repeats that has each.
-const SCALES: [(f64, f64); 3] = [(0.6, 0.2), (1.0, 0.7), (2.0, 0.1)];
+/// A slip that is rarer than this needs no careful treatment.
+const SLIPPERY: f64 = 1e-3;
 
 /// No one read is believed more, in decibels.
 const MOST_BELIEF: u32 = 50;
@@ -89,6 +88,7 @@ const MOST_BELIEF: u32 = 50;
 const OUTLIER: u32 = 80;
 
 /// A read of haplotype `from` may come out as a copy of `to`.
+#[derive(Clone, Copy)]
 struct Slip {
     from: usize,
     to: usize,
@@ -111,7 +111,7 @@ fn fits(candidates: &Candidates, pile: &Pile) -> Vec<Vec<f64>> {
     fits
 }
 
-/// The pairs of haplotypes that differ by one gap.
+/// The pairs of haplotypes that differ by one gap, or by two likely ones.
 fn slips(haplotypes: &[Haplotype], slippage: &Slippage) -> Vec<Slip> {
     let mut slips = Vec::new();
     for pair in genotypes(haplotypes.len()) {
@@ -126,6 +126,19 @@ fn slips(haplotypes: &[Haplotype], slippage: &Slippage) -> Vec<Slip> {
             let chance = slippage.chance(repeat, copy.len() as i32 - original.len() as i32);
             let prior = prior::of_repeat(repeat, gap.len() / repeat.unit);
             slips.push(Slip { from, to, chance, prior });
+        }
+    }
+
+    // Where a window has two repeats, a read may slip in both.
+    let mut is_linked = vec![vec![false; haplotypes.len()]; haplotypes.len()];
+    slips.iter().for_each(|slip| is_linked[slip.from][slip.to] = true);
+    let likely: Vec<Slip> = slips.iter().filter(|slip| slip.chance > SLIPPERY).copied().collect();
+    for first in &likely {
+        for second in likely.iter().filter(|it| it.from == first.to && it.to != first.from) {
+            if !std::mem::replace(&mut is_linked[first.from][second.to], true) {
+                let (chance, prior) = (first.chance * second.chance, first.prior + second.prior);
+                slips.push(Slip { from: first.from, to: second.to, chance, prior });
+            }
         }
     }
     slips

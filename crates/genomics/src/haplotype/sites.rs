@@ -9,19 +9,26 @@ use super::{
 };
 use crate::{
     allele::{Allele, Kind},
+    errors::{Slippage, phred},
     evidence::{Site, Support, genotype_index, genotypes},
     pile::Pile,
+    repeat::Repeat,
 };
 
 /// Each site at which a haplotype differs from the reference and the reads leave it a chance.
-pub fn sites(candidates: &Candidates, diplotypes: &Diplotypes, pile: &Pile) -> Vec<(i32, Site)> {
+pub fn sites(
+    candidates: &Candidates,
+    diplotypes: &Diplotypes,
+    pile: &Pile,
+    slippage: &Slippage,
+) -> Vec<(i32, Site)> {
     let posteriors = diplotypes.posteriors(&candidates.haplotypes);
     let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.events);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
     places.dedup();
     let weigh = |(position, kind)| {
-        let locus = Locus::new(&candidates.haplotypes, position, kind);
+        let locus = Locus::new(candidates, position, kind, slippage);
         Some((position, locus.site(&locus.likelihoods(&posteriors), candidates, pile)?))
     };
     places.into_iter().filter_map(weigh).collect()
@@ -41,10 +48,13 @@ struct Locus<'a> {
     alleles: Vec<(&'a Allele, f64)>,
     /// The index of each haplotype's allele.
     carried: Vec<usize>,
+    /// How seldom a read loses one unit here, as a Phred score.
+    slip: f64,
 }
 
 impl<'a> Locus<'a> {
-    fn new(haplotypes: &'a [Haplotype], position: i32, kind: Kind) -> Self {
+    fn new(candidates: &'a Candidates, position: i32, kind: Kind, slippage: &Slippage) -> Self {
+        let Candidates { haplotypes, reference, .. } = candidates;
         let mut alleles = vec![(&Allele::Reference, 0.0)];
         let mut index = |haplotype: &'a Haplotype| {
             let mut events = haplotype.events.iter().zip(&haplotype.priors);
@@ -55,7 +65,11 @@ impl<'a> Locus<'a> {
             })
         };
         let carried = haplotypes.iter().map(|haplotype| index(haplotype).unwrap_or(0)).collect();
-        Self { position, kind, alleles, carried }
+        let indels = alleles.iter().filter(|(allele, _)| allele.change() != 0);
+        let repeats = indels.map(|(allele, _)| Repeat::of(allele, reference.from(position + 1)));
+        let slips = repeats.map(|repeat| phred(slippage.chance(repeat, -(repeat.unit as i32))));
+        let slip = slips.fold(50.0, f64::min);
+        Self { position, kind, alleles, carried, slip }
     }
 
     /// The Phred-scaled likelihood of each genotype, with the best at 0.
@@ -87,9 +101,16 @@ impl<'a> Locus<'a> {
             return None;
         }
 
-        // An allele that no read shows explains none, so it halves the chance of each that does.
-        let with_unseen =
-            |a: usize| table[genotype_index([a, a])] + 3.0 * f64::from(supports[a].reads);
+        // An allele that no read shows halves the chance of each read of its partner. But in a
+        // repeat it may stand in for a neighbouring length, if all reads of that have slipped.
+        let with_unseen = |a: usize| {
+            let instead_of = |b: usize| {
+                let each = if a == b { 3.0 } else { self.slip };
+                table[genotype_index([a, b])]
+                    + each * f64::from(supports[b].reads.max(u32::from(a != b)))
+            };
+            kept.iter().map(|&b| instead_of(b)).fold(f64::MAX, f64::min)
+        };
         let shown: u32 = supports.iter().map(|support| support.reads).sum();
         let all_unseen =
             kept.iter().map(|&a| with_unseen(a)).fold(0.0, f64::max) + 10.0 * f64::from(shown);

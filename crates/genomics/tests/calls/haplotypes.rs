@@ -20,11 +20,11 @@ fn changes(cohort: &Cohort) -> Vec<(usize, isize, String)> {
 
 #[test]
 fn indels_too_long_for_any_read_to_be_given_a_gap_are_assembled() {
-    let mut cohort = Cohort::new(&[6000], &[(1499, "TC"), (3499, "TC"), (3699, "AG")]);
+    let mut cohort = Cohort::new(&[6000], &[(1499, "TC"), (3499, "TC"), (3799, "AG")]);
     let inserted = format!("G{}A", random_bases(109, &mut Rng::with_seed(3)));
-    cohort.tile("a", 1000..4500, &[(1500, 0, &inserted), (3500, 200, "")]);
+    cohort.tile("a", 1000..4500, &[(1500, 0, &inserted), (3500, 300, "")]);
     cohort.tile("a", 1000..4500, &[]);
-    assert_eq!(changes(&cohort), [(1500, 111, "0/1".into()), (3500, -200, "0/1".into())]);
+    assert_eq!(changes(&cohort), [(1500, 111, "0/1".into()), (3500, -300, "0/1".into())]);
     assert_eq!(cohort.call(Builtin, "")[0][4], format!("T{inserted}"));
 }
 

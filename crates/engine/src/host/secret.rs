@@ -31,6 +31,8 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
                 .with_context(|| format!("cannot write in the state folder {}", state.display()))?,
             // Another host has made the secret and much else meanwhile.
             Err(_) if files::is_listed(&path) => {}
+            // This host's cache may still show a folder that was removed a moment ago.
+            Err(_) if pause_ms < 1000 => {}
             Err(refusal) => return find(state)?.ok_or(refusal),
         }
     }

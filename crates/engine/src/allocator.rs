@@ -1,4 +1,4 @@
-//! Keeps what the C library's allocator holds in reserve within a node's allowance.
+//! Tunes glibc's allocator, so that the free memory it keeps stays within a node's budget.
 
 /// Left alone, glibc gives each thread an arena, and lets every arena keep twice the largest
 /// allocation that it has ever seen freed. Call this before the process starts its threads.
@@ -7,12 +7,14 @@
 pub fn tune(memory_bytes: u64) {
     use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
 
-    // Each arena but the first reserves 64 MiB of address space. Together they get an eighth.
+    // Each arena but the first reserves 64 MiB of address space. Allow them an eighth of the limit
+    // on that between them.
     let affordable =
         logstep_launcher::ulimits::address_space().map_or(256, |(limit, _)| limit >> 29);
     let arenas = (memory_bytes >> 26).clamp(2, 256).min(affordable.max(1)) as i32;
-    // Frames and blocks come and go by the megabyte. With lower thresholds, faulting their pages in
-    // afresh is a seventh of a shuffle's work.
+    // Frames and blocks of about a megabyte are allocated and freed all the time. With lower
+    // thresholds their pages go back to the kernel, and faulting them in again is a seventh of a
+    // shuffle's work.
     for (setting, value) in
         [(M_ARENA_MAX, arenas), (M_MMAP_THRESHOLD, 2 << 20), (M_TRIM_THRESHOLD, 4 << 20)]
     {

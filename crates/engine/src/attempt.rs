@@ -1,4 +1,4 @@
-//! Giving a job's call a few chances.
+//! Retrying a call into the job within one process.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
             Err(error) => error,
         };
         cx.take_counters();
-        // Damaged data stays damaged: it is for the leader to have it made again.
+        // Retrying cannot help with damaged data. The leader must have it made again.
         let damage =
             matches!(error.downcast_ref(), Some(logstep_store::run::Error::Damaged { .. }));
         match pauses.next() {

@@ -32,7 +32,8 @@ use crate::host::{self, Bootstrap, Workload};
 /// The name of a benchmark's shared file.
 const SHARED_NAME: &str = "file";
 
-/// How long a node keeps quiet about a closed link, so that whatever closed it is reported first.
+/// How long a node waits before it reports a closed link, so that the failure which closed it is
+/// reported first.
 const ECHO_DELAY: Duration = Duration::from_secs(3);
 
 /// One node of a benchmark, once all are present.
@@ -118,7 +119,8 @@ impl Trial {
             let tree = Tree::open(&endpoint, &opening.view, me, patience);
             let mut entrant = Entrant { opening, me, endpoint, tree, loaded };
             let results = measure(&mut entrant).await?;
-            // The leader's word ends every host, so all others must first be past caring.
+            // The leader's result makes every host exit, so wait until all other nodes have
+            // finished.
             entrant.tree.gather::<()>().await?;
             let _ = entrant.tree.ask_parent::<()>(&()).await;
             anyhow::Ok((me == Rank::LEADER).then_some(results))
@@ -136,7 +138,7 @@ impl Trial {
             results = measuring => results?,
             () = stopped => bail!("the benchmark was stopped"),
         };
-        // Before any host exits, and might start the next run in the same folder.
+        // Clean up before any host exits, since the next run may then start in the same folder.
         Ok(results.inspect(|_| self.clean_up()))
     }
 
@@ -177,7 +179,7 @@ impl Workload for Trial {
     }
 }
 
-/// Whether an error says only that some other node has gone.
+/// Whether an error is only the consequence of some other node's exit.
 fn is_echo(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|BrokenLink { error: link, .. }| {
         matches!(link, LinkError::Closed | LinkError::Io(_)) && !link.timed_out()

@@ -121,7 +121,7 @@ fn host_count(options: &ClusterOptions) -> Result<usize> {
     }
 }
 
-/// Makes the calls that a commit rests on, and gives the time for one durable file.
+/// Tries the file calls that a commit depends on, and returns the time to make one file durable.
 fn try_file_system(place: &Path) -> Result<Duration> {
     let dir = place.join(format!(".logstep-dry-run-{:x}", fastrand::u64(..)));
     let (draft, record) = (dir.join("staging/draft"), dir.join("staging/record"));

@@ -63,7 +63,7 @@ pub trait Workload: Send + Sync + 'static {
         0
     }
 
-    /// Plans a launch, on one host. An error is a refusal, which every host prints.
+    /// Plans a launch, on one host. An error refuses the launch, and every host prints it.
     fn prepare(&self) -> Result<Launch>;
 
     /// Refuses to take part in, or follow, a launch of some other work.
@@ -92,7 +92,8 @@ pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCo
             Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
             None => logstep_launcher::once_a_host(&options, || {
                 allocator::tune(0);
-                // Without a shell there are no commands to kill.
+                // Kills the job's commands if this process dies. It needs a shell, but without one
+                // there are no commands either.
                 let _killer = process::guard_descendants();
                 run_to_end(start::run(Arc::new(workload)))
             }),

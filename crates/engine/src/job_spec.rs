@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use logstep_api::Job;
 use logstep_launcher::options::ClusterOptions;
 
-/// What every process of a launch makes of the command line.
+/// The job and its options, which every process of a launch derives from the command line.
 #[derive(Clone)]
 pub struct JobSpec {
     /// The job.

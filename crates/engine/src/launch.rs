@@ -33,7 +33,7 @@ use crate::{
 
 /// A job as one host has planned it.
 pub(crate) struct Planned {
-    /// Its inputs and settings have moved to the dependencies.
+    /// The plan, without its inputs and settings, which are in `dependencies`.
     pub plan: Plan,
     /// What has become of its sources, if it had any.
     pub expanded: Option<Expanded>,
@@ -41,8 +41,8 @@ pub(crate) struct Planned {
     pub shared: Vec<SharedFile>,
 }
 
-/// Plans the job, holds the plan against the saved work, and writes it down for all hosts. An error
-/// is a refusal for the user, and leaves the log as it was.
+/// Plans the job, checks the plan against the saved work, and writes it to storage for all hosts.
+/// An error is a refusal to show to the user, and leaves the log unchanged.
 pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     let JobSpec { output, state, .. } = spec;
     let unix_ms = unix_ms();
@@ -87,7 +87,8 @@ pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
 }
 
 /// Refuses a command that could not resume the work saved by `launch`. Planning would refuse it
-/// too, but that ends the launch on every host, and only this host may have the wrong command.
+/// too, but that would end the launch on every host, when this host may be the only one with the
+/// wrong command.
 pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = settings(spec);
     let changed = resume::changed_settings(&launch.settings, &ours, |it| !it.last_reduce_only);
@@ -107,7 +108,8 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     let state = &spec.state;
     let commit_log = CommitLog::open(state, "finisher")?;
     let publish = || output::finish_for_leader(state, &commit_log, sealed);
-    // A failure to publish is no verdict on the inputs, and must not outlast its cause.
+    // Keep the result of publishing out of the check's result. That is shared with other hosts as a
+    // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
     let mut check_and_publish = || {
         check_unchanged(spec, launch, &commit_log)?;
@@ -121,7 +123,8 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
         Some(host) => rerun::check_once(state, host, check_and_publish)?,
         None => check_and_publish()?,
     }
-    // Little is left to do, but every host must see the output before it exits.
+    // If another host did the check, publish here too. It has little left to do, but every host
+    // must see the output before it exits.
     Ok(fate.unwrap_or_else(publish)? == Fate::Published)
 }
 
@@ -181,8 +184,9 @@ fn settings(spec: &JobSpec) -> Vec<Setting> {
     spec.job.settings().into_iter().chain([output]).collect()
 }
 
-/// Where the output is put together: in the state folder if a rename can get it out of there, and
-/// otherwise in a hidden folder beside its place.
+/// The folder in which the output is assembled. It is in the state folder if that is on the
+/// output's file system, so that a rename works, and otherwise it is a hidden folder beside the
+/// output.
 fn out_folder(output: &Path, state: &Path) -> Result<PathBuf> {
     let parent = output.parent().unwrap_or(output);
     let volume = |dir: &Path| {

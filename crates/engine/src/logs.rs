@@ -1,7 +1,8 @@
 //! What jobs, their commands and the engine have written to stderr, for `logstep logs`.
 //!
-//! Each host keeps its own file of JSON lines in the state folder, made when it first has something to
-//! say. When that is full it becomes the host's one older file. Nothing is synced: no answer rests on it.
+//! Each host writes its own file of JSON lines in the state folder, created with its first entry. A
+//! full file is renamed, and replaces the host's previous full one. Nothing is synced, since the
+//! job's output does not depend on it.
 
 use std::{
     fmt,

@@ -1,7 +1,7 @@
 //! A node: one process that maps, shuffles and reduces.
 //!
-//! Its event loop only ticks and routes. All calls into the job and all calls to storage are on
-//! other threads, so a node that is busy or whose storage has stalled still answers.
+//! Its event loop only handles ticks and routes shuffles. All calls into the job and to storage are
+//! on other threads, so a node that is busy or whose storage has stalled still answers.
 //!
 //! What it does alone outlives epochs ([`mapper`], [`map_output`], [`resumable`]). What it is doing
 //! with others does not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
@@ -50,7 +50,7 @@ use runtime::{JobRuntime, RuntimeSlot};
 
 use crate::{JobSpec, host::Bootstrap};
 
-/// Works for its host until the host falls silent.
+/// Obeys the host's messages until the channel from it closes.
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
     let node_state = Arc::new(NodeState::new(spec, &node_config, &endpoint, to_host));

@@ -1,9 +1,9 @@
 //! From saved parts to an output folder that appears all at once.
 //!
 //! The leader makes a staging folder and divides the work ([`stage`]), the nodes fill it
-//! ([`assembly`]), a record seals it, and after a last check one rename puts it in place
-//! ([`publish()`]). The record comes first so that only one staging folder at a time can become the
-//! output, and anyone may finish the job.
+//! ([`assembly`]), a record seals it, and after a final check one rename puts it in place
+//! ([`publish()`]). The record comes before the rename so that only one staging folder at a time
+//! can become the output, and so that any host can finish if the leader dies.
 
 pub mod assembly;
 pub mod delegation;
@@ -43,9 +43,9 @@ use crate::panics;
 pub struct Staged {
     /// Those files.
     pub files: Vec<Content>,
-    /// What the job has to say in the report.
+    /// The job's tables, for the report.
     pub tables: Vec<Table>,
-    /// What the job finds doubtful.
+    /// The job's warnings about its output.
     pub warnings: Vec<String>,
     dates: Dates,
     /// The name that each linked file was written under, by its name in the folder.
@@ -66,9 +66,9 @@ pub struct Staging<'a> {
 }
 
 impl Staged {
-    /// Dates the files that no node has checked, now that all are written.
+    /// Sets the modification time of the files that no node has checked, now that all are written.
     pub fn date_the_rest(&self, folder: &Folder) {
-        // One that cannot be opened is for the last check to find.
+        // Ignore a file that cannot be opened. The final check will report it.
         let date = |name: &&String| folder.open(name).map(|it| it.set_date(self.dates.unchecked));
         parallel::map(&Vec::from_iter(&self.unchecked), date);
     }
@@ -80,7 +80,7 @@ impl Staged {
         })
     }
 
-    /// The date of the files that nodes have checked, if there can be any.
+    /// The modification time that marks the files which nodes have checked, if there are any.
     pub fn checked(&self) -> Option<SystemTime> {
         (!self.first_names.is_empty()).then_some(self.dates.checked)
     }

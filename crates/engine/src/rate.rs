@@ -15,7 +15,8 @@ pub struct Rate {
 }
 
 impl Rate {
-    /// Takes the latest count, and gives the rate and the time left after a comma, once they are known.
+    /// Takes the latest count. Returns text such as ", 12 a second, about 5m left", or nothing
+    /// until the rate is known.
     pub fn describe(&mut self, done: u64, total: u64) -> String {
         self.history.push_back((Instant::now(), done));
         while self.history.pop_front_if(|(then, _)| then.elapsed() > WINDOW).is_some() {}

@@ -61,9 +61,9 @@ pub struct JobReport {
     pub settings: Vec<Setting>,
     /// Every record of the log.
     pub timeline: Vec<Event>,
-    /// What the job had to say.
+    /// The job's own tables.
     pub tables: Vec<Table>,
-    /// What the job found doubtful.
+    /// The job's warnings about its output.
     pub warnings: Vec<String>,
     /// What the job read. Too many for `report.json`.
     #[serde(skip)]
@@ -127,7 +127,8 @@ pub struct Event {
 pub enum EventKind {
     /// The job was started or resumed. Its first epoch follows.
     Launch,
-    /// An epoch opened, with so many nodes, of which so many were new and without so many old.
+    /// An epoch opened. `joined` and `lost` count the nodes by which it differs from the one
+    /// before.
     Epoch { epoch: u32, hosts: usize, nodes: usize, joined: usize, lost: usize },
     /// The pairs of some tasks were saved.
     Save { tasks: u64, bytes: u64 },
@@ -170,7 +171,7 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
     }
 }
 
-/// Writes the HTML page of a job that is running, or has stopped or failed. Trouble is not worth a word.
+/// Writes the HTML page of a job that is running, or has stopped or failed. Errors are only traced.
 pub(crate) fn write_so_far(state: &Path) {
     let attempt = || {
         let commit_log = CommitLog::open(state, "reporter")?;
@@ -185,7 +186,7 @@ pub(crate) fn write_so_far(state: &Path) {
     attempt().unwrap_or_else(|error| tracing::debug!(%error, "cannot write the report"));
 }
 
-/// Tells the user what a job finds doubtful about its output.
+/// Prints the job's warnings.
 pub(crate) fn warn(warnings: &[String]) {
     warnings.iter().for_each(|it| process::print_line(&format!("logstep: warning: {it}")));
 }
@@ -231,7 +232,8 @@ impl JobReport {
         let EpochRecord { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
         let (total_tasks, saved_tasks) =
             (progress.total_tasks.max(launch.tasks), progress.saved_tasks);
-        // A leader that dies takes its last few counts with it.
+        // Counts that a leader had not recorded are lost when it dies, but every saved task was run
+        // at least once.
         let least = |totals: &mut Totals, tasks| totals.tasks_run = totals.tasks_run.max(tasks);
         least(&mut report.last_launch, saved_tasks.saturating_sub(saved_before_launch));
         least(&mut report.all_launches, saved_tasks);

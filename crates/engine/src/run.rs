@@ -1,4 +1,4 @@
-//! The way in.
+//! The engine's entry point.
 
 use std::{path::Path, process::ExitCode, sync::Arc};
 

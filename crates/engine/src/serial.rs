@@ -1,4 +1,4 @@
-//! The reference run: the job's answer by the plainest means.
+//! The reference run (`--serial`): the job's output, computed in the simplest way.
 //!
 //! One process keeps pairs in a vector and sorts it. It shares no code with the shuffle, the runs
 //! or the commit log, so that agreeing with it means something. It has no memory budget: it holds

@@ -74,8 +74,8 @@ impl SharedFiles {
         Ok(Self { dir, outcome: Some(outcome), _alive: alive })
     }
 
-    /// Returns once, when the files are in memory or cannot be. After that it waits for ever, and
-    /// cancelling it loses nothing, so it can be a branch of the host's event loop.
+    /// Waits until the files are in memory, or loading has failed. It returns once, and later calls
+    /// wait for ever. It is cancel safe, so it can be a branch of the host's event loop.
     pub async fn loaded(&mut self) -> Result<Loaded> {
         let Some(outcome) = &mut self.outcome else { return std::future::pending().await };
         let outcome = outcome.await;
@@ -141,7 +141,7 @@ async fn load(files: Vec<SharedFile>, dir: &Path, peers: Peers) -> Result<(Allga
         memory::seal(memfd, file)
             .with_context(|| format!("cannot seal the copy of {}", file.name))?;
     }
-    // Other hosts need this one while it waits for the file system.
+    // Keep supplying other hosts while this one waits for the file system.
     tokio::select! {
         named = naming => named??,
         () = allgather.serve() => {}

@@ -55,7 +55,7 @@ pub fn allgather(file: &Path, every_node_reads: bool, options: &ClusterOptions) 
     )
 }
 
-/// At one node or at many.
+/// The measurements of one node, or their sum over many.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Outcome {
     slowest: Duration,
@@ -77,7 +77,8 @@ struct Content {
 /// double what storage serves, so the whole copies are compared with each other.
 async fn gather(Entrant { opening, me, tree, loaded, .. }: &mut Entrant) -> Result<Outcome> {
     let loaded = loaded.recv().await.context("the host has gone")?;
-    // Checking takes a core, which a slower host may still need from this one.
+    // Wait for all hosts first. Checking takes a core, which this host may need to supply a slower
+    // one.
     tree.all_reduce((), |(), ()| ()).await?;
     if opening.view.host_ranks().all(|(_, ranks)| ranks.start != me.0) {
         return Ok(Outcome::default());

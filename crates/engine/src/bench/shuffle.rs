@@ -35,7 +35,7 @@ pub fn shuffle(exchanges: &Exchanges, options: &ClusterOptions) -> ExitCode {
     })
 }
 
-/// One exchange, at one node or at many.
+/// The measurements of one exchange on one node, or their sum over many.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Outcome {
     slowest: Duration,
@@ -94,7 +94,7 @@ async fn measure(
     Ok(lines.join("\n"))
 }
 
-/// The sum at its end is the barrier before the next.
+/// Times one exchange. Summing its outcome over the tree is also the barrier before the next.
 async fn exchange(
     mesh: &mut Mesh,
     tree: &mut Tree,

@@ -29,7 +29,7 @@ pub struct Bootstrap {
     pub node_config: NodeConfig,
     /// Its port, already open.
     pub endpoint: Endpoint,
-    /// Its host's messages. The process ends before this would close.
+    /// Its host's messages. The channel never closes: the process exits when its host is gone.
     pub from_host: UnboundedReceiver<ToNode>,
     /// Messages for its host.
     pub to_host: HostLine,
@@ -42,7 +42,7 @@ pub struct HostLine(UnboundedSender<Outgoing>);
 #[derive(Debug)]
 enum Outgoing {
     Message(ToHost),
-    /// Dropped once all before it has been written.
+    /// The sender is dropped once all earlier messages have been written.
     Flush(oneshot::Sender<()>),
 }
 
@@ -78,7 +78,8 @@ pub(super) async fn run(
     let to_host = HostLine(to_host);
     let (inbox, from_host) = unbounded_channel();
     task::spawn(speak(writer, outbox, alive_period(options.suspect_after)));
-    // A signal to the whole group reaches the host too, but Slurm may signal only some processes.
+    // Pass stop signals on. The host usually gets them too, but Slurm may signal only some
+    // processes.
     let stop = inbox.clone();
     task::spawn(async move {
         loop {
@@ -101,7 +102,7 @@ pub(super) async fn run(
         }
         Err(error) => to_host.tell(ToHost::Ended(failure(&error))),
     }
-    // To leave now would look like a crash.
+    // Wait for the host to kill this process. Exiting now would look like a crash.
     std::future::pending().await
 }
 

@@ -1,6 +1,6 @@
 //! What the user sees: a bar on a terminal, plain lines in a log.
 //!
-//! A thread does the writing, because a log lies on the file system that may stall.
+//! A separate thread does the writing, because stderr may be a file on storage that has stalled.
 
 use std::{io, time::Duration};
 
@@ -16,7 +16,8 @@ use tokio::sync::oneshot;
 use super::{detached::LAST_WAIT, recorder::Recorder};
 use crate::{panics, rate::Rate};
 
-/// A log gets its first line of progress soon, and then fewer and fewer.
+/// When stderr is not a terminal, the gap between lines of progress grows from this to
+/// [`LAST_GAP`].
 const FIRST_GAP: Duration = Duration::from_secs(2);
 const LAST_GAP: Duration = Duration::from_secs(60);
 

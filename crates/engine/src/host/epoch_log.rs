@@ -32,7 +32,7 @@ pub struct LoggedEpoch {
 #[derive(Debug)]
 pub struct EpochLog<S> {
     log: Protocol<S>,
-    /// All these records are durable, and `opened` is the last of them to open an epoch.
+    /// The number of records known to be durable. `opened` is the last of them that opens an epoch.
     len: u64,
     opened: Option<LoggedEpoch>,
     last: Last,
@@ -41,11 +41,12 @@ pub struct EpochLog<S> {
 /// What to do about a view.
 #[derive(Debug)]
 pub enum Next {
-    /// Nothing: the log has moved on.
+    /// Do not propose it: the log has changed since the view was made.
     Yield,
     /// Plan a launch, and [`EpochLog::open`] the view with it.
     Launch,
-    /// [`EpochLog::open`] the view with this launch, which a host of the last view carries on.
+    /// [`EpochLog::open`] the view with this launch, which goes on because a host of the last view
+    /// survives.
     Continue(Launch),
 }
 
@@ -80,7 +81,8 @@ impl<S: Storage> EpochLog<S> {
         }
         let mut last = None;
         for position in (from..self.log.len(from).await?).rev() {
-            // A stale look is harmless. One that skipped a record would not be.
+            // A stale cache may hide a record. Stop then: being behind is harmless, but skipping a
+            // record is not.
             let Some(record) = self.read(position).await? else { return Ok(()) };
             let Record::Epoch(opening) = record else {
                 last.get_or_insert((position, record));
@@ -95,7 +97,7 @@ impl<S: Storage> EpochLog<S> {
         Ok(())
     }
 
-    /// Looks at the log, and says what proposing `view` takes.
+    /// Catches up with the log, and says whether and how `view` may be proposed.
     pub async fn consider(&mut self, view: &View, heartbeat: Option<&Heartbeat>) -> Result<Next> {
         let len_when_judged = self.len;
         self.look(heartbeat).await?;
@@ -103,7 +105,7 @@ impl<S: Storage> EpochLog<S> {
         if latest.map_or(Epoch(0), |latest| latest.view.epoch).next() != view.epoch {
             return Ok(Next::Yield);
         }
-        // Survivors come first in a view.
+        // Survivors come first in a view, so it is enough to look at its first host.
         let survives = |latest: &&EpochRecord| {
             view.hosts
                 .first()
@@ -111,7 +113,8 @@ impl<S: Storage> EpochLog<S> {
         };
         Ok(match (latest.filter(survives), &self.last) {
             (Some(latest), Last::Open) => Next::Continue(latest.launch.clone()),
-            // A new record shows that the hosts which were taken for dead are not.
+            // No host survives, so start a new launch, unless the log has grown. That would show
+            // that the hosts which were taken for dead are alive.
             (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
             _ => Next::Yield,
         })
@@ -120,7 +123,8 @@ impl<S: Storage> EpochLog<S> {
     /// Appends the record that opens an epoch, unless another record stands in its way.
     pub async fn open(&mut self, opening: EpochRecord, next: &Next) -> Result<()> {
         let record = Record::Epoch(opening);
-        // The last epoch's leader may go on saving phases until it is fenced.
+        // The old leader may take this position with a phase. If the launch goes on, try the next
+        // position until the record is in, which fences that leader.
         while let Some(Record::Phase(_)) = self.append(&record).await?
             && matches!(next, Next::Continue(_))
         {}
@@ -152,7 +156,7 @@ impl<S: Storage> EpochLog<S> {
         if let Last::Sealed(sealed) = &self.last { Some(sealed) } else { None }
     }
 
-    /// Takes in that the sealed folder has been withdrawn, so that records may follow.
+    /// Notes that the sealed folder has been withdrawn, so that more records may follow the seal.
     pub fn void_seal(&mut self) {
         self.last = Last::Open;
     }
@@ -170,7 +174,8 @@ impl<S: Storage> EpochLog<S> {
         LogStatus { opening: self.opened.clone(), ending, heartbeat }
     }
 
-    /// Whether the log holds the epoch that a heartbeat speaks of. It may be that of a removed log.
+    /// Whether the log holds the epoch that a heartbeat names. The heartbeat may be left over from
+    /// a log that was deleted.
     async fn confirm(&mut self, heartbeat: &Heartbeat) -> Result<bool> {
         let position = heartbeat.opening_position;
         if position >= self.len
@@ -183,7 +188,7 @@ impl<S: Storage> EpochLog<S> {
         }))
     }
 
-    /// Returns the winner's record, if that is another.
+    /// Tries to append a record. If another took its position, returns that one.
     async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
         let position = self.len;
         let rival = match self.log.append(position, &postcard::to_stdvec(record)?).await? {

@@ -32,6 +32,7 @@ pub(super) enum NodeEvent {
     Exited(String),
 }
 
-/// Names one dial, so that news of a link that was hung up is not taken for its successor's.
+/// Identifies one connection to a host, so that a late event of an old link is not taken for the
+/// new link's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LinkId(pub Seat, pub u64);

@@ -46,7 +46,7 @@ use super::{
     watchdog::alive_period,
 };
 
-/// What start-up hands over.
+/// What start-up hands to the event loop.
 pub(super) struct Parts {
     pub workload: Arc<dyn Workload>,
     pub config: Config,
@@ -135,7 +135,8 @@ impl EventLoop {
         })
     }
 
-    /// An error ends this host alone, and an ending the whole launch.
+    /// Runs until the host exits. `Ok` is how the whole launch ended, and an error ends only this
+    /// host.
     pub async fn run(mut self, signals: StopSignals) -> Result<Ending> {
         let ending = self.turn(signals).await;
         self.peers.close().await;
@@ -207,7 +208,8 @@ impl EventLoop {
         if let Some(heartbeat) = self.progress_reporter.poll_heartbeat() {
             self.storage_threads.show(Sign::Heartbeat(heartbeat));
         }
-        // A few hosts, since the first may be the very one that is awaited.
+        // The first few hosts all write the note, since host 0 may be the one that they are waiting
+        // for.
         if self.entered.is_none()
             && self.seat < Seat(4)
             && let Some(waiting) =
@@ -242,7 +244,8 @@ impl EventLoop {
                 {
                     self.tell(local);
                 }
-                // Loading may have failed for the very reason that is now gone.
+                // This host is healthy again. If its fault also made loading the shared files fail,
+                // load them again.
                 if self.files.has_failed()
                     && !self.membership.is_member()
                     && !self.fitness.is_on_probation()
@@ -320,8 +323,8 @@ impl EventLoop {
         self.entered.as_ref().map(|entered| entered.opening.view.epoch)
     }
 
-    /// What keeps a member from loading, such as a changed file, ends the launch, unless it turns
-    /// out that other hosts can read what this one cannot.
+    /// Takes the result of loading the shared files. A member's error, such as a changed file, ends
+    /// the launch, unless a health check shows that other hosts can read what this one cannot.
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
         match loaded {
             Ok(()) => self.offer_files(),
@@ -432,7 +435,7 @@ impl EventLoop {
         self.storage_threads.ask(request);
     }
 
-    /// So that `logstep status` can tell why a job is not running.
+    /// If this host is the only member, records why it ends, so that `logstep status` can tell.
     async fn record_if_last(&self, halt: Halt) {
         let Some(view) = self.entered.as_ref().map(AsRef::as_ref) else { return };
         if view.hosts.len() == 1 && !self.workload.is_benchmark() {

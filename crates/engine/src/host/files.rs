@@ -63,7 +63,7 @@ impl Files {
         Ok(())
     }
 
-    /// Returns when loading ends. Cancelling loses nothing.
+    /// Waits until loading ends. It is cancel safe.
     pub async fn arrival(&mut self) -> Result<()> {
         let Some(copy) = &mut self.copy else { return std::future::pending().await };
         copy.loaded = Some(copy.files.loaded().await.inspect_err(|_| copy.has_failed = true)?);

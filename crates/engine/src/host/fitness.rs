@@ -56,7 +56,8 @@ impl FitnessMonitor {
         self.check.handle_delay(scope, now);
     }
 
-    /// Takes an error of this host's. If that would end the launch, give the `ending`.
+    /// Takes an error on this host, and has it checked. `ending` is how the launch ends if the host
+    /// turns out not to be at fault.
     pub fn handle_error(&mut self, ending: Option<Ending>, now: Duration) {
         self.doubtful_ending = self.doubtful_ending.take().or(ending);
         self.check.handle_error(now);

@@ -8,11 +8,11 @@ use std::{
 use logstep_collective::view::{Host, View};
 use logstep_launcher::hostlist;
 
-/// A hostlist that is longer than this gives way to its first few hosts.
+/// A hostlist with more characters than this is cut to its first few hosts.
 const LIST_WIDTH: usize = 100;
 const FIRST_FEW: usize = 5;
 
-/// Knows the hosts by the names that the user does.
+/// Maps hosts' addresses to the names that the user gave them.
 pub(super) struct HostNames {
     names: HashMap<SocketAddr, String>,
 }
@@ -63,7 +63,7 @@ impl HostNames {
     }
 
     fn name(&self, host: &Host) -> String {
-        // A host that is alone may have left its port to the kernel.
+        // A lone host may be listed with port 0, which lets the kernel choose.
         let any_port = SocketAddr::new(host.address.ip(), 0);
         let name = self.names.get(&host.address).or_else(|| self.names.get(&any_port));
         name.cloned().unwrap_or_else(|| host.address.ip().to_string())

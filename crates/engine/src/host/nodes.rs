@@ -34,9 +34,9 @@ use super::{
 
 /// How often a node that keeps crashing is started again.
 const MAX_RESTARTS: u32 = 8;
-/// A node that lives this long wipes its slot's record clean.
+/// Once a node has lived this long, earlier crashes in its slot are forgotten.
 const LONG_LIFE: Duration = Duration::from_secs(600);
-/// How long the job waits for a replacement, so that one new epoch does instead of two.
+/// How long to wait for a lost node's replacement, so that one new epoch covers both changes.
 const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Nodes {
@@ -46,11 +46,12 @@ pub(super) struct Nodes {
     /// By serial.
     processes: BTreeMap<u32, Process>,
     next_serial: u32,
-    /// Counts the rounds of [`Self::watch`], so it stands still while the host is paused.
+    /// A clock that advances only with each call of [`Self::watch`], so that it stands still while
+    /// the host is paused.
     now: Duration,
     last_loss: Duration,
     changed: bool,
-    /// The latest that they have been told of.
+    /// The latest epoch that the nodes have been told of.
     epoch: Epoch,
     history: AttemptHistory,
     /// The node whose trial has yet to end, and when it started.
@@ -72,7 +73,7 @@ struct Process {
     has_files: bool,
     /// Whether all that it wrote has been read.
     is_closed: bool,
-    /// How it exited, while its last words are awaited.
+    /// How it exited. It is kept until all its messages have been read.
     exit: Option<String>,
 }
 
@@ -237,7 +238,7 @@ impl Nodes {
         if let ToNode::Epoch { opening, .. } = epoch {
             self.epoch = opening.view.epoch;
         }
-        // Before the epoch, so that it goes in the first report.
+        // Send past failures before the epoch, so that they go in the epoch's first report.
         let failures = self.history.replay(self.now);
         let is_alive =
             |node: &&Node| self.processes.get(&node.serial).is_some_and(Process::is_alive);
@@ -292,7 +293,8 @@ impl Nodes {
         }
     }
 
-    /// Tells each working node once. What was read from storage is handed on only once in all.
+    /// Tells each working node, once, that the shared files are loaded. Only the first is told the
+    /// bytes read from storage, so that they are counted once.
     pub fn share(&mut self, loaded: &mut Loaded) {
         for process in self.processes.values_mut().filter(|process| process.is_working()) {
             if !std::mem::replace(&mut process.has_files, true) {
@@ -327,7 +329,8 @@ impl Nodes {
         self.supervisor.ask(ProcessCommand::Start { serial });
     }
 
-    /// Its replacement starts once it has exited, and so has let go of its port and memory.
+    /// Kills a node. Its replacement starts once it has exited, and so has freed its port and
+    /// memory.
     fn kill(&mut self, serial: u32, why: Lifecycle) {
         if let Some(process) = self.processes.get_mut(&serial).filter(|process| process.is_alive())
         {
@@ -337,7 +340,8 @@ impl Nodes {
         }
     }
 
-    /// Has the leader hear of this host's failures, or that they are over.
+    /// Passes this host's failures, or its recovery from them, to a node that will report them to
+    /// the leader.
     fn pass_on(&self, failures: Vec<Failure>, has_recovered: bool) {
         if let Some(first) = self.processes.values().find(|process| process.is_working()) {
             first.send(&pipe::encode(&ToNode::History {
@@ -348,7 +352,8 @@ impl Nodes {
         }
     }
 
-    /// Waits for a node's last words as well as its exit, since they say what it was running.
+    /// Replaces a node once it has exited and all its messages have been read. The last of them say
+    /// which calls it was running.
     fn replace_if_gone(&mut self, serial: u32) -> Result<()> {
         self.end_trial(serial, false);
         self.kill(serial, Lifecycle::Crashed);
@@ -362,7 +367,8 @@ impl Nodes {
         let (id, place) =
             (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
         let failures = self.history.handle_exit(id, crash, place, self.now);
-        // The leader counts a call's crashes, and ends the job if it has to.
+        // A crash during a call into the job does not count against this slot. The leader counts
+        // those, and ends the job if there are too many.
         if !failures.is_empty() {
             let calls: Vec<_> = failures.iter().map(|it| it.attempt.work.to_string()).collect();
             let (slot, host) = (dead.slot, &self.node_config.host_name);
@@ -450,7 +456,8 @@ async fn converse(
     };
     let tell = async {
         while let Some(frame) = frames.recv().await {
-            // A failure shows on the reading side, after the node's last words.
+            // Ignore errors. The reading side will notice, after it has read the node's last
+            // messages.
             let _ = writer.write_all(&frame).await;
         }
     };

@@ -21,11 +21,13 @@ use super::{
 
 /// Room for the view of a million nodes.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// A link with more waiting than this is closed. A new one starts with all that there is to know.
+/// A link with more queued messages than this is closed. Nothing is lost, since a new link starts
+/// by sending the full state.
 const MAX_QUEUED: usize = 1024;
-/// A dead host's machine answers within one round trip, or not at all.
+/// How long to wait when testing whether a host is dead. Its machine refuses the connection within
+/// one round trip, or never answers.
 const KNOCK_LIMIT: Duration = Duration::from_secs(2);
-/// How long an ending may take to be passed on.
+/// How long an exiting host waits for its last messages to be sent.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Peers {
@@ -134,7 +136,8 @@ impl Dialer {
     async fn dial(&self, address: SocketAddr, host: Option<HostId>) -> Result<Link, LinkError> {
         let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: self.me.0 };
         let dial = self.endpoint.dial(address, host.map(|id| id.0), label, self.patience);
-        // A cut in mid-handshake may leave neither end with bytes in flight to time out.
+        // If the network is cut in mid-handshake, neither end may have unacknowledged bytes, and
+        // TCP would never time out.
         timeout(2 * self.patience, dial).await.map_err(std::io::Error::from)?
     }
 }
@@ -163,7 +166,8 @@ async fn carry(link: Link, mut messages: mpsc::Receiver<Vec<u8>>) {
 }
 
 async fn answer(endpoint: Endpoint, events: Events) {
-    // A link whose caller was cut off would otherwise stay open for ever.
+    // Keep only the newest link from each host. One whose caller was cut off would otherwise stay
+    // open for ever.
     let mut listeners = HashMap::<u64, AbortHandle>::new();
     loop {
         let (label, link) = endpoint.accept_any(Channel::Membership).await;

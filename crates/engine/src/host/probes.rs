@@ -1,5 +1,5 @@
-//! The measurements of a [health check](logstep_protocol::health_check), and a host's service as a
-//! witness to those of others.
+//! The probes of a [health check](logstep_protocol::health_check). A host also runs them on
+//! request, as a *witness* whose readings another host compares with its own.
 
 use std::{
     io,
@@ -34,7 +34,7 @@ const ECHO_BYTES: usize = 64 << 10;
 /// What each probe moves. It is well over the burst that a traffic shaper lets through.
 const PROBE_BYTES: usize = 1 << 20;
 
-/// After this long, a probe has shown enough.
+/// A probe is stopped after this long, and judged by what it has moved.
 const LINK_LIMIT: Duration = Duration::from_millis(500);
 const STORAGE_LIMIT: Duration = Duration::from_secs(3);
 
@@ -49,7 +49,8 @@ pub(super) struct Prober {
     endpoint: Endpoint,
     me: HostId,
     state: PathBuf,
-    /// Hosts on loopback addresses share their machine's interfaces, and do not use them.
+    /// False on a loopback address, where the byte counts of the machine's interfaces say nothing
+    /// about this host.
     has_own_interface: bool,
     files_made: AtomicU64,
 }
@@ -111,7 +112,8 @@ impl Prober {
         } else if is_link_good && scope == Scope::Link {
             return Finding::Sound;
         }
-        // Of two hosts, the one with the slow link is the one that reaches storage slowly too.
+        // With only two hosts, a slow link looks the same from both. The one at fault is the one
+        // that reaches storage slowly too.
         self.check_storage(scope, around).await
     }
 
@@ -169,7 +171,7 @@ impl Prober {
         Ok(())
     }
 
-    /// Also gives the file, if it was written in time.
+    /// Times a durable write. Also returns the file, if it was written in time.
     async fn probe_storage(
         &self,
         epoch: Epoch,
@@ -193,8 +195,9 @@ impl Prober {
         }
     }
 
-    /// Starts a measurement. To end it, give the probe's own bytes, and how to count those that the
-    /// whole host has received and sent meanwhile.
+    /// Starts a measurement, and returns the closure that ends it. That takes the probe's own
+    /// bytes, and a function that combines the bytes which the whole host received and sent
+    /// meanwhile.
     fn meter(&self) -> impl Fn(u64, fn(u64, u64) -> u64) -> Reading + use<> {
         let has_own_interface = self.has_own_interface;
         let counts = move || if has_own_interface { net::interface_bytes() } else { (0, 0) };

@@ -1,4 +1,4 @@
-//! What the leader's host tells the world: lines for the user, and the heartbeat.
+//! What the leader's host reports: lines for the user, and the heartbeat file.
 
 use std::{
     mem::{Discriminant, discriminant},
@@ -36,7 +36,7 @@ struct Wait {
 
 impl ProgressReporter {
     pub fn new(console: Console, host_names: HostNames, suspect_after: Duration) -> Self {
-        // A launch that starts at once has no wait to tell of.
+        // Delay the first note, so that a launch that starts at once writes none.
         let next_heartbeat = Instant::now() + Heartbeat::PERIOD / 4;
         Self {
             console,

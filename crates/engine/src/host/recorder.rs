@@ -25,10 +25,11 @@ use crate::{
 
 const MOST_QUEUED: usize = 1024;
 
-/// Entries wait this long for company, unless there are so many.
+/// Entries are written in batches: after this long, or once there are this many.
 const BATCH: (Duration, usize) = (Duration::from_secs(1), 64);
 
-/// A report reads the whole log, so a long job's is written less and less often.
+/// Writing the report reads the whole commit log, so the gap between reports grows with the time
+/// that one takes.
 const LEAST_REPORT_GAP: Duration = Duration::from_secs(2);
 const GAP_PER_REPORT_TIME: u32 = 100;
 

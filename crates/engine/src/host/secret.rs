@@ -62,7 +62,7 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
     Ok(Secret::new(secret))
 }
 
-/// The file gets its name only when it is whole, and only if the name is free.
+/// Creates a secret, unless there is one. The file gets its name only once it is complete.
 fn offer(state: &Path, path: &Path) -> io::Result<()> {
     create_dir_durably(state)?;
     let folder = state.to_owned();

@@ -4,7 +4,7 @@ use std::io;
 
 use logstep_io::process::{Signal, Signals};
 
-/// Ctrl-C, a scheduler's warning, or its notice to quit.
+/// SIGINT, SIGTERM, and the signal by which a scheduler warns of the time limit.
 pub(super) struct StopSignals {
     interrupt: Signals,
     terminate: Signals,

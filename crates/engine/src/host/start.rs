@@ -36,17 +36,17 @@ use super::{
 };
 use crate::{panics, state::files};
 
-/// The processes of a run that was just killed take a moment to let go of their ports. One that is
-/// in a call to stalled storage takes as long as the stall, and is waited for.
+/// How long to wait for a port that is in use, since a run that was just killed takes a moment to
+/// free its ports. The wait is extended while such a process is still stuck in a call to storage.
 const PORT_WAIT: Duration = Duration::from_secs(2);
 /// For how long storage may fail, as opposed to hang, before a starting host gives up.
 const STORAGE_WAIT: Duration = Duration::from_secs(30);
-/// After this long, a person wonders why nothing happens.
+/// After waiting this long for storage, tell the user why nothing happens.
 const SILENT_WAIT: Duration = Duration::from_secs(5);
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
 
-/// What storage has to say before a host can start.
+/// What a host must read from storage before it can start.
 struct Findings {
     log_client: LogClient,
     log_status: LogStatus<LoggedEpoch, Ending>,
@@ -69,7 +69,7 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
         _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
     };
     let Some(findings) = findings else {
-        // Not in a log, where every host of a large job would say so.
+        // Say so only on a terminal. In a shared log, every host of a large job would repeat it.
         if process::stderr_is_terminal() && !workload.options().quiet {
             process::print_line("logstep: this job is complete already");
         }
@@ -78,7 +78,8 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
 
     let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
     let ending = take_part(Arc::clone(&workload), id, findings, reap_lock, signals).await;
-    // Other hosts need the secret, unless the launch has failed for all.
+    // Remove a state folder that this command made and never used, but only if the launch has
+    // failed for all hosts. Otherwise the others need its secret.
     let has_failed = ending
         .as_ref()
         .map_or(is_alone, |it| matches!(it, Ending::Halted(halt) if halt.cause().is_some()));
@@ -128,7 +129,8 @@ async fn take_part(
 pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Result<Endpoint> {
     let mut next_look = Instant::now() + PORT_WAIT;
     loop {
-        // Looked at before the attempt, since the holder may let go at any moment.
+        // Check for a dying holder before trying the port. Checked afterwards, it may have exited
+        // in between, and the port would be given up just as it came free.
         let mut is_last_attempt = false;
         if Instant::now() >= next_look {
             is_last_attempt = !process::has_dying_namesake();
@@ -187,7 +189,7 @@ fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
     call()
 }
 
-/// A host may be started while its file server is coming back.
+/// Reads the end of the log, and retries for a while, since the file server may be restarting.
 fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>> {
     let deadline = Instant::now() + STORAGE_WAIT;
     loop {

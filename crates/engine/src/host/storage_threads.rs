@@ -129,7 +129,8 @@ impl LogClient {
         Self { workload, me, epoch_log: EpochLog::new(log), reap_lock, placement: None }
     }
 
-    /// So that the epochs that this host opens can name the hosts that they lack.
+    /// Stores the hosts' names, so that the epoch records that this host writes can name the
+    /// missing hosts.
     pub fn learn_names(&mut self, placement: &Placement) {
         self.placement = Some(placement.clone());
     }
@@ -142,7 +143,8 @@ impl LogClient {
         block_on(self.epoch_log.look(heartbeat.as_ref()))?;
         let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
         if leader.is_some_and(|leader| leader.id == self.me) {
-            // Our own node tells of its ending, once it has put the output in place.
+            // This host has the leader. Ignore the log's ending, since the leader reports it once
+            // the output is in place.
             return Ok(LogStatus { ending: None, ..self.epoch_log.log_status(heartbeat.as_ref()) });
         }
         self.log_status(heartbeat.as_ref())
@@ -254,10 +256,12 @@ impl LogClient {
         Ok(self.epoch_log.log_status(heartbeat))
     }
 
-    /// A heartbeat that cannot be read must not pass for one that has stopped.
+    /// Reads the heartbeat. A failed read is an error and not `None`, which could be taken for a
+    /// dead job.
     fn heartbeat(&self) -> Result<Option<Heartbeat>, LogError> {
         let state = self.workload.state();
-        // A look at the log comes next. A stale one could take an old ending for this launch's.
+        // The log is read next, so refresh the cache of its folder. A stale view could show an old
+        // launch's ending as the latest record.
         refresh(&state.join("log"));
         Heartbeat::read(state).map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
     }

@@ -1,7 +1,7 @@
 //! The thread that starts, kills and reaps processes.
 //!
-//! Starting one can block on storage. And with one owner for all process ids, none is ever
-//! signalled after it has been reaped.
+//! It is a thread because starting a process can block on storage. And since it alone holds the
+//! process ids, none is ever signalled after it has been reaped.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 

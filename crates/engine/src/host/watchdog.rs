@@ -1,13 +1,15 @@
-//! Tells a node that has hung from one that is only short of a core.
+//! Tells a node that has hung from one that is only waiting for a core.
 //!
-//! Silence alone proves nothing on a crowded machine: the node may have had no turn to speak, or
-//! its host no turn to listen. So the host asks the kernel whether a silent node still stirs.
+//! Silence proves nothing on a crowded machine, where the node or its host may not have been
+//! scheduled. So the host asks the kernel whether a silent node *stirs*: whether it is held up, or
+//! has slept and woken since the last look.
 
 use std::time::Duration;
 
 use logstep_io::process::Vitals;
 
-/// How much longer a node may be silent while it stirs. Beyond that, it is caught in a loop.
+/// A node that stirs may be silent for this many times `suspect_after`. After that it is taken to
+/// be in an endless loop.
 const STIRRING_FACTOR: u32 = 30;
 
 /// The watch over one node.
@@ -32,13 +34,14 @@ impl Watchdog {
         *self = Self::new(now, self.suspect_after);
     }
 
-    /// To be asked every [`alive_period`]. A silent node is examined twice in `suspect_after`, and
-    /// no more: a starved host may have thousands.
+    /// Call it every [`alive_period`]. It examines a silent node only twice in `suspect_after`,
+    /// since an overloaded host may have thousands of them.
     pub fn has_hung(&mut self, now: Duration, examine: impl FnOnce() -> Option<Vitals>) -> bool {
         if now < self.last_stirred + self.suspect_after / 2 {
             return false;
         }
-        // A sound node wakes once a period, so it has napped since the last look or is held up.
+        // A healthy node wakes once a period. So either its count of sleeps has changed since the
+        // last look, or it is held up.
         let stirs =
             |Vitals { is_held_up, naps }| self.naps.replace(naps) != Some(naps) || is_held_up;
         let patience = if examine().is_some_and(stirs) {

@@ -1,7 +1,8 @@
-//! Hands out room in the files that a host's nodes write together, and writes their small shares.
+//! Hands out room in the *packs*, the files that a host's nodes write together, and does their
+//! small writes for them.
 //!
-//! To open, write and sync costs a file server the same handful of requests for one share as for
-//! thirty. So shares wait a little for company, and the longer the more hosts there are.
+//! Opening, writing and syncing a file costs the server the same few requests for one node's share
+//! as for thirty. So shares are gathered for a short time, which grows with the number of hosts.
 
 use std::{
     collections::HashMap,
@@ -21,7 +22,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::pipe::{self, Frame};
 
-/// A share waits this long for each host, so all together sync at most 500 times a second.
+/// The wait is this times the number of hosts, so that all hosts together sync at most 500 times a
+/// second.
 const WAIT_A_HOST: Duration = Duration::from_millis(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 

@@ -4,8 +4,8 @@
 //! server. So they meet in a *round*: a folder `reruns/COMMAND/NUMBER`. Whoever makes it does the
 //! check, and leaves the verdict there. The others wait for that.
 //!
-//! A host signs the round that it joins, and never joins one twice. So a second run of the command
-//! gets a new check, however soon it follows the first.
+//! A host leaves a file in the round that it joins, its *signature*, and never joins a round twice.
+//! So a second run of the command gets a new check, however soon it follows the first.
 
 use std::{
     io,
@@ -24,8 +24,8 @@ use crate::state::files::{self, RERUNS};
 /// A host that comes this long after a verdict belongs to another run.
 const VERDICT_LIFE: Duration = Duration::from_secs(10);
 
-/// A checker may die, so after this long another begins. Each is given twice as long as the last,
-/// and the first verdict of any counts.
+/// The checking host may die, so after this long another starts a new round. Each round is given
+/// twice as long as the last, and the first verdict of any round counts.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
@@ -64,7 +64,8 @@ pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -
             let result = check();
             let verdict = match &result {
                 Ok(()) => Verdict::Passed,
-                // It says nothing about the inputs, and must not outlast the trouble.
+                // A storage failure says nothing about the inputs and may pass, so do not record it
+                // as a verdict.
                 Err(error) if is_storage_failure(error) => return result,
                 Err(error) => {
                     Verdict::Refused { message: format!("{error:#}"), hosts: refusals + 1 }
@@ -137,7 +138,8 @@ impl Rounds {
         fs::File::create_new(self.signature(round)).is_ok()
     }
 
-    /// Both dates are by the file server's clock.
+    /// Whether the round has no verdict, or a recent one. It compares the dates of two files, so
+    /// only the file server's clock is used.
     fn is_fresh(&self, round: u64) -> bool {
         let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
         let dates = date(self.signature(round)).zip(date(self.path(round).join("verdict")));

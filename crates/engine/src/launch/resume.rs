@@ -22,8 +22,8 @@ use crate::state::{
 
 const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
 
-/// Gives the saved work that a new plan can go on from, or refuses a plan under which any of it
-/// would have come out differently. The last launch ended because of the tasks that are `bad`.
+/// Returns the saved work that a new plan can go on from, or refuses the plan if any of that work
+/// would have come out differently under it. `bad` are the tasks that made the last launch fail.
 pub fn check(state: &Path, ledger: Ledger, bad: &RangeSet, new: &Dependencies) -> Result<Ledger> {
     if !ledger.has_work() {
         return Ok(ledger);
@@ -143,7 +143,7 @@ fn changed_inputs(old: &[Input], new: &[Input], saved: &RangeSet) -> Vec<String>
     }
     changed.sort();
     moved.sort();
-    // Inputs usually move because another has changed.
+    // Inputs usually move only because another has changed, so name the changes if there are any.
     if changed.is_empty() { moved } else { changed }
 }
 

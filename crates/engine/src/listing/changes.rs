@@ -1,4 +1,4 @@
-//! Holding a new listing against the one that saved work was done by, an item at a time.
+//! Compares a new listing with the one that saved work was based on, an item at a time.
 
 use std::{ops::Range, path::Path, vec};
 
@@ -27,8 +27,8 @@ struct OldItems<'a> {
     settled: &'a RangeSet,
 }
 
-/// Lists source number `place` as [`list`](super::list) does, and refuses it, by the name of a
-/// file, unless it is as `expected`.
+/// Lists source number `place` as [`list`](super::list) does. If it differs from what is
+/// `expected`, fails with an error that names the file.
 pub fn list_checked(
     job: &dyn Job,
     (place, source): (u32, &Source),

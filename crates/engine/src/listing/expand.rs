@@ -1,4 +1,5 @@
-//! The planning host's attempt to list all sources itself, which spares a small job the detour.
+//! The planning host first tries to list all sources itself, so that a small job need not have its
+//! nodes list them.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -9,8 +10,8 @@ use logstep_store::run::Extent;
 
 use super::pages::Writer;
 
-/// The most files that the planning host lists. Task numbers depend on who lists, so the limit is
-/// a count, and not a time.
+/// The most files that the planning host lists. Task numbers depend on who does the listing, so the
+/// limit must be the same on every run: a count, and not a time.
 const MOST_FILES: u64 = 1 << 15;
 
 /// Sources that are listed at once, since on a network file system each mostly waits.
@@ -61,8 +62,9 @@ pub fn expand(job: &dyn Job, plan: &mut Plan) -> Result<Option<Expanded>> {
     }
 }
 
-/// A job may hold all files of a source before it gives the first. So sources are taken a few at a
-/// time: no more than would fit if they were like those before.
+/// Lists every source, or fails with [`TooMany`]. A job may hold all files of a source in memory
+/// before it yields the first. So only as many sources are listed at once as would stay within the
+/// limit if they were like the earlier ones.
 fn list_all(job: &dyn Job, mut sources: &[Source], tally: &Tally) -> Result<Vec<Vec<Item>>> {
     let list = |source: &Source| {
         let mut items = Vec::new();

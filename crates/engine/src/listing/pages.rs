@@ -11,7 +11,7 @@ use logstep_store::run::{Extent, Reader};
 
 const ITEMS_A_PAGE: usize = 64;
 
-/// No sound page is larger, so a garbled size is not believed as far as allocating it.
+/// The limit on a page's size, so that a corrupt size cannot cause a huge allocation.
 const MAX_PAGE_BYTES: usize = 1 << 28;
 
 /// Consecutive items, each with its tasks.
@@ -106,7 +106,8 @@ impl Stored<'_> {
     }
 }
 
-/// Unlike a damaged run, a damaged listing is not for the leader to have made again.
+/// Turns damage to a listing into a plain error. Unlike a damaged run, it is not something that the
+/// leader can repair.
 pub fn unreadable(error: logstep_store::run::Error) -> anyhow::Error {
     anyhow::anyhow!(
         "cannot read the list of inputs: {error}; check this host's mount, restore the file, or \

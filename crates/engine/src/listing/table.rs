@@ -73,7 +73,8 @@ impl ItemTable {
         self.has_grown.notify_all();
     }
 
-    /// A task may be started an instant before the word of its listing is taken in.
+    /// Finds a task's listing, and waits briefly for it: a task may start just before the node has
+    /// stored the listing that it belongs to.
     fn await_location(&self, task: u64, cx: &Context) -> Result<Location> {
         let mut listings = self.listings.lock();
         for _ in 0..100 {

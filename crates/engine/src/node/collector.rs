@@ -15,7 +15,8 @@ use super::{
     runtime::{Durability, JobRuntime},
 };
 
-/// Turns the pairs of some units into a run set.
+/// Sorts the pairs that map tasks or [`Job::chain`](logstep_api::Job::chain) emit into runs, and
+/// spills if memory is short.
 pub struct Collector<'a> {
     runtime: &'a JobRuntime,
     cx: &'a Context,
@@ -23,17 +24,18 @@ pub struct Collector<'a> {
     local_runs: LocalRuns,
     large: Option<(LargeWriter, Arc<OwnedFile>)>,
     unit: u64,
-    /// The next pair's place in its task. Chained pairs have none.
+    /// The next pair's number within its task, which breaks ties when sorting. `None` for chained
+    /// pairs.
     sequence: Option<u64>,
-    /// The group's prefix, if keys have one, and then room for a key.
+    /// A buffer that holds the group's prefix, if keys have one, followed by the current key.
     key: Vec<u8>,
     prefix_len: usize,
-    /// Whether a pair has been refused.
+    /// Whether emitting a pair has failed.
     refused: bool,
 }
 
 impl<'a> Collector<'a> {
-    /// Borrows a thread's sorter, whose memory serves again and again.
+    /// Borrows the thread's sorter, so that its memory is reused.
     pub fn new(runtime: &'a JobRuntime, cx: &'a Context, sorter: &'a mut Sorter) -> Self {
         sorter.clear();
         let (local_runs, key) = Default::default();
@@ -64,13 +66,14 @@ impl<'a> Collector<'a> {
         (self.unit, self.sequence, self.prefix_len) = (group, None, 0);
     }
 
-    /// Fails if the job went on after a pair was refused, since its unit is then incomplete.
+    /// Fails if the job ignored an error from emitting, since its output is then incomplete.
     pub fn check(&self) -> Result<()> {
         ensure!(!self.refused, "the job ignored an error while it emitted");
         Ok(())
     }
 
-    /// Gives the pairs of the units that were completed. Any other's are skipped by every reader.
+    /// Returns the runs, labelled with the `units` that were completed. Pairs of a unit that failed
+    /// may be in them too, but readers skip those.
     pub fn finish(mut self, units: &RangeSet) -> Result<LocalRuns, Error> {
         if units.is_empty() {
             return Ok(LocalRuns::default());
@@ -102,7 +105,8 @@ impl<'a> Collector<'a> {
             match self.runtime.spill(&own, &KeyRange::ALL, Durability::Synced) {
                 Ok(spill) => self.local_runs.pieces.push(spill),
                 Err(error) => {
-                    // They may hold earlier tasks of the batch.
+                    // Put the pieces back, since they may hold the pairs of earlier tasks of the
+                    // batch.
                     self.local_runs.pieces.extend(own);
                     return Err(error);
                 }

@@ -24,7 +24,8 @@ pub struct Break {
 }
 
 impl Communicator {
-    /// For the nodes of `view`. If this node cannot hold the buffers for that, it fails the job.
+    /// Sets up the links among the nodes of `view`. If memory is too small for the shuffle's
+    /// buffers, it fails the job.
     pub fn open(
         node_state: &NodeState,
         endpoint: &Endpoint,

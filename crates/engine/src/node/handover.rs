@@ -56,7 +56,8 @@ impl HandoverService {
                         let Some(session) = session else { return };
                         clients.spawn(session.run(endpoint.clone(), epochs.clone(), patience));
                     }
-                    // Tasks join again in each epoch, so those of lost nodes are forgotten.
+                    // Drop all links at a new epoch. Living tasks join again, and those of lost
+                    // nodes are forgotten.
                     Ok(()) = epochs.changed() => served = JoinSet::new(),
                     (_, link) = endpoint.accept_if(is_current) => {
                         served.spawn(server.clone().serve(link));

@@ -18,7 +18,8 @@ const BLOCK_OVERHEAD: usize = 384;
 
 /// Takes blocks until the shuffle ends, and gives them as sorted pieces.
 ///
-/// If it fails it drops the channel, and the router goes on without it, so that nobody stalls.
+/// On an error it drops the channel. The router then discards this node's blocks, so that other
+/// nodes are not held up.
 pub fn receive(
     mut router: Receiver<Vec<Block>>,
     runtime: &JobRuntime,
@@ -42,10 +43,11 @@ pub fn receive(
     Ok(pieces)
 }
 
-/// Blocks in memory. They are copied, so that the router's buffers serve again while still cached.
+/// Blocks in memory. They are copied here, so that the router can reuse its buffers while those are
+/// still in the processor's cache.
 struct Arrivals {
     slab: Slab,
-    /// What one node sends is in order, so it is a run as it stands.
+    /// Each sender's blocks arrive in key order, so they already form a run.
     by_origin: BTreeMap<Rank, Vec<Range<usize>>>,
     bytes: usize,
 }

@@ -1,4 +1,5 @@
-//! The lowest rank's extra duty: running the [`Coordinator`], and doing on storage what it asks.
+//! The extra duty of the node of rank 0: it runs the [`Coordinator`], and has the [`Committer`]
+//! carry out its effects on storage.
 
 mod committer;
 mod latency_probe;
@@ -33,17 +34,18 @@ pub struct Leader {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     epoch: Epoch,
-    /// Away while it works.
+    /// `None` while it carries out an effect on another thread. It then returns through `back`.
     committer: Option<Committer>,
     back: Option<mpsc::Receiver<(Committer, Outcome)>>,
     /// Missing until the log has been read.
     coordinator: Option<Coordinator>,
-    /// Only where tasks read from storage.
+    /// Present only if tasks read from storage.
     latency_probe: Option<LatencyProbe>,
-    /// A commit that waits for the counters of its tasks, and the orders that asked for them.
+    /// A commit that waits for the nodes to report its tasks' counters, and the sequence number of
+    /// the orders that asked for them.
     counting: Option<(Effect, u64)>,
     log_len: u64,
-    /// Since the last record.
+    /// The resources used since the last record.
     usage: Usage,
     started: Instant,
     told_host: Option<(Instant, bool)>,
@@ -113,13 +115,13 @@ impl Leader {
         (self.committer, self.started) = (Some(committer), Instant::now());
     }
 
-    /// Whether storage is at work on something that the coordinator needs.
+    /// Whether the committer is carrying out an effect.
     pub fn is_waiting(&mut self) -> bool {
         self.take_outcome();
         self.committer.is_none()
     }
 
-    /// Answers a sum of reports.
+    /// Takes a sum of reports, starts any storage work that is due, and returns the orders.
     pub fn decide(&mut self, mut report: Report) -> Orders {
         self.take_outcome();
         let Some(coordinator) = &mut self.coordinator else { return Orders::default() };
@@ -191,7 +193,7 @@ impl Leader {
 }
 
 impl Drop for Leader {
-    /// The next epoch's leader will put it in a record.
+    /// Hands unrecorded usage back to the node, which reports it to the next epoch's leader.
     fn drop(&mut self) {
         self.node_state.usage().add(mem::take(&mut self.usage));
     }

@@ -1,4 +1,4 @@
-//! Making the pairs in a node's hands durable.
+//! Saving a node's local runs to storage.
 
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
@@ -13,8 +13,9 @@ use logstep_store::run::{Error, KeyRange, Merge, Piece, Run};
 
 use super::{map_output::LocalRuns, runtime::JobRuntime};
 
-/// Makes the pairs durable. Those in memory become one run in the host's file of the phase, and
-/// stay at hand while there is room. Spills are durable already, and are not written again.
+/// Makes the pairs durable. Those in memory are merged into one run in the host's pack for the
+/// phase, and a copy stays in memory while there is room. Spills are durable already, and are not
+/// written again.
 pub(super) fn save(
     mut runs: LocalRuns,
     stage: Stage,

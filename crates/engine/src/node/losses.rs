@@ -1,4 +1,4 @@
-//! A node's memory of how often hosts have been lost, for when it comes to lead.
+//! Each node notes when hosts are lost, so that it can pace waves if it becomes the leader.
 
 use std::{collections::HashSet, time::Duration};
 
@@ -8,7 +8,7 @@ use logstep_protocol::coordinator::Losses;
 
 pub struct LossHistory {
     started: Instant,
-    /// Of the last epoch.
+    /// The hosts of the last epoch.
     hosts: HashSet<HostId>,
     losses: Losses,
 }
@@ -26,7 +26,7 @@ impl LossHistory {
         self.hosts = hosts;
     }
 
-    /// The losses, and the time by their clock.
+    /// The losses, and the current time on the same clock.
     pub fn read(&self) -> (Losses, Duration) {
         (self.losses.clone(), self.started.elapsed())
     }

@@ -16,8 +16,8 @@ use logstep_store::{
 /// Pairs of one stage, in memory or in this node's own spills.
 pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
 
-/// Sorted pairs within one share of the budget. No lock is held across a call to storage, but for
-/// the one that spillers queue on.
+/// A node's sorted pairs, within their share of the memory budget. Only the `spilling` lock is ever
+/// held across a call to storage.
 pub struct MapOutputStore {
     pool: Pool,
     unsaved: Mutex<Unsaved>,
@@ -119,8 +119,8 @@ impl MapOutputStore {
         self.copies.lock().retain(|copy| !is_consumed(copy));
     }
 
-    /// Finds room for a new run: by dropping copies, and then by spilling accepted tasks. Gives
-    /// nothing if the share is taken up by work in progress.
+    /// Reserves room for a new run, by dropping copies and then by spilling accepted tasks. Returns
+    /// `None` if the rest of the share is taken by work in progress.
     pub fn make_room(
         &self,
         bytes: usize,
@@ -134,7 +134,8 @@ impl MapOutputStore {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
         }
-        // Accepted tasks are all saved in one phase, so the file will have one record to answer to.
+        // Spill only accepted tasks. They are all saved in one phase, so only one manifest will
+        // name the file, which can be deleted with it.
         let victims = self.select(&accepted()).take_memory();
         if !victims.is_empty() {
             let spill = spill(&victims)?;
@@ -144,7 +145,7 @@ impl MapOutputStore {
         Ok(self.pool.reserve(bytes))
     }
 
-    /// Charges a run that is about to be spilled, room or not.
+    /// Takes room beyond the limit, for a run that is about to be spilled.
     pub fn overdraw(&self, bytes: usize) -> Reservation {
         self.pool.charge(bytes)
     }

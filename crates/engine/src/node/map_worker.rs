@@ -67,7 +67,8 @@ impl<'a> Worker<'a> {
             let failed = output.is_none();
             let Output { done, local_runs, counters } = output.unwrap_or_default();
             node_state.usage().add_tasks(done.len(), started.elapsed());
-            // Under one lock, so that no task is claimed before its pairs are in the map output store.
+            // Hold the queue's lock while storing the pairs, so that no task is claimed before its
+            // pairs are stored.
             let mut state = node_state.mapper.state.lock();
             state.calls.retain(|(id, _)| *id != batch.id);
             if failed {
@@ -92,7 +93,8 @@ impl<'a> Worker<'a> {
     fn attempt(&mut self, batch: &Batch, cx: &Context) -> Option<Output> {
         let (runtime, first) = (self.runtime, batch.tasks.first().unwrap_or_default());
         let input = || attempt::input_of(runtime.job(), TaskId(first), cx);
-        // A task that crashes its node cannot be asked for its input afterwards.
+        // For a task under suspicion, get its input's name now. If it crashes the node, there is no
+        // asking afterwards.
         let call = Call {
             cx,
             input: batch.is_watched.then(input).flatten(),
@@ -113,8 +115,9 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Runs the first task, and as many more as succeed in a batch's time. One that fails later ends
-    /// the batch, and is judged as the first of another.
+    /// Runs the first task, and then more until one fails or the batch's time is up. Only the first
+    /// task's failure is an error. A later one is queued again, and is reported if it fails as the
+    /// first of another batch.
     fn run_batch(&mut self, tasks: &RangeSet, cx: &Context) -> Result<Output> {
         let Self { runtime, sorter, combine_sorter } = self;
         let deadline = Instant::now() + 2 * BATCH_TIME;
@@ -152,8 +155,8 @@ fn run_task(
     if !runtime.plan.combine {
         return panics::catch("map", || job.map(TaskId(task), out, cx)).and_then(|()| out.check());
     }
-    // The combiner sees all of one task's pairs and no other's, so its result depends on the input
-    // alone, even if it rounds.
+    // The combiner sees all of one task's pairs and no other task's. So its result does not depend
+    // on batching, even if it is not associative, as with floating-point sums.
     let mut mapped = Collector::new(runtime, cx, sorter);
     mapped.begin_task(task, None);
     panics::catch("map", || job.map(TaskId(task), &mut mapped, cx))

@@ -11,7 +11,7 @@ use logstep_protocol::coordinator::task_queue::{Batch, TaskQueue};
 use logstep_store::ranges::RangeSet;
 use tokio::sync::Notify;
 
-/// Orders are overdue after twice this much more than the usual pause.
+/// Orders are overdue after two successive waits, each of the pause between ticks plus this.
 const HALF_SILENCE: Duration = Duration::from_millis(100);
 
 /// A node's [`TaskQueue`], shared by its event loop and its workers.

@@ -37,8 +37,9 @@ use super::{
     steps::{self, Order, Steps},
 };
 
-/// A link closes when its peer dies or moves on to the next epoch. Either way a new epoch is
-/// normally here within this time, and nobody need be accused.
+/// How long to wait before reporting a closed link. A link closes when its peer dies or moves on to
+/// the next epoch. Either way a new epoch normally arrives within this time, and no report is
+/// needed.
 const GRACE: Duration = Duration::from_secs(1);
 
 /// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
@@ -60,7 +61,8 @@ pub async fn take_part(
     let resumable = node_state.resumable.handle_epoch(&opening);
     node_state.losses.lock().handle_epoch(view);
     node_state.enter(view.epoch, resumable.is_some());
-    // A paused peer is for its own host to find, which should be the first to speak.
+    // Wait a little longer than a host does, so that a paused node is reported first by its own
+    // host.
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
@@ -76,8 +78,9 @@ pub async fn take_part(
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
     node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
 
-    // A broken link ends the steps, but the map goes on over the rest of the tree. No link is
-    // closed before the next epoch, since that would look like a failure to every neighbour.
+    // A broken link ends waves for this epoch, but mapping goes on over the rest of the tree. Keep
+    // the other links open until the next epoch, since closing them would look like a failure to
+    // every neighbour.
     let (breaks, mut broken) = unbounded_channel();
     let member = Member {
         node_state: &node_state,
@@ -112,7 +115,7 @@ pub async fn take_part(
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
     let reporting = async {
-        // Later breaks are mostly echoes of the first.
+        // Report only the first break. Later ones are mostly its consequences.
         if let Some(first) = broken.recv().await {
             report_break(&node_state, view.epoch, first).await;
         }
@@ -138,7 +141,7 @@ struct Member<'a> {
     view: &'a View,
     me: Rank,
     cell: Option<Cell>,
-    /// A reduce of an earlier epoch, for the first report.
+    /// A reduce that is still running from an earlier epoch, to be named in the first report.
     resumable: Option<(ManifestId, Resumable)>,
     started: Instant,
     aggregator: Aggregator,
@@ -152,7 +155,7 @@ struct Member<'a> {
     steps: Awaited,
     /// Whether the last step was its cell's alone.
     step_in_cell: bool,
-    /// The latest. The leader has given up on any before it.
+    /// The latest save. The leader has given up on any before it.
     save: (WriteId, Awaited),
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
     /// the record that saves those tasks, so that each task counts once.
@@ -168,7 +171,7 @@ struct Awaited {
 }
 
 impl Member<'_> {
-    /// Ends only if the host has died.
+    /// Sends reports up and passes orders down. Returns only if this node's host has died.
     async fn tick(mut self, tree: &mut Tree, cells: &Cells, breaks: &UnboundedSender<Break>) {
         if let Some(leader) = &mut self.leader {
             leader.get_ready(cells).await;
@@ -189,7 +192,8 @@ impl Member<'_> {
                 },
                 () = wait_until(deadline.map(|at| self.started + at)) => {
                     let own = self.report();
-                    // A command that missed a shared file may have succeeded, with the wrong output.
+                    // If the host has died, its shared files are gone, and a command that missed
+                    // them may have succeeded with the wrong output. So report nothing more.
                     if !process::shows_its_files(self.node_state.host_pid) {
                         return;
                     }
@@ -283,14 +287,16 @@ impl Member<'_> {
             loading: u32::from(!loaded),
             stop: node_state.is_stopping(),
             failure: node_state.failure(),
-            // Last, so that the failure behind a returned task or an answer never comes after it.
+            // Taken last, so that the leader never hears of a returned task or a failed step before
+            // the failure that caused it.
             health: node_state.monitor.report(self.me),
             usage,
         }
     }
 
-    /// Does at once whatever depends on which tasks the node holds, since the leader's orders count
-    /// on just those that it has accepted so far.
+    /// Carries out or starts each command. Anything that depends on which tasks the node holds is
+    /// read at once, since the leader counts on exactly the tasks that it had accepted by these
+    /// orders.
     fn obey(&mut self, commands: Vec<Command>) {
         let NodeState { mapper, map_output, .. } = &**self.node_state;
         for command in commands {
@@ -389,7 +395,8 @@ impl Member<'_> {
     }
 }
 
-/// Waits for ever if there is no deadline, and not for a timer if it has passed.
+/// Sleeps until the deadline, or for ever if there is none. A deadline that has passed only yields,
+/// which is quicker than a timer.
 async fn wait_until(deadline: Option<Instant>) {
     match deadline {
         Some(deadline) if deadline <= Instant::now() => task::yield_now().await,

@@ -26,10 +26,10 @@ use logstep_protocol::{
 
 use crate::host::HostLine;
 
-/// Younger work is not worth reporting.
+/// Work that has run for less than this is not reported as a delay.
 const NOTABLE: Duration = Duration::from_secs(1);
 
-/// A longer gap between two reports is a pause.
+/// A longer gap between two reports means that the node was paused or out of touch.
 const PAUSE: Duration = Duration::from_secs(5);
 
 /// How long a call that has timed out may take to return, before its node is replaced.
@@ -62,14 +62,15 @@ struct State {
     harmless_silence: Duration,
     /// For the next report.
     failures: Vec<Failure>,
-    /// From the host, for the next report of an epoch that may be yet to come.
+    /// Failures that the host has passed on, each for a report of the given epoch, which may not
+    /// have begun yet. The flag says that the host has recovered since.
     history: Vec<(Epoch, Vec<Failure>, bool)>,
 }
 
 struct Entry {
     attempt: Attempt,
     since: Instant,
-    /// Of a call into the job.
+    /// The context, if this is a call into the job.
     cx: Option<Context>,
     has_timed_out: bool,
     /// Whether it began in an earlier epoch. What else moves on the node then says nothing of it.
@@ -98,13 +99,13 @@ impl Monitor {
         Arc::new(Self { node, host_name, host, timeout, has_moved, has_reduced, state })
     }
 
-    /// Starts some of the engine's own work.
+    /// Starts to track some of the engine's own work.
     pub fn watch(self: &Arc<Self>, work: Work) -> Watched {
         self.start(work, None)
     }
 
-    /// Starts a call into the job. It blocks until the host is sure to hear of it, since the call may
-    /// crash the node at once.
+    /// Starts to track a call into the job. It blocks until the host is sure to hear of it, since
+    /// the call may crash the node at once.
     pub fn watch_call(self: &Arc<Self>, work: Work, call: Call) -> Watched {
         let watched = self.start(work, Some(call));
         self.host.flush();
@@ -236,7 +237,7 @@ impl Monitor {
         };
         let is_reducing =
             state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
-        // A reducer says more than the step that it is part of.
+        // While a reducer runs, report that and not the step around it, which says less.
         let notable = state.running.values().take_while(|it| it.since.elapsed() >= NOTABLE);
         let notable = notable.filter(|it| !(is_reducing && it.attempt.work == Work::Store));
         let of_kind =

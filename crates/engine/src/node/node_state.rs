@@ -1,4 +1,4 @@
-//! What a node knows from its start, and its line to its host.
+//! The state that a node's threads share, and its channel to its host.
 
 use std::sync::{
     Arc,

@@ -1,4 +1,4 @@
-//! The sending side of a wave: a node's pairs, weighed and then sent to their reducers.
+//! The sending side of a wave: a node's pairs are sampled, and then sent to their reducers.
 
 use std::mem;
 
@@ -38,7 +38,7 @@ impl Outbox {
         Self { pieces, scope: Scope { stage, groups, keys } }
     }
 
-    /// Reads as many indexes as there is room to keep, and gives all the damage that it meets.
+    /// Reads the indexes of stored runs, as many as there is room to keep. Returns every error.
     pub fn load_indexes(&mut self, runtime: &JobRuntime) -> Vec<Error> {
         let mut room = runtime.node_state.budget.plans as u64 / 8;
         let mut wanted = Vec::new();
@@ -57,7 +57,7 @@ impl Outbox {
         wanted.into_iter().zip(loaded).filter_map(keep).collect()
     }
 
-    /// Keeps to what the wave has turned out to cover.
+    /// Drops the pairs outside the scope that the leader has chosen for the wave.
     pub fn narrow(&mut self, scope: Scope, runtime: &JobRuntime) {
         let mut local_runs = LocalRuns { pieces: mem::take(&mut self.pieces), large: Vec::new() };
         local_runs.keep(&runtime.plan.shape.units_of(scope.stage, &scope.groups));
@@ -120,7 +120,8 @@ impl Outbox {
         Ok(parked)
     }
 
-    /// Adds up in pairs, so that no sample is copied more than a few times.
+    /// Merges the pieces' sketches as a binary tree, so that no sample is copied more than a few
+    /// times.
     fn sketch_of(
         &self,
         pieces: &[Piece],
@@ -178,7 +179,7 @@ impl Batcher {
 
     fn flush(&mut self) {
         self.bytes = 0;
-        // The router is gone only if the epoch is.
+        // The router is gone only if the epoch has ended, so the error can be ignored.
         let _ = thread::block_on(self.router.send(mem::take(&mut self.blocks)));
     }
 }

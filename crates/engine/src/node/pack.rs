@@ -1,7 +1,8 @@
-//! A node's share of the file that all nodes of its host write in a phase.
+//! A node's share of a *pack*: the one file that all nodes of a host write in a phase.
 //!
-//! They have one page cache, so this is sound even where two hosts could not do the same. A small
-//! share is left to the host's write coalescer: storage then gets a few requests a host, not a node.
+//! They share one page cache, so they can safely write one file, which two hosts could not. A small
+//! share is handed to the host's write coalescer, so that storage gets a few requests for each host
+//! and not for each node.
 
 use std::{
     io,

@@ -17,10 +17,11 @@ pub struct PairReader<'a> {
     monitor: Option<Arc<Monitor>>,
     /// Whether keys start with a group's prefix.
     prefixed: bool,
-    /// That of the group being fed.
+    /// The prefix of the group that is being read.
     prefix: GroupPrefix,
     place: Place,
-    /// Large pairs are loaded in turns, unless this is false.
+    /// Whether to wait for a turn before loading a large pair, which limits how many are in memory
+    /// at once.
     takes_turns: bool,
     turn: Option<LargePair>,
     /// Why reading failed. A job may wrap or swallow the error that it is given.
@@ -61,8 +62,8 @@ impl<'a> PairReader<'a> {
         })
     }
 
-    /// A combiner holds one large pair while it builds another, so two that waited for their turns
-    /// could wait for each other.
+    /// Turns off waiting for turns. A combiner holds one large pair while it builds another, so two
+    /// combiners that waited could deadlock.
     pub fn for_combiner(self) -> Self {
         Self { takes_turns: false, monitor: None, ..self }
     }
@@ -83,7 +84,8 @@ impl<'a> PairReader<'a> {
         Ok(Some(u32::from_be_bytes(self.prefix).into()))
     }
 
-    /// What came of reading the feed: its own failure if it had one, and otherwise the reader's.
+    /// Combines the result of the job's call with this reader's own. A read error takes precedence,
+    /// since the job may have wrapped or ignored it.
     pub fn conclude<T>(self, reader: Result<T>) -> Result<T> {
         self.cx.check_wanted()?;
         self.failure.map_or(reader, |failure| Err(failure.into()))

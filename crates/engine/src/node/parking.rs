@@ -1,11 +1,12 @@
-//! Giant keys stay out of the shuffle. Each sender leaves its share of one in a file, and sends the
-//! key's reducer a ticket that says where.
+//! Parking keeps giant keys out of the shuffle. Each sender writes its values of such a key to a
+//! file, and sends the key's reducer a *ticket* that says where they are.
 
 use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
 
 use super::runtime::{Durability, JobRuntime};
 
-/// No record starts so: the key's length would overflow.
+/// Marks a block as a ticket. No record can start with these bytes, since its key's length would
+/// overflow.
 const TICKET: [u8; 10] = [0xff; 10];
 
 /// Writes the values of `key`. Gives the piece, which must be kept until they are reduced, and
@@ -25,7 +26,7 @@ pub fn redeem(block: &[u8]) -> Option<Piece> {
     Some(Piece::whole(Run::saved(run)))
 }
 
-/// What is left of a range without some ascending keys.
+/// The parts of `range` that are left when these ascending keys are cut out of it.
 pub fn around(mut range: KeyRange, keys: &[Vec<u8>]) -> Vec<KeyRange> {
     let mut ranges = Vec::new();
     for key in keys {

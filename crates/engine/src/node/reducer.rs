@@ -26,7 +26,7 @@ use crate::{
 /// What a shuffle has brought to one node.
 pub struct Delivery {
     pub stage: Stage,
-    /// Its ranges, each with its place among all of the wave.
+    /// The node's ranges of keys, each with its index among all ranges of the wave.
     pub ranges: Vec<(u32, KeyRange)>,
     pub pieces: Vec<Piece>,
 }
@@ -51,7 +51,8 @@ impl Delivery {
         Ok(runtime.bound_fan_in(&mut self.pieces, &KeyRange::ALL, limits)?)
     }
 
-    /// What the inbox does not hold is free for reading spills, which may save a pass over them.
+    /// The memory for each range's merge. It includes the unused part of the inbox, which may save
+    /// a merge pass over spills.
     fn limits(&self, runtime: &JobRuntime) -> MergeLimits {
         let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
         let (budget, held) =
@@ -95,7 +96,8 @@ impl Reduction<'_> {
         Ok(answer)
     }
 
-    /// Reduces a delivery of a stage that is not the last to pairs for the next.
+    /// Calls `Job::chain` on a delivery of a stage that is not the last, and returns the next
+    /// stage's pairs.
     pub fn chain_all(&self, mut delivery: Delivery) -> Result<LocalRuns> {
         let mut chained = LocalRuns::default();
         if !delivery.pieces.is_empty() {
@@ -108,7 +110,8 @@ impl Reduction<'_> {
         Ok(chained)
     }
 
-    /// The pairs stay in the delivery, so a failed attempt can be made again.
+    /// Runs `work` on each range in parallel, and retries it if it fails. The pairs stay in the
+    /// delivery, so each attempt reads them afresh.
     fn on_each_range<T: Send>(
         &self,
         delivery: &Delivery,

@@ -1,9 +1,9 @@
 //! A reduce that outlives its epoch.
 //!
-//! Once a shuffle is over, a node needs no other to reduce what it received. So if a new epoch still
-//! has every node of a wave, because the lost host was in another cell or because hosts only joined,
-//! they reduce on, and the next leader has the result written under its own name. This is done for
-//! waves of whole groups of the first stage, which are nearly all the waves of a campaign.
+//! Once a shuffle is over, a node can reduce what it received without the others. So if a new epoch
+//! still has every node of a wave, because the lost host was in another cell or because hosts only
+//! joined, they go on reducing, and the next leader has the result saved in its own epoch. This is
+//! done for waves of whole groups of the first stage, which are nearly all the waves of a campaign.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -54,7 +54,8 @@ impl ResumableSlot {
 
     /// Gives what the new leader is to be told, if the reduce can go on.
     pub fn handle_epoch(&self, next: &Arc<EpochRecord>) -> Option<(ManifestId, Resumable)> {
-        // An epoch that changes no member was asked for to get rid of a step that has gone wrong.
+        // Cancel it if the members are unchanged: such an epoch is opened only to abandon a step
+        // that has failed or stalled.
         self.cancel_if(|reduce, last| {
             last.hosts == next.view.hosts || reduce.has_failed() || !reduce.is_within(&next.view)
         });

@@ -25,7 +25,7 @@ use crate::state::{
     plans::{self, NodePlan, Section},
 };
 
-/// A node whose host has the shared files.
+/// All that a node needs to run the job. It exists once the host has loaded the shared files.
 pub struct JobRuntime {
     pub node_state: Arc<NodeState>,
     pub plan: NodePlan,
@@ -41,9 +41,9 @@ pub type RuntimeSlot = Arc<SetOnce<Arc<JobRuntime>>>;
 /// Whether a spill may come to be named by a commit record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Durability {
-    /// It may, so it is synced while the file is at hand.
+    /// A record may name it, so it is synced before it is closed.
     Synced,
-    /// It is gone with the wave.
+    /// It is deleted when the wave ends, so it is not synced.
     Passing,
 }
 
@@ -56,7 +56,7 @@ impl JobRuntime {
         Context::new(self.node_context.clone())
     }
 
-    /// Joins the host's file of a phase.
+    /// Opens this host's pack for a phase.
     pub fn pack(&self, epoch: Epoch, write_id: WriteId) -> Appender {
         let name = files::pack_name(epoch, write_id, self.node_state.id.host);
         let pack = Pack::new(self.node_state.clone(), self.folders.runs.path_of(&name));

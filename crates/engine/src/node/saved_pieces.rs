@@ -16,7 +16,8 @@ use logstep_store::run::Error;
 
 use crate::state::{files::Folders, manifests::ManifestReader};
 
-/// The pieces that this node has written, by the manifest that names them if it was committed.
+/// The pieces that this node has written, by the id of the manifest that will name them if their
+/// phase is committed.
 #[derive(Default)]
 pub struct OwnPieces(Mutex<BTreeMap<ManifestId, Vec<SavedPiece>>>);
 
@@ -25,7 +26,8 @@ pub struct OwnPieces(Mutex<BTreeMap<ManifestId, Vec<SavedPiece>>>);
 pub struct Share {
     /// The pieces, narrowed to the units that the wave reads.
     pub pieces: Vec<SavedPiece>,
-    /// How many pieces it answers for, including any that have none of those units.
+    /// How many pieces it covers, for the leader's audit. That includes pieces with none of those
+    /// units.
     pub count: u64,
 }
 

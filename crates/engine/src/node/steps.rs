@@ -55,7 +55,7 @@ pub struct Order {
 pub struct Steps {
     runtime: Arc<JobRuntime>,
     opening: Arc<EpochRecord>,
-    /// Of all calls into the job. They are cancelled when the epoch ends.
+    /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
     outbox: Option<Outbox>,
     delivery: Option<Delivery>,
@@ -132,7 +132,8 @@ impl Steps {
                 Step::Verify(damage) => Ok(self.verify(damage).await),
             };
             let answer = answer.unwrap_or_else(|error| failed(&runtime.node_state, [error]));
-            // A step is cancelled when one of its reducers times out, which has been reported.
+            // A step is cancelled when one of its reducers times out. That timeout has been
+            // reported already, so do not report the step too.
             match answer.failure.clone().filter(|_| !self.cx.is_cancelled()) {
                 Some(message) => watched.fail(message),
                 None => drop(watched),
@@ -192,7 +193,8 @@ impl Steps {
         Ok(answer?)
     }
 
-    /// A node whose own end fails still relays for the others, and says so afterwards.
+    /// Sends this node's pairs and receives its own. If its sending or receiving fails, it still
+    /// relays for the others, and reports the error afterwards.
     async fn shuffle(
         &mut self,
         Communicator { mesh, me, .. }: &mut Communicator,
@@ -375,8 +377,8 @@ fn work_of(step: &Step) -> Work {
 
 const OUT_OF_ORDER: &str = "the leader's steps came out of order";
 
-/// The answer of a node that could not do as it was told. It tells damage, which the leader
-/// repairs, from any other failure.
+/// The answer of a node whose command failed. It separates damaged files, which the leader can
+/// repair, from other errors.
 pub fn failed(node_state: &NodeState, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
     let mut answer = Answer::using(RangeSet::default());
     for error in errors {

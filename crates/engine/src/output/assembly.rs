@@ -13,16 +13,17 @@ use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 use super::writer::ContentWriter;
 use crate::state::files::Folders;
 
-/// Stretches of a joined file are whole multiples of this, the most that a file system is known to
-/// lock as one. Two hosts that wrote within one chunk of MooseFS were held up for 30 s.
+/// Nodes write a joined file in stretches that are multiples of this, the largest region that any
+/// file system is known to lock as one. Two hosts that wrote within one chunk of MooseFS were held
+/// up for 30 s.
 pub const STRIPE_BYTES: u64 = 64 << 20;
 
 const BATCH_BYTES: u64 = 4 << 20;
 
-/// File systems and `cat part-*` both cope badly with a folder of more.
+/// The most part files in an output. File systems and `cat part-*` both cope badly with more.
 pub const MOST_PART_FILES: usize = 10_000;
 
-/// Reading a smaller part again is too quick to be worth avoiding.
+/// Smaller parts are not remembered as checked, since reading them again is quick.
 const REMEMBERED_BYTES: u64 = 1 << 20;
 
 /// The large parts that a node has read back and found sound, each with the date that it gave it.
@@ -33,14 +34,16 @@ const REMEMBERED_BYTES: u64 = 1 << 20;
 pub struct CheckedParts(Mutex<HashMap<String, SystemTime>>);
 
 impl CheckedParts {
-    /// Dates a part, and reads it unless it has not been written to since that was last done.
+    /// Sets a part's modification time and verifies its checksums. The read is skipped if the part
+    /// was verified before, and its time shows no write since.
     fn check(&self, part: &Content, file: &Reader, date: SystemTime) -> Result<(), Error> {
         file.distrust_cache();
         let checked = self.0.lock().remove(&part.file);
         let is_unchanged = checked.is_some() && checked == Some(file.size_and_date()?.1);
         file.set_date(date);
         if !is_unchanged {
-            // However new it is, it lay on storage for as long as its reducer ran.
+            // Verify even a part that was just finished. Its first bytes have been on storage for
+            // as long as its reducer ran.
             verify(part, file)?;
         }
         if part.bytes() >= REMEMBERED_BYTES {
@@ -49,7 +52,7 @@ impl CheckedParts {
         Ok(())
     }
 
-    /// Trusts none any more, since damage has been found.
+    /// Forgets every check, since damage has been found.
     pub fn clear(&self) {
         self.0.lock().clear();
     }
@@ -126,7 +129,8 @@ pub fn run(
                 Err(cause) if cause.kind() == ErrorKind::NotFound => {
                     Err(folders.out.damaged(&part.file, Flaw::Missing))
                 }
-                // Nobody else makes this name, so it is a repeated request that found it.
+                // No other process makes this name. If it exists, an earlier try of the same
+                // request made it.
                 Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
                     Err(Error::Io { action: "create", path, cause })
                 }
@@ -159,7 +163,8 @@ pub fn verify(content: &Content, file: &Reader) -> Result<(), Error> {
 
 type Source = (String, Extent, Range<u64>);
 
-/// The parts of a host's nodes follow each other, and their file is opened once for all of them.
+/// Reads the sources' extents. Neighbouring sources are often in the same pack, which is then
+/// opened only once.
 fn read(sources: &[Source], folders: &Folders) -> Result<Vec<Vec<u8>>, Error> {
     let files: Vec<_> = sources.chunk_by(|(file, ..), (next, ..)| file == next).collect();
     let read = |sources: &&[Source]| {

@@ -1,8 +1,9 @@
 //! The nodes' share in publishing a large output.
 //!
-//! Between the seal and the rename, each part loses its first name and gets a last look, and a
-//! joined file is read once more. After the rename, the work behind the output is deleted. That is
-//! a few requests for every file that any node wrote, which is too much for one process.
+//! Between the seal and the rename, each part's original name is deleted and its size and date are
+//! checked, and a joined file is read once more. After the rename, the intermediate files are
+//! deleted. That takes a few requests for every file that any node wrote, which is too much for one
+//! process.
 //!
 //! Nothing depends on the nodes. If one finds anything amiss, the leader makes the whole check
 //! itself, and it deletes whatever they have left.
@@ -23,7 +24,7 @@ use crate::state::{
     files::{self, Folders},
 };
 
-/// The leader alone is as quick with no more files than these, and no more bytes to read.
+/// With at most this many files, and [`FEW_BYTES`] to read, the leader is as quick alone.
 const FEW_FILES: u64 = 64;
 const FEW_BYTES: u64 = 256 << 20;
 
@@ -48,8 +49,8 @@ pub fn inspections(sealed: &Sealed, name: &str, staged: &Staged, nodes: usize) -
     files.chunks(files.len().div_ceil(nodes)).map(op).collect()
 }
 
-/// Looks at the dates of files that several nodes have each read a stretch of. One of them may have
-/// been done long before another, and would not have seen a later write.
+/// Checks the dates of files that several nodes have each read a stretch of. One node may have
+/// finished long before another, and would have missed a later write to its stretch.
 pub fn conclude_inspection(
     sealed: &Sealed,
     staged: &Staged,

@@ -1,9 +1,10 @@
-//! The last check of an output, between its seal and its rename.
+//! The final check of an output, between its seal and its rename.
 //!
-//! Reading every byte takes time, and a file may change while the others are read. So the check ends
-//! with a look at nothing but sizes and dates. A file is dated in the past before it is read, and
-//! any later write then shows, however coarse the file system's clock is. A file server may show it
-//! late, so there a small output is read whatever its dates say.
+//! Reading every byte takes time, and a file may change while the others are read. So the check
+//! ends with a quick pass over sizes and modification times (*dates*). Each file's date is set in
+//! the past before it is read, so any later write changes it, however coarse the file system's
+//! clock is. A file server may be slow to show a new date, so on one a small output is read
+//! whatever its dates say.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -21,11 +22,11 @@ use logstep_store::{
 
 use super::assembly;
 
-/// A file that has changed at each of so many looks counts as damaged.
+/// A file that has changed at each of this many passes counts as damaged.
 const LOOKS: usize = 4;
 
-/// How late a file server may be in moving a date. MooseFS was seen to take 0.65 s, and its clients
-/// keep a date for a second.
+/// How long a file server may take to show a new date. MooseFS was seen to take 0.65 s, and its
+/// clients cache a date for a second.
 const DATE_LAG: Duration = Duration::from_secs(2);
 
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
@@ -34,9 +35,10 @@ const FEW: (usize, u64) = (1000, 128 << 20);
 /// The dates that the files of one staging folder are given.
 #[derive(Clone, Copy)]
 pub struct Dates {
-    /// Of a part that its node has checked.
+    /// For parts that a node has checked.
     pub checked: SystemTime,
-    /// Of the rest. An index must not be older than its data, or readers distrust it.
+    /// For the other files. It is the later of the two, since tools distrust an index that is older
+    /// than its data.
     pub unchecked: SystemTime,
 }
 
@@ -50,7 +52,8 @@ impl Dates {
     }
 }
 
-/// The date `checked`, if files that bear it need not be read again. It may wait for dates to move.
+/// Returns `checked` if files with that date may be trusted without being read again. On a file
+/// server it first waits for [`DATE_LAG`].
 pub fn trusted(
     checked: Option<SystemTime>,
     contents: &[Content],

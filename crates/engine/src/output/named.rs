@@ -49,7 +49,7 @@ impl Attempt {
         Self { outputs, finished }
     }
 
-    /// Leaves the files to the commit log, with the part at `place`.
+    /// Keeps the files, so that they can be committed along with the part at `place`.
     pub fn keep(self, place: u32) -> Result<Vec<SavedPart>> {
         self.outputs.check_finished()?;
         let keep = |(name, content, owner): Finished| {

@@ -1,7 +1,8 @@
 //! From a sealed folder to the output, or back to work if it has been damaged.
 //!
-//! A sealed folder is renamed once: to the output, or else out of the way. The file system lets
-//! only one of those happen, so any number of processes may be at it.
+//! A sealed folder is renamed exactly once: to the output or, if it is damaged, to a name that
+//! marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
+//! processes may try at once.
 
 use std::{
     collections::HashSet,
@@ -31,7 +32,7 @@ use crate::{
 /// NFS clients may keep what they know of a folder for a minute.
 const CACHE_LIFE: Duration = Duration::from_secs(65);
 
-/// A disk of this machine's own has no such cache, so a moment will do there.
+/// A local file system has no such cache, so a short wait is enough there.
 const LOCAL_CACHE_LIFE: Duration = Duration::from_secs(2);
 
 /// What has become of a sealed folder.
@@ -39,7 +40,8 @@ const LOCAL_CACHE_LIFE: Duration = Duration::from_secs(2);
 pub enum Fate {
     /// It is the output.
     Published,
-    /// It never will be, for this reason. Its seal is void, and the job goes on.
+    /// It was found damaged, for this reason, and will never be the output. Its seal is void, and
+    /// the job goes on.
     Withdrawn(String),
 }
 
@@ -53,10 +55,12 @@ pub fn publish(
 ) -> Result<Fate> {
     let Sealed { staging, files, .. } = sealed;
     publish_if(state, sealed, |folder| {
-        // Listed before the folder is seen to be there: once it is withdrawn, new parts are made.
+        // List the parts first, and then make sure that the folder is still there. Once it is
+        // withdrawn new parts are written, and those must not be deleted.
         let parts = cleanup::parts_in(parent(staging));
         fs::read_dir(staging).with_context(|| unreadable(staging))?;
-        // No second name may lead to the output's bytes after their last check.
+        // Delete the parts' original names, so that nothing can write to the output through them
+        // after the check.
         files::delete_all(&parts);
         report::write(state, commit_log, sealed);
         check_output_is_free(&sealed.output)?;
@@ -118,7 +122,8 @@ pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) 
     Ok(fate)
 }
 
-/// Whether a seal is void. The emptied folder says so until the job is complete.
+/// Whether a seal is void. The withdrawn folder is emptied but kept, as the evidence, until the job
+/// is complete.
 pub fn is_withdrawn(sealed: &Sealed) -> bool {
     exists(&withdrawn(sealed))
 }
@@ -156,7 +161,8 @@ fn put_in_place(sealed: &Sealed, folder: &Folder) -> Result<()> {
 fn is_in_place(sealed: &Sealed) -> bool {
     let Sealed { staging, output, files, .. } = sealed;
     let is_there = |file: &Content| fs::exists(output.join(&file.file));
-    // The staging folder is never deleted, so that it has gone nowhere else is the proof.
+    // A staging folder is never deleted. So if it is gone and was not withdrawn, it became the
+    // output.
     let renamed = || !exists(staging) && !is_withdrawn(sealed);
     exists(output)
         && files.first().is_some_and(is_there)
@@ -164,14 +170,15 @@ fn is_in_place(sealed: &Sealed) -> bool {
         && renamed()
 }
 
-/// Waits for an output that has left its staging place, and that this host's cache may be hiding.
-/// Gives false if the folder is still in staging. One that is in neither place may have been the
-/// output, so there must never be another.
+/// Waits for an output that has left staging, but that this host's cache may be hiding. Returns
+/// false if the folder is still in staging. If it is in neither place, that is an error: it may
+/// have been published and then moved, so the job must never make a second output.
 fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     let Sealed { staging, output, .. } = sealed;
     let patience = if is_local(parent(output)) { LOCAL_CACHE_LIFE } else { CACHE_LIFE };
     let (began, mut has_warned) = (Instant::now(), false);
-    // A listing often gets past a cache of names. If it shows the output, that is sure to appear.
+    // Listing the parent often bypasses the cache of names. If that shows the output, it is sure to
+    // appear, so keep waiting.
     let is_hidden = || is_listed(output) && fs::symlink_metadata(output).is_err();
     while !is_in_place(sealed) {
         if exists(staging) && is_listed(staging) {

@@ -8,7 +8,8 @@ use std::{
 use logstep_protocol::message::saved::Content;
 use logstep_store::run::{Appender, Error, Extent};
 
-/// Extents this large go to the device while the next is made. Smaller ones are better gathered.
+/// Extents this large start to be written back while the next is made. Smaller ones are left for
+/// the kernel to gather.
 const WRITEBACK_BYTES: usize = 1 << 20;
 
 /// Buffers bytes, and appends them to a file in checksummed extents.

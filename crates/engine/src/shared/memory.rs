@@ -15,7 +15,8 @@ pub(super) fn create(file: &SharedFile) -> Result<(File, PathBuf)> {
         .with_context(|| format!("cannot make room in memory for {}", file.path.display()))
 }
 
-/// Makes a whole copy unchangeable, so that one task's slip cannot change another's answer.
+/// Makes a complete copy read-only, so that a stray write by one task cannot change another's
+/// result.
 pub(super) fn seal(memfd: &File, file: &SharedFile) -> io::Result<()> {
     // Tools compare the age of an index with that of its data.
     memfd.set_modified(file.stamp.modified())?;
@@ -41,7 +42,8 @@ pub(super) fn name(dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
         fs::create_dir_all(dir)?;
         links.iter().try_for_each(|(name, target)| fs::symlink(target, dir.join(name)))
     };
-    // A host that comes as the job ends may have its folder swept while it fills it.
+    // If this host starts just as the job ends, cleanup may delete the folder while it is being
+    // filled. Try once more.
     let again = |_| {
         _ = fs::remove_dir_all(dir);
         make()

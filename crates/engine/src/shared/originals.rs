@@ -7,7 +7,8 @@ use logstep_io::fs::{Advice, File};
 use logstep_net::allgather::Storage;
 use logstep_protocol::message::record::SharedFile;
 
-/// Opens a file only when some of it falls to this host, which for most hosts is never.
+/// Reads the shared files from storage. A file is opened only when this host has to read some of
+/// it, which most hosts never do.
 pub(super) struct Originals {
     files: Vec<SharedFile>,
     open: Option<(usize, File)>,
@@ -33,7 +34,8 @@ impl Originals {
         };
         advise(&file, at..at + buffer.len() as u64, sequential);
         let read = file.read_exact_at(buffer, at);
-        // Before any host gets these bytes. Opening makes NFS drop the attributes that it has cached.
+        // Check that the file is unchanged before any host gets these bytes. It is opened again
+        // since that makes NFS drop its cached attributes.
         let found = File::open(path).and_then(|file| file.metadata()).with_context(unreadable)?;
         stamp.check_same(found.into(), path)?;
         self.open = Some((index, file));

@@ -15,8 +15,8 @@ use super::{
     manifests::loose_files,
 };
 
-/// A sweep looks at the nodes' own files only while the ledger names no more than this many, since
-/// it has to hold their names. Otherwise those of dead nodes stay until the job is complete.
+/// A sweep deletes nodes' own files only if the ledger names at most this many, since it must hold
+/// all their names in memory. Otherwise the files of dead nodes stay until the job is complete.
 const MOST_LOOSE_FILES: u64 = 100_000;
 
 /// Deletes the files of manifests that a durable record has released.
@@ -72,7 +72,7 @@ pub fn writers_folders(root: &Path) -> Vec<PathBuf> {
     epochs.iter().flat_map(|epoch| list(epoch, |_| true)).collect()
 }
 
-/// Every part that lies in the folder `out` under its first name.
+/// Every part in the folder `out`, by the name that it was written under.
 pub fn parts_in(out: &Path) -> Vec<PathBuf> {
     let hosts = writers_folders(out);
     parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part"))).concat()

@@ -80,7 +80,8 @@ impl CommitLog {
     /// snapshot are read.
     pub fn ledger(&self, records: u64) -> Result<Option<Ledger>> {
         let (mut recovery, mut unread) = (Recovery::default(), (0..records).rev());
-        // Ever more at once, so that neither a short tail nor a long one takes many round trips.
+        // Read in growing batches, so that a short tail takes few reads and a long one few round
+        // trips.
         let mut batch_size = 2;
         while !recovery.is_complete() {
             let batch: Vec<_> = unread.by_ref().take(batch_size).collect();
@@ -102,9 +103,10 @@ impl CommitLog {
         Ok(matches!(self.0.append(position, &postcard::to_stdvec(record)?)?, Appended::Won))
     }
 
-    /// The same, for a leader whose last append at `position` may have failed and yet taken effect.
-    /// Nobody else writes phases or seals, so one that is in the way is its own. Nothing may follow a
-    /// seal, and the record is then left out.
+    /// Appends a leader's last record. Its previous append at `position` may have reported an error
+    /// and yet taken effect. Only the leader writes phases and seals, so one found there is its
+    /// own: the record then goes after the phase, or is left out after a seal, which nothing may
+    /// follow.
     pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
         if self.append(position, record)? {
             return Ok(true);

@@ -139,7 +139,8 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     bytes.extend_from_slice(rest);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.rotate_right(8);
-    // A time that is set stays put, so stamping the file need not wait for it to settle.
+    // Backdate the file. Any later write then changes its time, so taking its stamp need not wait
+    // for the clock to tick.
     Ok(storage::replace(path, bytes, |file| {
         file.set_modified(time::date() - Duration::from_secs(60))
     })?)

@@ -1,7 +1,8 @@
 //! Whether anything is still at work on a job whose log does not say that it has ended.
 //!
-//! A host that answers settles it. A refused connection may be a firewall's, and a loopback address
-//! may be another machine's, so then the heartbeat must stand still too.
+//! If a host answers, the job is alive. A refused connection does not prove it dead, since a
+//! firewall may have refused it, or a loopback address may mean another machine. In that case the
+//! heartbeat must have stopped too.
 
 use std::{io::ErrorKind, net::Ipv4Addr, path::Path, time::Duration};
 
@@ -18,14 +19,15 @@ use logstep_protocol::message::{heartbeat::Heartbeat, local::Ending, waiting::Wa
 use super::LogTail;
 use crate::{date::unix_ms, host::secret};
 
-/// If so many of the most senior hosts are gone, the heartbeat will tell about the rest.
+/// How many hosts are tried, from the first. If all of them are gone, the heartbeat tells whether
+/// the rest are alive.
 const HOSTS_TRIED: usize = 16;
 const KNOCK_LIMIT: Duration = Duration::from_secs(1);
 /// A sign of life that has not been renewed for this long has stopped.
 const STILL: Duration = Heartbeat::PERIOD.saturating_mul(2);
 
 pub(super) enum Life {
-    /// The latest epoch goes on, with this to say if its leader is silent.
+    /// The latest epoch is running. `silence` describes the wait, if its leader is silent.
     Working {
         silence: Option<String>,
     },
@@ -64,7 +66,8 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     let note = Waiting::read(state).filter(|note| note.unix_ms > last_sign);
     let newest = note.as_ref().map(|note| note.unix_ms).or(open.map(|_| last_sign));
     let watch = match (answer, newest) {
-        // With nothing but its age to go by, a wrong clock must not pass for death.
+        // No host could be reached. The heartbeat's age may be wrong if clocks differ, so watch it
+        // for the full time.
         (Knock::Unanswered, _) => STILL,
         (_, newest) => newest.map_or(Duration::ZERO, |sign| STILL.saturating_sub(age(sign))),
     };
@@ -82,7 +85,8 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     Life::Dead
 }
 
-/// The best answer of any host. Only the job's owner can read its secret, and so get one.
+/// Connects to some hosts, and returns the best answer. That takes the job's secret, so it works
+/// only for the job's owner.
 fn knock(state: &Path, view: &View) -> Knock {
     let knock_on_all = async {
         let (me, address) = (fastrand::u64(..), (Ipv4Addr::LOCALHOST, 0).into());

@@ -42,6 +42,7 @@ pub struct Planner {
     waiting: RangeSet,
     /// Sources that no node has listed yet.
     unfound: RangeSet,
+    /// Sources whose listings are not committed yet.
     uncommitted: RangeSet,
     attempts: BTreeMap<u32, Attempt>,
     /// Attempts to be made again, on another host.
@@ -50,6 +51,7 @@ pub struct Planner {
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
     tasks: RangeSet,
+    /// The task numbers that are set aside for the other sources.
     unlisted: RangeSet,
     /// The sequences among the committed sources' tasks, ascending.
     sequences: Vec<Range<u64>>,

@@ -1,7 +1,7 @@
 //! Lets the user repair a large file in which a task has found damage.
 //!
-//! Earlier tasks of that file may be saved by then, which would rule out any change to it. But a
-//! file that makes the job fail has to change, so the work that stands in the way is done again.
+//! Earlier tasks of that file may already be saved, which would normally forbid any change to it.
+//! But a file that makes the job fail has to change, so those tasks are dropped and done again.
 
 use std::{collections::HashMap, ops::Range};
 

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, mpsc};
 use super::{MAX_FRAME_BYTES, archive::Archive};
 use crate::node::blocking::blocking;
 
-/// While storage is this far behind, further cursors are not archived.
+/// How many cursors may wait to be archived. If storage falls further behind, new ones are skipped.
 const UNWRITTEN_CURSORS: usize = 64;
 
 pub struct Server {
@@ -67,7 +67,8 @@ impl Server {
                 Request::Publish(cursor) => self.publish(sequence, cursor),
                 Request::Ask => {
                     let answer = self.broker.lock().handle_ask(claim, self.started.elapsed());
-                    // The task may have left already, and its last cursor is still to be read.
+                    // Ignore errors: the task may have left already, and its last cursor must still
+                    // be read from the link.
                     let _ = sender.send(&postcard::to_stdvec(&answer)?).await;
                 }
             }

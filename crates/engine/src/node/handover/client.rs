@@ -25,7 +25,7 @@ use tokio::sync::{
 use super::{MAX_FRAME_BYTES, archive::Archive, label};
 
 /// How often a waiting task asks again, and a broken link is opened again. The broker sends a
-/// cursor as soon as it has it, so this delays only the remedies.
+/// cursor as soon as it has it, so this delays only recovery from failures.
 const RETRY: Duration = Duration::from_millis(100);
 
 pub struct Client {
@@ -67,7 +67,8 @@ impl Handover for Client {
             heard = Instant::now();
             match answer {
                 Answer::Start(cursor) if cursor.position <= self.position => break cursor,
-                // The task before may have been saved long ago.
+                // No earlier task is running. It may have been saved long ago, so look in the
+                // archive.
                 Answer::Unknown if !searched => {
                     searched = true;
                     if let Some(cursor) = self.search(self.position - 1) {
@@ -86,8 +87,8 @@ impl Handover for Client {
 }
 
 impl Client {
-    /// Asks the broker. Gives an answer that calls for action at once, and otherwise the last that
-    /// comes before it is time to ask again.
+    /// Asks the broker. Returns at once on [`Answer::Start`], and otherwise with the last answer
+    /// that comes within [`RETRY`].
     fn ask(&mut self) -> Option<Answer> {
         let _ = self.requests.send(Request::Ask);
         let (deadline, mut last) = (Instant::now() + RETRY, None);

@@ -42,7 +42,8 @@ pub struct Committer {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     opening: Arc<EpochRecord>,
-    /// The position of the next record. If another takes it, that is a new epoch.
+    /// The position of the next record. If another writer takes it, a new epoch has fenced this
+    /// one.
     next: u64,
     /// Missing until the log has been read.
     phases: Option<PhaseWriter>,
@@ -50,7 +51,7 @@ pub struct Committer {
     publication: Option<Publication>,
     /// The links to shared files that earlier launches left, as of when the log was read.
     stale_links: Vec<PathBuf>,
-    /// Since the last record.
+    /// The resources used since the last record.
     usage: Usage,
 }
 
@@ -86,14 +87,15 @@ impl Committer {
         self.next
     }
 
-    /// Reads the log up to this epoch, and starts sweeping up after the earlier ones.
+    /// Rebuilds the ledger from the log, and starts deleting what earlier epochs left behind.
+    /// Returns no ledger if that failed, and has then halted the launch.
     pub fn catch_up(mut self) -> (Self, Option<Ledger>) {
         let ledger = self.recover().map(Some);
         let ledger = self.or_halt(ledger);
         (self, ledger)
     }
 
-    /// Gives nothing if the epoch is over, and has then told the host why.
+    /// Carries out an effect. Returns `None` if the epoch is over, and has then told the host why.
     pub fn carry_out(&mut self, effect: Effect, usage: Usage) -> Option<Outcome> {
         self.usage.add(usage);
         let outcome = match effect {
@@ -111,7 +113,8 @@ impl Committer {
 
     /// Ends the launch, even if storage will not take the record.
     pub fn halt(&mut self, halt: Halt) {
-        // A node whose host has been killed fails for want of the shared files. The job need not.
+        // If this node's host has been killed, the error probably comes from its shared files being
+        // gone. That must not fail the whole job.
         if !process::shows_its_files(self.node_state.host_pid) {
             return;
         }
@@ -140,7 +143,8 @@ impl Committer {
         let mut ledger = logged.clone();
         if ledger.launch() != launch {
             self.stale_links = shared::left_by_other_launches(state, launch);
-            // This launch was checked before its first epoch, but the last may have saved since.
+            // The plan was checked against the saved work before this launch's first epoch. Check
+            // again, since the previous launch may have saved more after that.
             let planned = plans::read_dependencies(state, launch)?;
             let bad = self.commit_log()?.bad_tasks(self.next)?;
             ledger =
@@ -148,7 +152,8 @@ impl Committer {
         }
         self.phases = Some(PhaseWriter::new(ledger.clone()));
 
-        // What this launch drops is kept for as long as the log names it.
+        // Sweep by the ledger as it is in the log. Work that this launch drops must keep its files
+        // until a record says so.
         let opening = self.opening.clone();
         drop(blocking(move || cleanup::sweep(&opening.view, &logged, &runtime.folders)));
         Ok(ledger)
@@ -164,7 +169,8 @@ impl Committer {
         if !self.append(&record)? {
             return Ok(None);
         }
-        // They were listed before this record won its place, so none is a later launch's.
+        // These links were listed before this record was appended, so none belongs to a later
+        // launch.
         let stale_links = std::mem::take(&mut self.stale_links);
         if !released.is_empty() || !stale_links.is_empty() {
             drop(blocking(move || {
@@ -208,7 +214,7 @@ impl Committer {
         staged.sync()?;
         runtime.folders.sync_staging()?;
         files.extend_from_slice(&staged.files);
-        // Counted ahead, since the seal is the last record.
+        // Count the final check's reads in advance, since no record follows the seal.
         self.usage.storage_read_bytes += staged.unchecked_bytes(&files);
         let (output, usage) =
             (self.node_state.spec.output.clone(), std::mem::take(&mut self.usage));
@@ -245,7 +251,8 @@ impl Committer {
             Ok(Next::Done(Fate::Withdrawn(problem))) => {
                 return Ok(Some(Outcome::Withdrawn(publication.name, problem)));
             }
-            // Nothing may follow a seal that stands, not even word of a failure.
+            // No record may follow a valid seal, so this failure is reported to the host but not
+            // logged.
             Err(error) => Ending::Halted(Halt::Failed(self.node_state.describe(&error))),
         };
         shared::sweep(state, &self.view().hosts);

@@ -10,7 +10,7 @@ use crate::panics;
 
 const PERIOD: Duration = Duration::from_millis(100);
 
-/// Asks storage ten times a second, until it is dropped.
+/// Times a request to storage ten times a second, until it is dropped.
 pub struct LatencyProbe(Arc<Mutex<Readings>>);
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! The leader's way from the seal to the end of the job, with the nodes' help where that pays.
+//! The leader's steps from the seal to the end of the job. The nodes help if the output is large.
 
 use std::path::Path;
 
@@ -13,12 +13,12 @@ use crate::{
 
 /// An output whose seal is in the log.
 pub struct Publication {
-    /// Of its staging folder.
+    /// The name of its staging folder.
     pub name: String,
     pub sealed: Sealed,
     pub staged: Staged,
     pub nodes: usize,
-    /// About how many files the work behind it lies in.
+    /// About how many files of intermediate work there are to delete.
     pub work_files: u64,
     pub asked: Asked,
 }

@@ -9,7 +9,8 @@ use super::{
 };
 use crate::report::JobReport;
 
-/// A job's counter with this ending is CPU time that no engine could spare it, such as alignment.
+/// A job's counter whose name ends in this is CPU time that the job needs on any engine, such as
+/// for alignment. It sets the *floor*.
 const ESSENTIAL: &str = "_cpu_ns";
 
 const BAR: Band = 4..34;
@@ -59,7 +60,8 @@ pub fn draw(report: &JobReport) -> String {
     )
 }
 
-/// A job cannot know how fast its storage could have been, so this gives the rate that it needed.
+/// Compares the job's time with its floor. How fast storage could have been is unknown, so this
+/// states the rate below which storage would set the floor.
 fn verdict(report: &JobReport, work: &str, floor: f64) -> String {
     if floor < 1e-3 {
         return "<p>There was too little work to give a floor.</p>".into();

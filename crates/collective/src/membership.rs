@@ -1,6 +1,9 @@
 //! Which hosts take part: failure detection, joining, and the choice of the next view.
 //!
-//! Every host runs one [`Membership`]. None is a master, and each talks to O(log H) others.
+//! Every host runs one [`Membership`]. None is a master, and each talks to O(log H) others. A host
+//! in the current view is a *member*. Any other is an *outsider*, and becomes an *applicant* when
+//! it asks to join. A host's *seat* is its place in the *roster*, the list of hosts that the user
+//! named. A member's *seniority* is its place in the view.
 //!
 //! - Members exchange heartbeats with their two neighbours in the view, and with nobody else.
 //! - Whoever has a reason for a change posts a notice and starts a roll call. Both spread by
@@ -10,8 +13,9 @@
 //!   wrong suspicion can cost time but never safety.
 //!
 //! Call `handle_*` with the time, then [`Membership::poll_action`] until it is empty, and
-//! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the record that opens an
-//! epoch, and `E` says how a launch ended. Both are only passed along.
+//! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the log's record that
+//! opens an epoch, called an *opening* here and in the engine, and `E` says how a launch ended.
+//! Both are only passed along.
 
 mod bits;
 mod config;
@@ -37,7 +41,7 @@ use self::{
     message::{Author, Body, Header},
     outsider::Outsider,
     probe::Probe,
-    roll::Roll,
+    roll::RollCall,
 };
 use crate::view::{Epoch, Host, View};
 
@@ -47,20 +51,21 @@ pub struct Membership<O, E> {
     host_state: HostState,
     role: Role,
     opening: Option<O>,
-    /// The epoch that had already ended when this host started. That ending is not ours.
-    bygone: Option<Epoch>,
+    /// An epoch that had already ended when this host started. Its ending belongs to an earlier
+    /// launch, and must not make this host exit.
+    ended_before_start: Option<Epoch>,
     log_requests: LogRequests,
-    /// Why this host could not launch the job, while another tries.
+    /// Why this host could not launch the job. It becomes the ending if no other host can either.
     refusal: Option<E>,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
-    /// By the caller's clock.
+    /// The time of the last input, by the caller's clock and not [`HostState::now`].
     last_input: Duration,
     last_step: Duration,
     next_beat: Duration,
-    /// Whether an input awaits the next step.
-    stirred: bool,
+    /// Whether an input has come since the last step, so that the next is due soon.
+    has_input: bool,
 }
 
 /// What a host knows, whether it is a member or not.
@@ -68,16 +73,16 @@ pub struct Membership<O, E> {
 struct HostState {
     config: Config,
     timing: Timing,
-    /// Time spent awake. It all but stands still while this host is paused or starved, so that
-    /// the host does not blame others for its own absence.
+    /// The time that this host has spent running. It barely advances while the host is paused or
+    /// starved, so that the host does not take its own absence for the silence of others.
     now: Duration,
     /// This host's entry, as it would stand in the next view.
     entry: Host,
-    /// Whether nodes are being started that are worth a short wait.
+    /// Whether this host is starting nodes that the next view should wait briefly for.
     settling: bool,
     fitness: Fitness,
     links: Links,
-    roll: Roll,
+    roll: RollCall,
     probe: Probe,
 }
 
@@ -87,7 +92,7 @@ enum Role {
     Outsider(Outsider),
 }
 
-/// What a role wants from the world after a step.
+/// What a member or an outsider asks for after a step.
 #[derive(Debug)]
 enum Intent {
     Propose(View),
@@ -95,13 +100,13 @@ enum Intent {
     Approach,
 }
 
-/// Visits to the commit log, one at a time.
+/// Schedules requests to the commit log, one at a time.
 #[derive(Debug, Default)]
 struct LogRequests {
     under_way: bool,
     last_return: Duration,
     look_now: bool,
-    /// A proposal that came to nothing is not repeated at once.
+    /// The earliest time for the next proposal, so that one which failed is not repeated at once.
     no_proposal_before: Duration,
 }
 
@@ -117,14 +122,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             settling: true,
             fitness: Fitness::Fit,
             links: Links::new(config.roster.overlay(config.seat)),
-            roll: Roll::new(view, &config.roster, Duration::ZERO),
+            roll: RollCall::new(view, &config.roster, Duration::ZERO),
             probe: Probe::default(),
             config,
         };
         Self {
             host_state,
             role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.heartbeat)),
-            bygone: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
+            ended_before_start: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
             opening: first.opening,
             log_requests: LogRequests::default(),
             refusal: None,
@@ -134,7 +139,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             last_input: now,
             last_step: now,
             next_beat: now,
-            stirred: true,
+            has_input: true,
         }
     }
 
@@ -147,7 +152,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             return;
         }
         let news = links.handle_header(&header, *now);
-        self.stirred |= news || !matches!(body, Body::Beat);
+        self.has_input |= news || !matches!(body, Body::Beat);
         match body {
             Body::Beat => {}
             Body::Ping => links.handle_ping(header.seat, *now + timing.suspect_after),
@@ -165,14 +170,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// News of the link that [`Action::Dial`] asked for.
     pub fn handle_link(&mut self, now: Duration, seat: Seat, event: LinkEvent) {
         self.advance(now);
-        self.stirred = true;
+        self.has_input = true;
         self.host_state.links.handle_event(seat, event, self.host_state.now);
     }
 
     /// News from this host's own nodes, or from its user.
     pub fn handle_local(&mut self, now: Duration, local: Local<E>) {
         self.advance(now);
-        self.stirred = true;
+        self.has_input = true;
         let view = self.opening.as_ref().map(AsRef::as_ref);
         match (local, &mut self.role) {
             (Local::Nodes { nodes, settling }, _) => {
@@ -198,10 +203,10 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         }
     }
 
-    /// The outcome of a request to storage, or of a knock.
+    /// The outcome of a request to storage, or of an [`Action::Knock`].
     pub fn handle_reply(&mut self, now: Duration, reply: Reply<O, E>) {
         self.advance(now);
-        self.stirred = true;
+        self.has_input = true;
         match reply {
             Reply::Probed { answered } => {
                 self.host_state.probe.handle_reply(answered, self.host_state.now)
@@ -243,7 +248,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             return;
         }
         self.last_step = now;
-        self.stirred = false;
+        self.has_input = false;
         let beat = now >= self.next_beat;
         if beat {
             self.next_beat = now + self.host_state.timing.beat;
@@ -259,7 +264,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     pub fn poll_timeout(&self) -> Duration {
         let timing = &self.host_state.timing;
         let in_doubt = matches!(&self.role, Role::Member(member) if member.is_in_doubt());
-        let pause = if self.stirred && !self.ended {
+        let pause = if self.has_input && !self.ended {
             timing.batch
         } else if in_doubt || self.host_state.roll.is_open(self.host_state.now, timing) {
             timing.idle.min(8 * timing.batch)
@@ -276,7 +281,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
 
     /// Brings the next [`Self::handle_timeout`] forward, for a caller that has news for it.
     pub fn wake(&mut self) {
-        self.stirred = true;
+        self.has_input = true;
     }
 
     /// The record of the latest epoch that this host knows.
@@ -380,7 +385,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             return;
         }
         self.refusal = None;
-        // An applicant that missed an epoch may have been in it.
+        // An applicant that skipped an epoch may have been a member of it, so its nodes must be
+        // replaced too.
         let may_have_served =
             self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
         let host_state = &mut self.host_state;
@@ -401,7 +407,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             }
             (Role::Member(_), None, _) => unreachable!("a member has a view"),
         };
-        host_state.roll = Roll::new(Some(view), &host_state.config.roster, host_state.now);
+        host_state.roll = RollCall::new(Some(view), &host_state.config.roster, host_state.now);
         host_state.links.handle_new_epoch();
         self.log_requests.no_proposal_before = Duration::ZERO;
         if index.is_some() {
@@ -418,7 +424,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     }
 
     fn end_epoch(&mut self, epoch: Epoch, ending: E) {
-        if epoch >= self.epoch() && Some(epoch) > self.bygone {
+        if epoch >= self.epoch() && Some(epoch) > self.ended_before_start {
             self.end(Body::Ended { epoch, ending: ending.clone() }, ending);
         }
     }

@@ -1,12 +1,13 @@
 //! One node's part in a streaming all-to-all exchange.
 //!
-//! Each link and stage carries a stream of blocks, cut into frames. A block that is too large for
-//! one frame keeps each link to itself until its last byte has passed, as in a wormhole switch. So
-//! relays never reassemble, and a receiver has at most one unfinished block for each link.
+//! Each link carries a stream of blocks for each stage, cut into frames. (A stage here is a round
+//! of the route, and has nothing to do with a job's stages.) A block that is too large for one
+//! frame keeps each link to itself until its last byte has passed, as in a wormhole switch. So
+//! relays never reassemble blocks, and a receiver has at most one unfinished block for each link.
 //!
-//! A sender needs credit for every byte, so whatever arrives can be taken in. Nothing deadlocks,
-//! since a stage waits only for later ones, and the last only for the sink. A stage ends when all
-//! earlier ones have drained, and says so in its last frame.
+//! A sender needs credit from the receiver for every byte, so whatever arrives has room. There is
+//! no deadlock, since a stage waits only for later ones, and the last only for the sink. A stage
+//! ends when all earlier ones have drained, and marks its last frame.
 //!
 //! To drive a [`Router`], call [`begin`](Router::begin), then `handle_*` as things happen and
 //! `poll_*` after each, until [`poll_finished`](Router::poll_finished) yields.
@@ -54,7 +55,7 @@ pub struct Transmit {
     pub frame: Vec<u8>,
 }
 
-/// A peer sent what no sound router would. The router is of no more use.
+/// A peer broke the protocol. The router cannot be used any further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("node {peer} sent {what}")]
 pub struct Violation {
@@ -69,8 +70,8 @@ pub struct Violation {
 pub struct Router {
     topology: Arc<Topology>,
     me: Rank,
-    /// The number of the next exchange to begin. No neighbour can be further on than that one,
-    /// since it cannot end without us.
+    /// The number of the next exchange to begin. A neighbour may have begun it, but none can be
+    /// further ahead, since an exchange cannot end without this node.
     upcoming: u32,
     current: Option<Exchange>,
     early: BTreeMap<Rank, Early>,
@@ -135,7 +136,8 @@ impl Router {
         self.current.as_ref().is_some_and(Exchange::has_blocks)
     }
 
-    /// The blocks that have arrived. Leaving them here slows their senders, and nothing worse.
+    /// Takes the blocks that have arrived. Delaying this call slows their senders, but does no
+    /// other harm.
     pub fn poll_blocks(&mut self) -> Vec<Block> {
         self.current.as_mut().map(Exchange::poll_blocks).unwrap_or_default()
     }
@@ -156,7 +158,8 @@ impl Router {
         match (self.upcoming.wrapping_sub(head.exchange), &mut self.current) {
             (0, _) => self.early.entry(peer).or_default().keep(frame),
             (1, Some(exchange)) => exchange.handle_frame(peer, head, data),
-            // Credit that crossed our last frame on its way, perhaps on a link since left unread.
+            // A late credit from an earlier exchange, sent before the peer got this node's last
+            // frame. It is harmless.
             _ if data.is_empty() && !head.last => Ok(()),
             _ => Err("a frame of another exchange"),
         }
@@ -176,7 +179,7 @@ struct Early {
 impl Early {
     fn keep(&mut self, frame: &[u8]) -> Result<(), Fault> {
         self.bytes += frame.len();
-        // Its credit, and as much again for the heads of frames.
+        // Allow the neighbour's credit, and as much again for frame headers.
         if self.bytes > 2 * MAX_WINDOW_BYTES {
             return Err("more than its credit");
         }

@@ -5,9 +5,9 @@
 //! for as much as that one has lately delivered, rarest chunks first. So there is no schedule for a
 //! slow host to hold up, and one that comes late needs nothing but a view.
 //!
-//! The view's first host is the *read planner*. It leases runs of chunks to itself and to its subscribers,
-//! which read them from storage. It deals a chunk twice only if the swarm has come to rest without
-//! it.
+//! The view's first host is the *read planner*. It *leases* stretches of chunks to itself and to
+//! its subscribers, which read them from storage. It leases a chunk a second time only if the swarm
+//! has gone quiet and the chunk has not appeared.
 //!
 //! After any `handle_*`, and at [`Swarm::poll_timeout`], call [`Swarm::poll_action`] until it
 //! returns nothing. Times count from any fixed moment.
@@ -102,7 +102,8 @@ impl Swarm {
         patience: Duration,
         now: Duration,
     ) -> Self {
-        // Hosts are listed by seniority, so one that starts out first has had no predecessor.
+        // Hosts are listed by seniority. So if this host is first from the start, no earlier read
+        // planner has leased anything.
         let read_planner =
             (members.first() == Some(&me)).then(|| ReadPlanner::first(chunks, members.len()));
         let mut swarm = Self {
@@ -141,7 +142,8 @@ impl Swarm {
         }
     }
 
-    /// The link to a supplier has opened or failed. Either way, all that was said on it is void.
+    /// The link to a supplier has opened or failed. Either way, earlier notices and requests on it
+    /// no longer count.
     pub fn handle_supplier(&mut self, supplier: HostId, open: bool) {
         self.suppliers.reset(supplier, open);
         self.reader.forget_request(supplier);
@@ -191,7 +193,8 @@ impl Swarm {
     /// A chunk has been read from storage, and is stored.
     pub fn handle_read(&mut self, chunk: Chunk, now: Duration) {
         self.reader.finish(chunk, now);
-        // Of two hosts, a reader that waited for its one subscriber would go at that one's pace.
+        // With only two hosts, count the chunk as passed on at once. Otherwise the reader would be
+        // held to its one subscriber's pace.
         if self.members.len() <= 2 {
             self.reader.pass_on(chunk, now);
         }

@@ -8,7 +8,8 @@
 //! Digits are signed: radix 9 steps by -4 to 4, not by 0 to 8. The nodes that one sends to are
 //! then those that it hears from, and one socket serves both ways.
 //!
-//! Each digit crosses the network. Where teams are large beside their number, `gateways` cross once.
+//! Each digit crosses the network once. If teams are large compared with their number, the
+//! `gateways` routes are used, which cross it only once in all.
 
 mod auto;
 mod gateways;

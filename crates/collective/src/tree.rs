@@ -1,4 +1,4 @@
-//! The tree along which nodes count, agree and hand out work.
+//! The control tree, which carries reports up to the leader and orders down.
 //!
 //! Each node heads a stretch of consecutive ranks, and splits the rest of it among its children.
 //! So whatever is addressed by rank is split by a range check on the way down, and most edges near

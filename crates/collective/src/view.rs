@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The members of one epoch.
 ///
-/// Hosts are listed by seniority, so that a newcomer never displaces the leader. Ranks count the
-/// nodes in that order.
+/// Hosts are listed by seniority, the longest-serving first, so that a newcomer never displaces the
+/// leader. Ranks count the nodes in that order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// The epoch whose record holds this view.

@@ -37,7 +37,7 @@ const SHARED_NAME: &str = "file";
 const ECHO_DELAY: Duration = Duration::from_secs(3);
 
 /// One node of a benchmark, once all are present.
-struct Entrant {
+struct BenchNode {
     opening: Arc<EpochRecord>,
     me: Rank,
     endpoint: Endpoint,
@@ -48,7 +48,7 @@ struct Entrant {
 
 /// A benchmark, as its hosts see it.
 #[derive(Clone)]
-struct Trial {
+struct Benchmark {
     /// What is measured, on which all hosts must agree.
     setting: Setting,
     shared: Option<PathBuf>,
@@ -61,11 +61,11 @@ fn run(
     description: &str,
     shared: Option<&Path>,
     options: &ClusterOptions,
-    measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
+    measure: impl AsyncFnOnce(&mut BenchNode) -> Result<String>,
 ) -> ExitCode {
-    let trial = Trial::new(description, shared, options);
-    let status = host::run(trial.clone(), async |mut bootstrap| {
-        let ending = match trial.take_part(&mut bootstrap, measure).await {
+    let benchmark = Benchmark::new(description, shared, options);
+    let status = host::run(benchmark.clone(), async |mut bootstrap| {
+        let ending = match benchmark.take_part(&mut bootstrap, measure).await {
             Ok(None) => return,
             Ok(Some(results)) => Ending::Measured(results),
             Err(error) => {
@@ -78,12 +78,12 @@ fn run(
         bootstrap.to_host.tell(ToHost::Ended(ending));
     });
     if status != ExitCode::SUCCESS {
-        trial.clean_up();
+        benchmark.clean_up();
     }
     status
 }
 
-impl Trial {
+impl Benchmark {
     fn new(description: &str, shared: Option<&Path>, options: &ClusterOptions) -> Self {
         // The same on all hosts, and different for a benchmark that runs beside this one.
         let name =
@@ -101,7 +101,7 @@ impl Trial {
     async fn take_part(
         &self,
         bootstrap: &mut Bootstrap,
-        measure: impl AsyncFnOnce(&mut Entrant) -> Result<String>,
+        measure: impl AsyncFnOnce(&mut BenchNode) -> Result<String>,
     ) -> Result<Option<String>> {
         let opening = loop {
             match bootstrap.from_host.recv().await {
@@ -117,12 +117,12 @@ impl Trial {
         let measuring = async {
             let patience = self.options.suspect_after;
             let tree = Tree::open(&endpoint, &opening.view, me, patience);
-            let mut entrant = Entrant { opening, me, endpoint, tree, loaded };
-            let results = measure(&mut entrant).await?;
+            let mut bench_node = BenchNode { opening, me, endpoint, tree, loaded };
+            let results = measure(&mut bench_node).await?;
             // The leader's result makes every host exit, so wait until all other nodes have
             // finished.
-            entrant.tree.gather::<()>().await?;
-            let _ = entrant.tree.ask_parent::<()>(&()).await;
+            bench_node.tree.gather::<()>().await?;
+            let _ = bench_node.tree.ask_parent::<()>(&()).await;
             anyhow::Ok((me == Rank::LEADER).then_some(results))
         };
         let stopped = async {
@@ -149,7 +149,7 @@ impl Trial {
     }
 }
 
-impl Workload for Trial {
+impl Workload for Benchmark {
     fn options(&self) -> &ClusterOptions {
         &self.options
     }

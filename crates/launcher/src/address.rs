@@ -1,4 +1,4 @@
-//! Where a host listens when no list says so.
+//! Chooses the address that a host listens on, when `--hosts` does not give it.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 
@@ -11,8 +11,8 @@ use crate::options::ClusterOptions;
 /// Below the range from which the kernel draws ports for outgoing connections.
 const JOB_PORTS: std::ops::Range<u16> = 10_000..16_000;
 
-/// Unless the user names a port, it follows from the job, so that jobs can share a machine.
-/// The nodes will take the ports after it.
+/// Chooses this host's address. Unless the user names a port, it is derived from the job's id, so
+/// that jobs can share a machine. The nodes take the ports after it.
 pub(super) fn choose(options: &ClusterOptions, job: u64, nodes: u32) -> Result<SocketAddr> {
     let interfaces = interfaces().context("cannot list the network interfaces")?;
     let ip = match &options.interface {
@@ -26,8 +26,9 @@ pub(super) fn choose(options: &ClusterOptions, job: u64, nodes: u32) -> Result<S
     Ok(SocketAddr::new(ip, port))
 }
 
-/// Hosts that turn out to be one machine each get a loopback address of their own.
-pub(super) fn tell_twins_apart(roster: &mut [SocketAddr]) {
+/// If all hosts have the same IP address, and so are one machine, gives each its own loopback
+/// address.
+pub(super) fn separate_on_loopback(roster: &mut [SocketAddr]) {
     if roster.iter().all(|host| host.ip() == roster[0].ip()) {
         for (host, ip) in roster.iter_mut().zip(Ipv4Addr::LOCALHOST.to_bits()..) {
             host.set_ip(Ipv4Addr::from_bits(ip).into());
@@ -42,7 +43,7 @@ fn of_interface(interfaces: &[(String, IpAddr)], wanted: &str) -> Result<IpAddr>
     })
 }
 
-/// The address that goes by the machine's name, or else the first that leaves the machine.
+/// The address that the machine's name resolves to, or else the first that is not loopback.
 fn usual(interfaces: &[(String, IpAddr)]) -> IpAddr {
     let named: Vec<_> = (machine_name(), 0).to_socket_addrs().into_iter().flatten().collect();
     let outward = interfaces.iter().map(|&(_, ip)| ip).filter(|ip| !ip.is_loopback());

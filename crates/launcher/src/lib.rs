@@ -1,6 +1,8 @@
-//! Where this command stands among the job's hosts, and what it may use of its machine.
+//! Finds this host's place among the job's hosts, and how much of its machine it may use.
 //!
-//! The hosts are those of `--hosts`, or else those of srun or mpirun, or else this one alone.
+//! The hosts are those of `--hosts`, or else those of the launcher, srun or mpirun, or else this
+//! one alone. In this crate a *task* is a process that the launcher starts, as in Slurm, and not a
+//! map task.
 
 mod address;
 pub mod hostlist;
@@ -52,7 +54,7 @@ pub fn once_a_host(options: &ClusterOptions, host: impl FnOnce() -> ExitCode) ->
         None => Ok(host()),
         Some(task) if task.local_rank > 0 => local_ranks::stand_by(&task),
         Some(task) => {
-            let local_ranks = LocalRanks::muster(&task)?;
+            let local_ranks = LocalRanks::gather(&task)?;
             let status = host();
             local_ranks.dismiss(status);
             Ok(status)
@@ -121,7 +123,7 @@ impl Placement {
     }
 }
 
-/// One host among all.
+/// The roster, and this host's place in it.
 #[derive(Debug)]
 struct HostEntry {
     roster: Vec<SocketAddr>,
@@ -141,13 +143,14 @@ impl HostEntry {
         options: &ClusterOptions,
         state: &Path,
     ) -> Result<Self> {
-        // Even with no use for it, so that a wrong --interface shows on the smallest trial.
+        // Choose the address even if this host is alone, so that a wrong --interface shows in the
+        // smallest test run.
         let address = address::choose(options, task.job, nodes)?;
         if task.tasks == task.local_tasks {
             return Ok(Self::alone(task.host_name(), options.port));
         }
         let mut seat = rendezvous::meet(state, task, address)?;
-        address::tell_twins_apart(&mut seat.roster);
+        address::separate_on_loopback(&mut seat.roster);
         Ok(seat)
     }
 
@@ -157,12 +160,13 @@ impl HostEntry {
     }
 }
 
-/// A list of hosts overrules any launcher.
+/// This process's rank under a launcher. `--hosts` overrides any launcher.
 fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
     LauncherRank::current().filter(|_| options.hosts.is_none())
 }
 
-/// Looks ever less often. A launcher starts all of its tasks or none, so the wait can be long.
+/// Polls `look` at growing intervals. A launcher starts all of its tasks or none, so the limit can
+/// be generous.
 fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     const LIMIT: Duration = Duration::from_secs(300);
     let began = Instant::now();

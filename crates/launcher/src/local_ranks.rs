@@ -1,5 +1,5 @@
-//! A launcher's tasks on one host. The first is the host's command; the others lend it their cores,
-//! wait, and exit as it does.
+//! The processes that a launcher starts on one host. The first becomes the host. The others lend it
+//! their cores, wait, and exit with its status.
 
 use std::{
     io::{Read, Write},
@@ -24,10 +24,12 @@ use super::{task::LauncherRank, wait_for};
 pub(super) struct LocalRanks(Vec<UnixStream>);
 
 impl LocalRanks {
-    /// Waits for the others, and widens this thread, and so all that it starts, to their cores.
-    pub fn muster(task: &LauncherRank) -> Result<Self> {
+    /// Waits for the others to connect, and adds their cores to this thread's affinity, which all
+    /// that it starts inherits.
+    pub fn gather(task: &LauncherRank) -> Result<Self> {
         let mut local_ranks = Vec::new();
-        // mpirun binds even a lone task to one core. Its own process has those of the allocation.
+        // mpirun binds even a lone task to one core. Borrow the cores of mpirun's own process,
+        // which has the whole allocation.
         let mut lenders: Vec<_> =
             getppid().filter(|_| task.slurm_host.is_none()).into_iter().collect();
         if task.local_tasks > 1 {
@@ -36,7 +38,7 @@ impl LocalRanks {
             listener.set_nonblocking(true)?;
             wait_for("this host's other tasks", || {
                 for stream in listener.incoming().map_while(Result::ok) {
-                    if let Ok(pid) = colleague(&stream) {
+                    if let Ok(pid) = peer_pid(&stream) {
                         lenders.push(pid);
                         local_ranks.push(stream);
                     }
@@ -62,31 +64,33 @@ impl LocalRanks {
     }
 }
 
-/// The whole life of a task that is not its host's first.
+/// What every task but a host's first does: wait for the first, and return its exit status.
 pub(super) fn stand_by(task: &LauncherRank) -> Result<ExitCode> {
-    // A launcher signals every task, and may end the job when one exits: the first must have time
-    // to save.
+    // Block stop signals. A launcher signals every task, and may end the job as soon as one exits,
+    // before the first has had time to save.
     let stops = [Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1, Signal::SIGUSR2];
     SigSet::from_iter(stops).thread_block()?;
     let place = meeting_place(task)?;
     let mut first =
         wait_for("this host's first task", || Ok(UnixStream::connect_addr(&place).ok()))?;
-    colleague(&first)?;
-    // If it goes without a word, it was killed.
+    peer_pid(&first)?;
+    // If the first task closes the socket without a status, it was killed.
     let mut status = [128 + Signal::SIGKILL as u8];
     _ = first.read_exact(&mut status);
     Ok(status[0].into())
 }
 
-/// An abstract socket needs no disk, and leaves nothing behind.
+/// The socket where a host's tasks meet. It is abstract, so it needs no disk and leaves nothing
+/// behind.
 fn meeting_place(task: &LauncherRank) -> Result<SocketAddr> {
     let host = task.slurm_host.as_deref().unwrap_or_default();
     let name = format!("logstep/{}/{:016x}/{host}", getuid().as_raw(), task.job);
     Ok(SocketAddr::from_abstract_name(name)?)
 }
 
-/// Any user can reach an abstract socket.
-fn colleague(stream: &UnixStream) -> Result<Pid> {
+/// The process id of the peer. It must be the same user's, since any user can reach an abstract
+/// socket.
+fn peer_pid(stream: &UnixStream) -> Result<Pid> {
     let peer = socket_peercred(stream)?;
     ensure!(peer.uid == getuid(), "another user has taken the socket where this host's tasks meet");
     Ok(peer.pid)

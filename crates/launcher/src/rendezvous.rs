@@ -1,12 +1,14 @@
 //! How a launcher's hosts learn each other's addresses, through the state folder.
 //!
-//! Names would not do: a scheduler's need not resolve, none says which interface to use, and a
-//! thousand hosts that each look up a thousand are a million questions for the name server.
+//! Host names would not do. A scheduler's names need not resolve, a name does not say which
+//! interface to use, and a thousand hosts that each look up a thousand names send the name server a
+//! million queries.
 //!
-//! The first host posts a call with a fresh number. Each host answers with one empty file in a
-//! folder of that number, and says all in the file's name, so that one listing collects every
-//! answer. The first host then posts the answers in place of the call. A host believes only a list
-//! with its own fresh number in it, so nothing that an earlier launch left behind can mislead it.
+//! The first host posts a call with a random nonce. Each host answers by creating an empty file in
+//! a folder named after that nonce. Its whole answer is in the file's name, so that one listing
+//! collects every answer. The first host then posts the list of answers in place of the call. A
+//! host accepts only a list that has its own nonce in it, so nothing left by an earlier launch can
+//! mislead it.
 
 use std::{
     fmt, fs,
@@ -21,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{HostEntry, task::LauncherRank, wait_for};
 
-/// Seats every host in the order of their ranks.
+/// Finds all hosts, and lists them in the order of their ranks.
 pub(super) fn meet(state: &Path, task: &LauncherRank, address: SocketAddr) -> Result<HostEntry> {
     let (rank, tasks, nonce) = (task.rank, task.local_tasks, fastrand::u64(..));
     let mine = &Answer { rank, tasks, nonce, address, name: task.host_name() };

@@ -37,7 +37,8 @@ impl Resources {
     /// What this process and its children may use.
     pub fn of_this_machine() -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        // Not every Slurm confines a job to its cores. mpirun's tasks may see its daemon's count.
+        // Some Slurm clusters do not confine a job to its cores, so use the allocated count too.
+        // Under mpirun that variable may describe mpirun's daemon, so ignore it there.
         let under_mpirun = LauncherRank::current().is_some_and(|task| task.slurm_host.is_none());
         let allocated = slurm_number("SLURM_CPUS_ON_NODE").filter(|_| !under_mpirun);
         let cores = allocated.map_or(cores, |allocated| cores.min(allocated as usize));
@@ -114,7 +115,8 @@ impl MemoryLimit {
     pub fn budget(self, nodes: u32, shared_bytes: u64) -> Result<u64> {
         // A fifth stays free for the kernel's sockets and for users' commands.
         let share = self.bytes.saturating_sub(shared_bytes) / 5 * 4 / u64::from(nodes);
-        // Only an aligner comes near the program's allowance, so a crowded host sets less aside.
+        // Only an aligner uses nearly all of `PROGRAM_BYTES`, so set less aside when shares are
+        // small.
         let crowded = (share - share / 8).min(32 * MIB);
         let budget = share.saturating_sub(PROGRAM_BYTES).max(crowded) / MIB * MIB;
         ensure!(

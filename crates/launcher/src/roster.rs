@@ -16,7 +16,7 @@ const DEFAULT_PORT: u16 = 7450;
 /// Each name may cost a round trip to a name server.
 const RESOLVERS: usize = 16;
 
-/// Seats this host by `--hosts`, `--host-index` and `--port`.
+/// Builds the roster from `--hosts`, `--host-index` and `--port`.
 pub(super) fn from_list(list: &str, index: Option<usize>, port: Option<u16>) -> Result<HostEntry> {
     let entries = hostlist::expand(list)?;
     let port = port.unwrap_or(DEFAULT_PORT);

@@ -49,7 +49,8 @@ impl LauncherRank {
         self.slurm_host.clone().unwrap_or_else(super::machine_name)
     }
 
-    /// An mpirun comes first, because inside an allocation its tasks inherit Slurm's variables too.
+    /// Looks for mpirun's variables first, because inside an allocation its tasks inherit Slurm's
+    /// too.
     fn from_variables(get: &dyn Fn(&str) -> Option<String>) -> Option<Self> {
         let number = |name: &str| get(name)?.parse::<u32>().ok();
         let job = |names: &[&str]| {
@@ -66,7 +67,8 @@ impl LauncherRank {
                 slurm_host: None,
             })
         };
-        // A batch script has a rank too, but belongs to no step.
+        // A batch script has a `SLURM_PROCID` too, so require the variables that only a job step
+        // has.
         let srun = || {
             let counts = get("SLURM_STEP_TASKS_PER_NODE")?;
             Some(Self {

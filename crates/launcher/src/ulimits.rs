@@ -1,7 +1,8 @@
 //! Fitting a host into the limits of `ulimit -v`, `-d` and `-u`, which login nodes often have.
 //!
-//! A process that meets one of them cannot recover, so the needs are estimated generously
-//! beforehand. What the user has not chosen shrinks to fit. What cannot fit is refused.
+//! A process that hits one of these limits cannot recover, so its needs are estimated generously
+//! beforehand. Options that the user left at their defaults shrink to fit, and anything else that
+//! does not fit is refused.
 
 use std::{fs, os::unix::fs::MetadataExt};
 

@@ -72,7 +72,7 @@ pub struct Tally {
 impl Allgather {
     /// Starts to fill `replica`, from `storage` and from `peers`.
     pub fn start(peers: Peers, replica: Arc<Replica>, storage: impl Storage) -> io::Result<Self> {
-        // A link that is given up costs a chunk or two, so short pauses are better sat out.
+        // Giving up a link wastes a chunk or two, so wait out short pauses.
         let patience = peers.patience.max(Duration::from_secs(2));
         let Peers { endpoint, me, launch, mut views, .. } = peers;
         let members = members(&views.borrow_and_update());
@@ -106,7 +106,7 @@ impl Allgather {
     /// Supplies slower and later hosts, until this is cancelled.
     pub async fn serve(&mut self) {
         loop {
-            // Only a second copy of some chunk can still fail, and nothing needs it.
+            // The replica is whole, so an error can concern only a duplicate chunk, and is ignored.
             _ = self.listen().await;
             self.act();
         }
@@ -164,7 +164,8 @@ impl Allgather {
         Ok(())
     }
 
-    /// Hands each action to the task whose link it is for. A link that is gone has said so.
+    /// Hands each action to the task of its link. One for a link that is gone is dropped, since the
+    /// swarm is told of that anyway.
     fn act(&mut self) {
         while let Some(action) = self.swarm.poll_action(self.began.elapsed()) {
             match action {

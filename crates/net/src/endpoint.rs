@@ -22,7 +22,8 @@ use crate::{Channel, Label, Link, LinkError};
 
 /// How long a connection may stay silent before its hello.
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
-/// How many may do so at once. A newcomer displaces the oldest, so idlers lock nobody out.
+/// How many connections may await their hello at once. A new one displaces the oldest, so idle
+/// connections cannot lock anyone out.
 const MAX_SILENT: usize = 256;
 /// How long a peer may take over a step of the handshake. It is long, because a peer whose
 /// machine acknowledges our bytes is most likely waiting for a core.
@@ -172,7 +173,8 @@ impl Lobby {
 }
 
 fn socket_options(channel: Channel, patience: Duration) -> SocketOptions {
-    /// Kernel buffers are outside a node's budget, and a host has a thousand sockets.
+    /// Caps each socket's kernel buffers. They are outside a node's budget, and a host may have a
+    /// thousand sockets.
     const BUFFER_BYTES: usize = 256 << 10;
     SocketOptions {
         patience: Some(patience),
@@ -210,7 +212,8 @@ async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lob
     }
 }
 
-/// Whatever goes wrong closes this connection, and is the caller's to report.
+/// Runs the handshake for one incoming connection. Any error just closes it, and is left to the
+/// dialling side to report.
 async fn answer(
     mut stream: Stream,
     credentials: Credentials,

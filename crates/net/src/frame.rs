@@ -110,7 +110,7 @@ impl Cipher {
 }
 
 fn checksum(payload: &[u8]) -> Tag {
-    // From the usual start, a stretch of zeros would pass for frames.
+    // Start from a nonzero value, or a stretch of zero bytes would pass for valid empty frames.
     let mut checksum = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(*b"step"));
     checksum.update(payload);
     u128::from(checksum.finalize()).to_le_bytes()

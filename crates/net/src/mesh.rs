@@ -85,8 +85,8 @@ impl Mesh {
 
     /// Waits for a link to break between exchanges. Cancelling loses nothing.
     ///
-    /// The last bytes that this node sent may still be on their way, and if the kernel gives up on
-    /// them, only this end is told. Their receiver would wait for ever.
+    /// The last bytes that this node sent may still be in flight. If the kernel gives up on them,
+    /// only this end is told, and without this check their receiver would wait for ever.
     pub async fn watch(&mut self) -> BrokenLink {
         loop {
             self.checks.tick().await;
@@ -119,7 +119,7 @@ impl Mesh {
             if let Some(tally) = router.poll_finished() {
                 break tally;
             }
-            // Blocks that are nearest their end go first, so that buffers stay empty.
+            // Prefer delivering to relaying, and relaying to sending, so that buffers stay empty.
             let (has_blocks, wants_blocks) = (router.has_blocks(), router.wants_blocks());
             tokio::select! {
                 biased;

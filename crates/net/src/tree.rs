@@ -40,8 +40,8 @@ type Outbox = UnboundedSender<Vec<u8>>;
 type Arrival = (Rank, Result<Vec<u8>, LinkError>);
 
 impl Tree {
-    /// Starts to dial the parent and to wait for the children. A child that cannot get through
-    /// says so itself, so that wait has no limit.
+    /// Starts to dial the parent and to wait for the children. That wait has no limit, since a
+    /// child that cannot connect reports the failure itself.
     pub fn open(endpoint: &Endpoint, view: &View, me: Rank, patience: Duration) -> Self {
         let place = Place::of(me, view.node_count() as u32);
         let label =
@@ -137,7 +137,7 @@ impl Tree {
         let below = self.gather().await?.into_iter().fold(own, add);
         let sum = self.ask_parent(&below).await?.unwrap_or(below);
         (0..self.to_children.len()).for_each(|child| self.send_down(child, &sum));
-        // The children should not wait for whatever the caller does next.
+        // Yield so that the messages go out now, and not after whatever the caller does next.
         task::yield_now().await;
         Ok(sum)
     }
@@ -182,7 +182,7 @@ fn start_link(
         };
         drop(queued);
         let _ = arrive.send((peer, Err(error)));
-        // Closing the socket would look like another failure to the peer.
+        // Keep the socket open, since closing it would look like another failure to the peer.
         pending().await
     });
     outbox

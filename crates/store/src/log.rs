@@ -1,8 +1,8 @@
 //! The commit log: numbered records on shared storage, each created only if its number is free.
 //!
 //! No call returns a record before it is durable, whoever wrote it. So a crash of the file server
-//! can take back nothing that anyone acted on, and leaves no hole. Records are never deleted, or a
-//! writer that slept could take a number for the second time.
+//! cannot undo a record that anyone has acted on, and leaves no gap. Records are never deleted, or
+//! a writer that was paused could take a number for the second time.
 
 mod envelope;
 mod protocol;
@@ -35,8 +35,8 @@ pub enum Appended {
 /// Why the log could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
-    /// Storage failed several times running. An append may still have taken effect, and trying
-    /// the same one again tells.
+    /// Storage failed several times in a row. An append may still have taken effect, and repeating
+    /// it shows whether it did.
     #[error("cannot use {}: {cause}", path.display())]
     Io {
         /// The record's file.

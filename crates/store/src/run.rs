@@ -1,9 +1,9 @@
 //! Sorted runs: the one form that pairs take in memory, in a spill and in a checkpoint.
 //!
-//! A run is immutable, and names keys, never ranks, so any number of nodes can read it. Each of its
-//! records says which *unit* of work made it, and a [`Piece`] is a run together with the units that
-//! count. That is how the output of a failed, duplicate or outdated attempt is left out without
-//! rewriting anything.
+//! A run is immutable. It is divided by keys and never by ranks, so any number of nodes can read
+//! it. Each of its records says which *unit* of work made it, a map task or a reduced group, and a
+//! [`Piece`] is a run together with the units that count. That is how the output of a failed,
+//! duplicate or outdated attempt is left out without rewriting anything.
 
 mod builder;
 mod cursor;
@@ -70,13 +70,13 @@ pub struct MemoryRun {
     blocks: Vec<Bytes>,
     bytes: u64,
     sketch: Sketch,
-    _lease: Option<Reservation>,
+    _reservation: Option<Reservation>,
 }
 
 impl MemoryRun {
     fn of(blocks: Vec<Bytes>, sketch: Sketch, reservation: Option<Reservation>) -> Run {
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
-        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _lease: reservation }))
+        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _reservation: reservation }))
     }
 }
 

@@ -48,8 +48,8 @@ pub struct Folder {
     patience: Patience,
 }
 
-/// Whether a path is on a file system of this machine's own, whose cache and dates are never behind.
-/// An unknown kind is taken to be another's.
+/// Whether a path is on a local file system, whose cache and modification times are never stale. An
+/// unknown kind of file system counts as remote.
 pub fn is_local(path: &Path) -> bool {
     fs::volume(path).is_ok_and(|volume| volume.is_local)
 }
@@ -73,8 +73,8 @@ pub fn create_dir_durably(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Puts a whole file in place, over any that has its name. `prepare` may change the new file before
-/// its bytes are synced. Its name is not.
+/// Writes a file and renames it over `path`. `prepare` may change the new file before it is synced.
+/// Its content is durable on return, but its name is not.
 pub fn replace(
     path: &Path,
     bytes: Vec<u8>,

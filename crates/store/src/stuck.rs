@@ -1,8 +1,8 @@
 //! Getting past a write that never returns.
 //!
-//! A thread cannot be called back from a file system. So a write that everything waits for is made
-//! on a thread of its own, and to a file of its own, and both are abandoned if it takes too long.
-//! Storage may only be slow, so each further try is given twice as long.
+//! A call to a file system cannot be cancelled. So a write that everything waits for is made on its
+//! own thread and to its own file, and both are abandoned if it takes too long. Storage may only be
+//! slow, so each further try is given twice as long.
 
 use std::{
     io,
@@ -20,7 +20,7 @@ const FIRST_LIMIT: Duration = Duration::from_secs(10);
 /// How long one writer waits for a write.
 #[derive(Debug, Default)]
 pub struct Patience {
-    /// Since the last write that returned.
+    /// How many writes have been abandoned since the last that returned.
     abandoned: AtomicU32,
 }
 

@@ -1,4 +1,4 @@
-//! What a host is told when it starts, and the waits that follow from it.
+//! A host's settings, and the timeouts that follow from them.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -37,11 +37,12 @@ pub struct Roster {
     fingerprint: u64,
 }
 
-/// A place in the roster. A restarted host has a new name, but the same seat.
+/// A place in the roster. A restarted host has a new [`HostId`](crate::view::HostId), but the same
+/// seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u32);
 
-/// Every wait, in one place.
+/// Every interval and timeout of the protocol.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Timing {
     pub suspect_after: Duration,
@@ -53,18 +54,22 @@ pub(super) struct Timing {
     pub idle: Duration,
     /// Once a roll call has brought no news for this long, every host within reach has answered.
     pub quiet: Duration,
-    /// From the first sign of a cut until all who suffer from it have said so.
+    /// The time from the first sign of a network cut until every affected host has reported it.
     pub inquiry: Duration,
-    /// Once a call has brought no news for this long, even a minority has had its turn.
+    /// A roll call that has brought no news for this long is over. That leaves time for even a
+    /// minority of the hosts to propose a view.
     pub stale: Duration,
     /// How long the heartbeat must stand still before outsiders take over. It outlasts the
     /// replacement of a silent leader.
     pub takeover: Duration,
-    /// A stay or an epoch shorter than this suggests a fault that has not gone away.
+    /// If a host's membership or an epoch lasts less than this, the last fault has probably not
+    /// gone away.
     pub brief: Duration,
-    /// Between the storage probes of the few hosts that may have to judge others.
+    /// Between the storage probes of the first few members, which may have to judge whether another
+    /// host's stall is its own.
     pub probe_often: Duration,
-    /// Between those of the rest: about a hundred a second over the whole cluster.
+    /// Between the storage probes of the other hosts: about a hundred a second over the whole
+    /// cluster.
     pub probe_rarely: Duration,
 }
 
@@ -145,7 +150,8 @@ impl Timing {
         }
     }
 
-    /// How long a side waits so that a larger one can go first: the smaller, the longer.
+    /// How long one side of a partition, with `side` of the `whole` hosts, waits before it proposes
+    /// a view. Smaller sides wait longer, so that the largest goes first.
     pub fn handicap(&self, side: usize, whole: usize) -> Duration {
         2 * self.quiet + Duration::from_secs(1).mul_f64(1.0 - side as f64 / whole as f64)
     }

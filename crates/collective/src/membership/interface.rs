@@ -19,15 +19,18 @@ pub enum Action<O, E> {
     /// Append the record that opens this view, unless the log has moved on to that epoch or has
     /// ended. Answer with [`Reply::Looked`], whoever won, or with [`Reply::Refused`].
     Propose(View),
-    /// Find out whether these hosts are provably dead. Answer with [`Reply::Knocked`].
+    /// Connect to these hosts to find out whether they are provably dead. Answer with
+    /// [`Reply::Knocked`].
     Knock(Vec<Host>),
     /// This host is a member of a new epoch. Tell the nodes.
     Enter(O),
     /// This host was left out. Replace its nodes: one that has left a view never comes back.
     Leave,
-    /// This epoch is under way without us. Load what joining it takes, then say [`Local::Loaded`].
+    /// This epoch is running without this host. Load its shared files in order to join, and then
+    /// send [`Local::Loaded`].
     Approach(O),
-    /// A member's user wants the job to save and stop. Tell the nodes, now and in every epoch.
+    /// The user has asked some member to save and stop. Tell the nodes, now and in every later
+    /// epoch.
     Stop,
     /// The launch is over. Finish sending, and exit.
     End(E),
@@ -40,7 +43,7 @@ pub enum LinkEvent {
     Up,
     /// It broke, or could not be opened.
     Down,
-    /// The machine is there, and says that nothing listens.
+    /// The connection was refused: the machine is up, but nothing listens on the port.
     Refused,
 }
 
@@ -51,7 +54,8 @@ pub enum Local<E> {
     Nodes {
         /// Those that listen.
         nodes: Vec<Node>,
-        /// Whether more are about to. This holds up the whole job, so the caller must bound it.
+        /// Whether more are about to listen. This holds up the whole job, so the caller must limit
+        /// how long it is set.
         settling: bool,
     },
     /// Answers the latest [`Action::Approach`].
@@ -97,7 +101,7 @@ pub enum Fitness {
 pub enum Reply<O, E> {
     /// Answers [`Action::Probe`].
     Probed {
-        /// Whether the file server did.
+        /// Whether the file server answered.
         answered: bool,
     },
     /// What the log holds, or `None` if storage failed.
@@ -109,7 +113,7 @@ pub enum Reply<O, E> {
     CannotLaunch(E, String),
     /// Answers [`Action::Knock`].
     Knocked {
-        /// Whether at each address nothing listens, or someone else does.
+        /// Whether every address refused the connection, or was answered by another process.
         all_gone: bool,
     },
 }

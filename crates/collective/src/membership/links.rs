@@ -9,12 +9,12 @@ use std::{
 use super::{
     Action, LinkEvent, Message, Seat,
     message::{Body, Header},
-    roll::Roll,
+    roll::RollCall,
 };
 use crate::view::{Epoch, HostId};
 
-/// The pauses before dialling again double from the first to the last. A host that comes back
-/// dials us, so the last one hardly matters.
+/// The pause before dialling again doubles from this up to [`LAST_PAUSE`]. A host that comes back
+/// dials this one, so the limit hardly matters.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LAST_PAUSE: Duration = Duration::from_secs(3);
 
@@ -59,7 +59,8 @@ impl Links {
         Self { peers: overlay.into_iter().map(lasting).collect() }
     }
 
-    /// Returns whether there is more to it than a sign of life.
+    /// Notes a message's sender. Returns whether that changed anything but the time it was last
+    /// heard.
     pub fn handle_header(&mut self, header: &Header, now: Duration) -> bool {
         let peer = self.peers.entry(header.seat).or_default();
         let before = (peer.link, peer.epoch, peer.refused);
@@ -87,7 +88,8 @@ impl Links {
         peer.refused = event == LinkEvent::Refused;
         peer.up_to_date = false;
         if event == LinkEvent::Up {
-            // If it has just lost its own link to us, this tells it to dial again.
+            // Send a beat at once. If the peer has just lost its own link to this host, that makes
+            // it dial again.
             (peer.link, peer.owed_beat, peer.pause) = (Link::Up, true, Duration::ZERO);
         } else {
             peer.link = Link::Resting { until: now + peer.pause };
@@ -154,7 +156,7 @@ impl Links {
         &mut self,
         header: Header,
         opening: Option<&O>,
-        roll: &mut Roll,
+        roll: &mut RollCall,
         out: &mut VecDeque<Action<O, E>>,
     ) {
         let news = roll.take_news().map(Arc::new);

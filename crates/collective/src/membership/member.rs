@@ -1,4 +1,5 @@
-//! A host in the view: it watches its neighbours, says what it sees, and may propose.
+//! A host in the view. It watches its neighbours, reports its suspicions, and may propose the next
+//! view.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,16 +11,18 @@ use super::{
     HostState, Intent, Seat,
     message::{Author, Statement, Suspicion},
     outsider::Past,
-    verdict::{Tally, ring},
+    verdict::{ViewPlanner, ring},
 };
 use crate::view::{Exclusion, HostId, View};
 
-/// A link that falls silent counts for more than one that closes, which may be a mere echo.
+/// Each broken link between nodes earns the other host strikes, and at [`FLAKY_STRIKES`] it is
+/// accused. A timeout counts for more than a close, which may only follow from another failure.
 const SILENT_STRIKES: u32 = 3;
 const CLOSED_STRIKES: u32 = 2;
 const FLAKY_STRIKES: u32 = 6;
 
-/// A broken link usually has a cause that another host is about to report.
+/// How long to wait after a broken link before asking for a new epoch. Another host is usually
+/// about to report the cause.
 const FIRST_RENEWAL_DELAY: Duration = Duration::from_millis(50);
 
 /// How long a member waits for the epoch that an accusation calls for, before it reads the log.
@@ -35,7 +38,7 @@ pub(super) struct Member {
     joined: Duration,
     epoch_start: Duration,
     neighbours: Vec<Watched>,
-    /// Hosts to which a node's link has timed out. They are asked for a sign of life.
+    /// Hosts to which a node's link has timed out. They are pinged until they answer.
     doubted: BTreeMap<HostId, Watched>,
     /// Strikes against other hosts, from this epoch's broken links and from earlier ones.
     strikes: BTreeMap<HostId, u32>,
@@ -43,7 +46,7 @@ pub(super) struct Member {
     /// How many epochs in a row have ended early with no node lost.
     futile_epochs: u32,
     broken_at: Option<Duration>,
-    /// Remembers who, if anyone, is the member in a seat that has refused a dial.
+    /// A cache of which member, if any, has each seat that refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
     wants_renewal: bool,
     excludes: Vec<Exclusion>,
@@ -165,11 +168,12 @@ impl Member {
         self.speak(host_state, view);
         let is_accused = host_state.roll.member_statements().any(|(_, it)| !it.accused.is_empty());
         self.accused_since = is_accused.then(|| self.accused_since.unwrap_or(host_state.now));
-        // One wave may follow another at once, so the start of each has to do for a gap.
+        // Waves may follow each other with no gap, which would keep joining hosts out for ever. So
+        // the leader does not count as busy at the very start of a wave.
         let busy = self
             .busy_since
             .is_some_and(|since| host_state.now > since + 3 * host_state.timing.idle);
-        let verdict = || Tally::new(host_state, view).verdict(self.index, busy);
+        let verdict = || ViewPlanner::new(host_state, view).verdict(self.index, busy);
         may_propose.then(verdict).flatten().map(Intent::Propose)
     }
 
@@ -182,9 +186,10 @@ impl Member {
         !self.doubted.is_empty()
     }
 
-    /// The leader's host looks out for a takeover that it slept through. The others look only
-    /// if a new epoch is long in coming. Its proposer may be waiting for a sealed output that has been
-    /// taken away, and each would otherwise begin that wait when the one before had given up.
+    /// How often to read the log. The leader's host does so regularly, in case others took over
+    /// while it was paused. Other members do only if a new epoch is long overdue: its proposer may
+    /// be waiting for a sealed output that has been removed, and otherwise each member would make
+    /// that wait in turn.
     pub fn look_every(&self, now: Duration) -> Option<Duration> {
         if self.index == 0 {
             return Some(Duration::from_secs(3));
@@ -196,7 +201,7 @@ impl Member {
         if self.index < 3 { host_state.timing.probe_often } else { host_state.timing.probe_rarely }
     }
 
-    /// Brings this member's notice up to date, and calls or answers the roll.
+    /// Updates this member's notice, and starts or answers a roll call.
     fn speak(&mut self, host_state: &mut HostState, view: &View) {
         let (author, now) = (Author::Member(self.index), host_state.now);
         let (accused, stalled) = (self.accusations(host_state, view), host_state.is_stalled());
@@ -213,7 +218,8 @@ impl Member {
 
         let roll = &mut host_state.roll;
         let standing = roll.statement(author);
-        // The accused may have answered this call just before it died.
+        // A new accusation of a host that has answered this call needs a new call, since it may
+        // have answered just before it died.
         let outdates_call = accused.iter().any(|accusation| {
             roll.members().contains(accusation.0)
                 && standing.is_none_or(|says| !says.accused.contains(accusation))

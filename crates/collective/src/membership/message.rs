@@ -27,7 +27,7 @@ pub(super) struct Header {
 pub(super) enum Body<O, E> {
     /// A sign of life.
     Beat,
-    /// Asks for a beat, and for gossip in the near future.
+    /// Asks for a beat, and for gossip to be sent for a while.
     Ping,
     /// A durable record that the receiver seems to lack.
     Opened(O),
@@ -40,8 +40,8 @@ pub(super) enum Body<O, E> {
     Refused(E),
 }
 
-/// The state of a roll call, with the notices that this link has not carried yet. So whoever
-/// learns that a host has answered also has what that host had to say.
+/// The state of a roll call, with the notices that this link has not carried yet. They travel
+/// together so that whoever learns that a host has answered also has that host's notice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Gossip {
     pub call: u32,
@@ -52,7 +52,8 @@ pub(super) struct Gossip {
     pub notices: Vec<Arc<Notice>>,
 }
 
-/// What one host has to say. It stands until it is replaced, or the epoch ends.
+/// One host's statement, with a version. It stands until a later version replaces it, or the epoch
+/// ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Notice {
     pub author: Author,
@@ -71,7 +72,8 @@ pub(super) enum Author {
 pub(super) struct Statement {
     /// Its entry for the next view.
     pub host: Host,
-    /// Whether a member's entry is final, or an applicant is fit to join a running job.
+    /// For a member, whether its entry is final. For an applicant, whether it is fit to join a
+    /// running job.
     pub ready: bool,
     /// Whether storage has stopped answering it.
     pub stalled: bool,

@@ -8,11 +8,12 @@ use super::{
 };
 use crate::view::{Epoch, Host, HostId, View};
 
-/// How often the host that would take over reads the heartbeat.
+/// How often the outsider that would take over the job reads the heartbeat file.
 const LOOK_OFTEN: Duration = Duration::from_millis(500);
 /// A heartbeat that stands still for this long has missed a few beats.
 const FALTERING: Duration = Duration::from_secs(3);
-/// How many members are asked before all are taken for dead. A wrong guess costs unsaved work.
+/// How many members are tested for refused connections before all are taken for dead. A wrong guess
+/// costs only unsaved work.
 const KNOCKS: usize = 16;
 const SPONSORS: u64 = 2;
 
@@ -26,10 +27,10 @@ pub(super) struct Outsider {
     approached: bool,
     loaded: bool,
     failed_launch: Option<String>,
-    /// Members to gossip with, should the roster's overlay lead to none, and the call that they
-    /// were drawn for.
+    /// A few members to gossip with, in case none of this seat's usual peers is one, and the roll
+    /// call that they were drawn for.
     sponsors: (u32, Vec<Seat>),
-    /// The rivals that are in the view. Worked out once.
+    /// Those of [`Past::rivals`] that are in the view. It is computed once.
     rivals: Option<Vec<(Seat, HostId)>>,
 }
 
@@ -37,13 +38,13 @@ pub(super) struct Outsider {
 #[derive(Debug, Default)]
 pub(super) struct Past {
     was_member: bool,
-    /// The hosts that it was in conflict with. It stays away until it can reach them.
+    /// The hosts that it accused or was accused by. It does not rejoin until it can reach them.
     rivals: BTreeSet<HostId>,
     evicted_at: Duration,
     brief_stays: u32,
 }
 
-/// Watches the heartbeat.
+/// Watches the heartbeat file on storage, to tell whether the members are alive.
 #[derive(Debug, Default)]
 struct HeartbeatWatch {
     heartbeat: Option<u64>,
@@ -76,7 +77,7 @@ impl Outsider {
         }
     }
 
-    /// Outside an epoch that has only just opened.
+    /// An outsider to an epoch that has only just opened, and so is known to be alive.
     pub fn again(past: Past, now: Duration) -> Self {
         let heartbeat_watch =
             HeartbeatWatch { last_look: now, has_moved: true, ..HeartbeatWatch::default() };
@@ -152,7 +153,8 @@ impl Outsider {
         })
     }
 
-    /// One host of a side keeps a close watch, and the rest hear from it.
+    /// How often to read the log. While no member is within reach, the first applicant reads it
+    /// often, and the others hear from that one.
     pub fn look_every(&self, host_state: &HostState) -> Duration {
         let alone = !host_state.roll.has_able_member();
         if alone && self.is_first_applicant(host_state) {
@@ -203,8 +205,9 @@ impl Outsider {
             view.excluded.iter().any(|it| it.address == host_state.entry.address)
         });
         let is_fit = host_state.fitness == Fitness::Fit;
-        // Probation may last for days, and each application sets off a roll call of all members. So
-        // the host keeps quiet, unless it lacks the shared files or the members seem to have died.
+        // An excluded host may fail its health checks for days, and each application sets off a
+        // roll call of all members. So it does not apply, unless it lacks the shared files or the
+        // members seem to have died.
         let is_needed =
             self.heartbeat_watch.still_for >= FALTERING / 2 || !self.loaded && !self.approached;
         if is_listed
@@ -220,7 +223,7 @@ impl Outsider {
         };
         let says = Statement {
             host: host_state.entry.clone(),
-            ready: self.loaded && is_fit && !host_state.settling && self.has_made_peace(host_state),
+            ready: self.loaded && is_fit && !host_state.settling && self.may_rejoin(host_state),
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
             excludes,
@@ -233,8 +236,9 @@ impl Outsider {
         host_state.roll.answer(author, host_state.now);
     }
 
-    /// A failed return stalls the whole job, so each one doubles the wait before the next.
-    fn has_made_peace(&self, host_state: &HostState) -> bool {
+    /// Whether this host may rejoin: its back-off has passed, and it can reach its rivals. A failed
+    /// return stalls the whole job, so each one doubles the back-off.
+    fn may_rejoin(&self, host_state: &HostState) -> bool {
         let Past { evicted_at, brief_stays, .. } = self.past;
         let back_off = host_state.timing.suspect_after * ((1 << brief_stays.min(7)) / 4);
         let answers = |&(seat, rival): &(Seat, HostId)| {
@@ -255,8 +259,10 @@ impl Outsider {
             .is_some_and(|(seat, _)| seat == host_state.config.seat)
     }
 
-    /// Refused connections can deceive: a firewall may reject, and a loopback address may be that
-    /// of another machine. So they never count against a beating heartbeat, and sides cannot take turns.
+    /// Whether the members can be taken for dead. Refused connections may mislead: a firewall may
+    /// reject them, or a loopback address may mean another machine. So they do not count while the
+    /// heartbeat file keeps changing, or two sides of a partition could keep taking the job from
+    /// each other.
     fn members_are_gone(&self, host_state: &HostState, handicap: Duration) -> bool {
         let HeartbeatWatch { has_moved, still_for, .. } = self.heartbeat_watch;
         let proven = matches!(self.knock, Knock::AllGone) && (!has_moved || still_for >= FALTERING);

@@ -1,4 +1,4 @@
-//! Whether storage answers this host.
+//! Probes whether storage answers this host.
 
 use std::time::Duration;
 
@@ -42,8 +42,9 @@ impl Probe {
         self.unanswered_since.is_some_and(|since| now > since + limit)
     }
 
-    /// Whether storage has answered since `complaint`, and has been well for so long that the
-    /// complainer cannot merely be the last to recover from a stall of the whole file system.
+    /// Whether this host's probes show that another host's stall, reported at `complaint`, is that
+    /// host's own. Storage must have answered since, and have been healthy for `recovery`:
+    /// otherwise the other may just be the last to recover from a stall of the whole file system.
     pub fn refutes(&self, complaint: Duration, now: Duration, recovery: Duration) -> bool {
         self.last_answered > complaint
             && !self.is_stalled(now, SLOW)

@@ -1,4 +1,5 @@
-//! One epoch's notices and its latest roll call. Copies merge in any order to the same result.
+//! The state that hosts gossip: one epoch's notices, and its latest roll call. Copies can be merged
+//! in any order with the same result.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +12,7 @@ use super::{
 use crate::view::{Exclusion, View};
 
 #[derive(Debug)]
-pub(super) struct Roll {
+pub(super) struct RollCall {
     view_size: usize,
     roster_size: usize,
     /// 0 until the epoch's first call.
@@ -23,9 +24,10 @@ pub(super) struct Roll {
     renew: bool,
     stop: bool,
     member_notices: BTreeMap<usize, Arc<Notice>>,
-    /// Dense, since at start-up every seat has one. Empty until the first.
+    /// The applicants' notices, by seat. It is a vector since at start-up every seat has one, and
+    /// is empty until the first arrives.
     applications: Vec<Option<Arc<Notice>>>,
-    /// What the links have yet to carry.
+    /// Notices that have yet to be sent to peers.
     fresh: Vec<Arc<Notice>>,
     changed: bool,
     pub last: LastNews,
@@ -41,11 +43,12 @@ pub(super) struct LastNews {
     pub application: Duration,
     /// A member's notice that storage has stopped answering it.
     pub stall: Duration,
-    /// An accusation of the kinds that come first after a cut, when no other stood.
+    /// The epoch's first accusation that a host is silent or gone, which is the first sign of a
+    /// cut.
     pub first_sign: Duration,
 }
 
-impl Roll {
+impl RollCall {
     pub fn new(view: Option<&View>, roster: &Roster, now: Duration) -> Self {
         let view_size = view.map_or(0, |view| view.hosts.len());
         Self {
@@ -95,7 +98,8 @@ impl Roll {
         }
     }
 
-    /// Starts the next call. Hosts that do so at once start the same one.
+    /// Starts the next roll call. Hosts that do so at the same time pick the same number, so their
+    /// calls merge.
     pub fn call_again(&mut self, now: Duration) {
         self.begin(self.call.saturating_add(1), now);
     }
@@ -182,7 +186,8 @@ impl Roll {
             })
     }
 
-    /// The applicants that have failed to launch the job, as another host's launch would exclude them.
+    /// The exclusions that another host's launch would record for the applicants that failed to
+    /// launch the job.
     pub fn failed_launchers(&self) -> impl Iterator<Item = Exclusion> {
         self.applications.iter().flatten().filter_map(|notice| {
             let (address, reason) = (notice.says.host.address, notice.says.failed_launch.clone()?);
@@ -195,13 +200,13 @@ impl Roll {
         (missing > 0 && self.is_open(now, timing)).then_some(Waiting::Members(missing))
     }
 
-    /// What has changed since this was last called.
+    /// The gossip that is new since this was last called.
     pub fn take_news(&mut self) -> Option<Gossip> {
         let notices = std::mem::take(&mut self.fresh);
         std::mem::take(&mut self.changed).then(|| self.gossip(notices))
     }
 
-    /// All there is to know, if anything.
+    /// The whole state, for a peer that is not up to date, or `None` if there is nothing to tell.
     pub fn all(&self) -> Option<Gossip> {
         let notices = self.member_notices.values().chain(self.applications.iter().flatten());
         (self.call > 0 || self.stop).then(|| self.gossip(notices.cloned().collect()))
@@ -256,7 +261,8 @@ impl Roll {
 }
 
 impl Notice {
-    /// Two hosts that followed each other in one seat may have used the same version.
+    /// Orders the notices of one author. The host's id breaks ties, since two hosts that followed
+    /// each other in one seat may have used the same version.
     fn order(&self) -> impl Ord + use<> {
         (self.version, self.says.host.id)
     }

@@ -12,8 +12,8 @@ use super::{
 };
 use crate::view::{Exclusion, Host, View};
 
-/// A member's reading of the roll.
-pub(super) struct Tally<'a> {
+/// Works out the next view from one member's copy of the roll call.
+pub(super) struct ViewPlanner<'a> {
     host_state: &'a HostState,
     view: &'a View,
     /// The members that are to be excluded, by their places in the view.
@@ -26,8 +26,8 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
     [next, previous].into_iter().take(size - 1)
 }
 
-/// Grants the exclusions that members have asked for, within two limits: a host that has answered the
-/// roll always stays, and only a few may be out for being slow.
+/// Grants the exclusions that members have asked for, within two limits: at least one host that can
+/// propose a view stays, and only a few may be excluded for being slow.
 fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
     let (slow_limit, mut slow) = (view.room_for_slow_exclusions(), 0);
     let mut unfit = BTreeMap::new();
@@ -38,7 +38,8 @@ fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, 
     };
     for exclusion in host_state.roll.member_statements().flat_map(|(_, says)| &says.excludes) {
         let index = view.hosts.iter().position(|host| host.address == exclusion.address);
-        // A member that has since died, or lost its storage, would leave nobody to propose the next view.
+        // Some other member must be able to propose the next view. One that has died or lost its
+        // storage cannot.
         let would_stay =
             |other| Some(other) != index && !unfit.contains_key(&other) && can_propose(other);
         let has_room =
@@ -57,7 +58,7 @@ fn is_replaced(host_state: &HostState, view: &View, index: usize) -> bool {
     seat.is_some_and(|seat| host_state.roll.statement(Author::Applicant(seat)).is_some())
 }
 
-impl<'a> Tally<'a> {
+impl<'a> ViewPlanner<'a> {
     pub fn new(host_state: &'a HostState, view: &'a View) -> Self {
         Self { host_state, view, unfit: unfit_members(host_state, view) }
     }
@@ -84,13 +85,15 @@ impl<'a> Tally<'a> {
         let lost_nodes = stay.iter().any(|&index| self.has_lost_nodes(index));
         let before = stay.len();
         while self.evict_worst(&mut stay, |suspicion| suspicion != Suspicion::Flaky) {}
-        // One broken link breaks others, so this evidence is used last, and sparingly.
+        // One broken link breaks others, so flaky links are weak evidence. Use them only if nothing
+        // else explains the failure, and evict one host at a time.
         if stay.len() == size && !lost_nodes {
             self.evict_worst(&mut stay, |suspicion| suspicion == Suspicion::Flaky);
         }
         if stay.len() < before {
-            // A host that has just woken is accused until its neighbours hear from it. And the
-            // first accusations may show only a part of a cut, and point at the wrong host.
+            // Wait before evicting a host that has answered. One that has just woken stays accused
+            // until its neighbours hear from it, and the first accusations may show only part of a
+            // cut, and point at the wrong host.
             wait = wait.max(timing.quiet);
             if *now < roll.last.first_sign + timing.inquiry {
                 return None;
@@ -129,8 +132,9 @@ impl<'a> Tally<'a> {
         all.filter(|it| hosts.iter().all(|host| host.address != it.address)).cloned().collect()
     }
 
-    /// How long the roll must be quiet before going on without the absent. `None` while a
-    /// neighbour vouches for one of them: a host that is merely busy has its whole time to answer.
+    /// How long the roll call must bring no news before going on without the members that have not
+    /// answered. `None` while one of them has a neighbour that does not accuse it: a host that is
+    /// merely busy gets the full `suspect_after` to answer.
     fn wait_for_absent(&self, here: &BTreeSet<usize>) -> Option<Duration> {
         let (size, timing) = (self.view.hosts.len(), &self.host_state.timing);
         let mut suspicions = BTreeMap::new();
@@ -158,14 +162,16 @@ impl<'a> Tally<'a> {
         Some(if outnumbers(size) {
             wait
         } else if here.len() > size - gone - here.len() {
-            // A firewall that rejects makes each side look dead to the other.
+            // This side is a majority only of the hosts that do not seem dead. Wait a little, since
+            // a firewall that rejects connections makes each side look dead to the other.
             timing.quiet * 3 / 2
         } else {
             timing.handicap(here.len(), size)
         })
     }
 
-    /// Evicts the member that is in the most conflicts, and the junior among equals.
+    /// Evicts the member that is party to the most accusations, and the later in the view among
+    /// equals. Returns whether there was one.
     fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Suspicion) -> bool) -> bool {
         let conflicts: BTreeSet<_> = self
             .accusations()
@@ -180,7 +186,7 @@ impl<'a> Tally<'a> {
         worst.is_some_and(|(index, _)| stay.remove(&index))
     }
 
-    /// Spares all but the most senior members the work of a full tally.
+    /// A quick test, which saves all but the first members of the view from working out the next.
     fn is_sure_to_stay(&self, index: usize) -> bool {
         self.is_here(index)
             && self.statement(index).is_none()

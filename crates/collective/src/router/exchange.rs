@@ -1,11 +1,12 @@
-//! One exchange at one node: its feeders, its credit, and the ends of its stages.
+//! One exchange at one node: moving blocks from its source and inlets, returning credit, and ending
+//! stages.
 
 use std::collections::VecDeque;
 
 use super::{
     Audit, Block, Fault, Tally, Transmit,
     inlet::Inlet,
-    outlet::{Outlet, Sealed},
+    outlet::{Outlet, ReadyFrame},
     switch::Switch,
     transit::{Feeder, Transit},
     wire::{BlockHead, FrameHead},
@@ -23,7 +24,7 @@ pub(super) struct Exchange {
     /// In the order of their links.
     inlets: Vec<Inlet>,
     switch: Switch,
-    /// Inlets that may owe enough credit to send it alone.
+    /// Inlets that may owe their senders enough credit to justify a frame without data.
     owing: VecDeque<usize>,
     /// How many inlets of each stage have yet to drain.
     undrained: Vec<usize>,
@@ -35,7 +36,7 @@ pub(super) struct Exchange {
 #[derive(Debug, Default)]
 struct Source {
     blocks: VecDeque<Block>,
-    /// The first of them, if it has been routed and refused.
+    /// The first block, if it has been routed and its outlet had no room.
     stuck: Option<Transit>,
     ended: bool,
 }
@@ -111,9 +112,9 @@ impl Exchange {
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        // Data first, since it takes credit along for nothing.
-        let Sealed { link, mut frame, last } =
-            self.switch.sealed.pop_front().or_else(|| self.frame_for_credit())?;
+        // Send data frames first, since they carry credit at no extra cost.
+        let ReadyFrame { link, mut frame, last } =
+            self.switch.ready_frames.pop_front().or_else(|| self.frame_for_credit())?;
         let credit_bytes = self.inlet_of(link).map_or(0, |at| self.inlets[at].grant_credit());
         let (exchange, plan, (peer, stage)) = (self.number, self.plan, link);
         let head = FrameHead { exchange, plan, stage, last, credit_bytes };
@@ -136,7 +137,7 @@ impl Exchange {
     pub fn is_finished(&self) -> bool {
         self.ended_stages == self.undrained.len()
             && self.undrained.last() == Some(&0)
-            && self.switch.sealed.is_empty()
+            && self.switch.ready_frames.is_empty()
             && !self.has_blocks()
     }
 
@@ -147,8 +148,9 @@ impl Exchange {
     pub fn buffered_bytes(&self) -> usize {
         let backlogs = self.inlets.iter().map(Inlet::backlog_bytes);
         let queues = self.switch.outlets.iter().map(Outlet::queued_bytes);
-        let sealed = self.switch.sealed.iter().map(|sealed| sealed.frame.len());
-        backlogs.chain(queues).chain(sealed).sum::<usize>() + self.switch.sink.held_bytes()
+        let ready_frames =
+            self.switch.ready_frames.iter().map(|ready_frames| ready_frames.frame.len());
+        backlogs.chain(queues).chain(ready_frames).sum::<usize>() + self.switch.sink.held_bytes()
     }
 
     /// Moves all that can move, and ends the stages that nothing more can reach.
@@ -172,7 +174,8 @@ impl Exchange {
         }
     }
 
-    /// A drained inlet takes no more data and is never woken, so it is counted once.
+    /// Updates the counts after an inlet has moved data. A drained inlet is never woken again, so
+    /// it is counted only once.
     fn note_progress(&mut self, at: usize) {
         let inlet = &self.inlets[at];
         if inlet.is_drained() {
@@ -182,10 +185,14 @@ impl Exchange {
         }
     }
 
-    fn frame_for_credit(&mut self) -> Option<Sealed> {
+    fn frame_for_credit(&mut self) -> Option<ReadyFrame> {
         let at = std::iter::from_fn(|| self.owing.pop_front())
             .find(|&at| self.inlets[at].owes_much())?;
-        Some(Sealed { link: self.inlets[at].link, frame: vec![0; FrameHead::BYTES], last: false })
+        Some(ReadyFrame {
+            link: self.inlets[at].link,
+            frame: vec![0; FrameHead::BYTES],
+            last: false,
+        })
     }
 
     fn inlet_of(&self, link: (Rank, Stage)) -> Option<usize> {
@@ -214,7 +221,7 @@ impl Source {
     }
 }
 
-/// Now and then two stages step to the same peer. They then share its window, in equal parts.
+/// The window of each link. If two stages use the same peer, they share its window equally.
 fn windows(plan: &Plan, links: &[(Rank, Stage)]) -> impl Iterator<Item = ((Rank, Stage), usize)> {
     let window = plan.window_bytes();
     let by_peer = links.chunk_by(|a, b| a.0 == b.0);

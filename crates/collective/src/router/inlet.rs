@@ -27,7 +27,7 @@ pub(super) struct Inlet {
     /// Bytes that wait for an outlet or the sink, from `passed` on.
     backlog: Vec<u8>,
     passed: usize,
-    /// Where the stream that has come so far stops, as the bytes that its last block lacks.
+    /// How many bytes the last block that has begun to arrive still lacks.
     lacking: usize,
 }
 
@@ -56,7 +56,8 @@ impl Inlet {
         if last && lacking > 0 {
             return Err("a stream that ends inside a block");
         }
-        // Only now, or a refused frame would leave the next to be checked at the wrong offsets.
+        // Update the state only after the check. Otherwise a rejected frame would make the next be
+        // checked at the wrong offsets.
         (self.credit, self.lacking, self.ended) = (credit, lacking, last);
 
         let rest = if self.backlog_bytes() == 0 { self.pass_on(data, to) } else { data };
@@ -76,8 +77,8 @@ impl Inlet {
             if left == 0 { (0, Vec::new()) } else { (backlog.len() - left, backlog) };
     }
 
-    /// Whether its credit is worth a frame of its own. A sender that is stuck has used more than
-    /// half of its window, so any threshold below that is safe.
+    /// Whether it owes enough credit to send a frame for that alone. A blocked sender has used more
+    /// than half of its window, so any threshold below a half avoids deadlock.
     pub fn owes_much(&self) -> bool {
         !self.ended && self.owed >= self.window * 3 / 8
     }
@@ -95,8 +96,9 @@ impl Inlet {
         self.backlog.len() - self.passed
     }
 
-    /// Reads the heads on arrival, so that nothing can go wrong later, in another peer's turn.
-    /// Returns the bytes that the last block lacks.
+    /// Validates block headers as they arrive, so that an error is blamed on this peer and cannot
+    /// surface later, while another's frame is handled. Returns the bytes that the last block
+    /// lacks.
     fn check(&self, mut data: &[u8], switch: &Switch) -> Result<usize, Fault> {
         let mut lacking = self.lacking;
         while let Some(next) = data.get(lacking..).filter(|next| !next.is_empty()) {

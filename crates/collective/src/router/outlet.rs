@@ -10,11 +10,12 @@ use super::{
 use crate::{topology::Stage, view::Rank};
 
 /// Packs blocks into frames. It takes only bytes that it has credit for, so a frame can always be
-/// sent as soon as it is sealed.
+/// sent as soon as it is closed.
 #[derive(Debug)]
 pub(super) struct Outlet {
     pub link: (Rank, Stage),
-    /// Those who were refused, and must try again when credit comes or the holder lets go.
+    /// Feeders that found no room. They are woken when credit comes, or when `holder` finishes its
+    /// block.
     pub waiting: Vec<Feeder>,
     pub ended: bool,
     window: usize,
@@ -23,13 +24,13 @@ pub(super) struct Outlet {
     expected_bytes: usize,
     /// Empty, or room for a head and then data.
     frame: Vec<u8>,
-    /// Whose block is partly sent.
+    /// The feeder whose block is partly sent. No other may use the link until that block ends.
     holder: Option<Feeder>,
 }
 
 /// A frame that lacks only its head.
 #[derive(Debug)]
-pub(super) struct Sealed {
+pub(super) struct ReadyFrame {
     pub link: (Rank, Stage),
     pub frame: Vec<u8>,
     pub last: bool,
@@ -51,36 +52,41 @@ impl Outlet {
     }
 
     /// Takes what it can of the next `bytes` of a block, and says how much that was.
-    pub fn offer(&mut self, block: &Transit, bytes: &[u8], out: &mut VecDeque<Sealed>) -> usize {
+    pub fn offer(
+        &mut self,
+        block: &Transit,
+        bytes: &[u8],
+        out: &mut VecDeque<ReadyFrame>,
+    ) -> usize {
         if self.holder.is_some_and(|holder| holder != block.feeder) {
             return 0;
         }
         let size = BlockHead::BYTES + block.head.bytes;
         if bytes.len() == block.head.bytes && size <= self.frame_bytes() {
             if size > self.room() {
-                self.seal(out);
+                self.close_frame(out);
             }
             if size > self.credit {
                 return 0;
             }
             self.push(&block.head.encode(), bytes);
-            // The next block is probably like this one. Why wait for it to prove too large?
+            // The next block is probably as large and would not fit, so send the frame now.
             if size > self.room() {
-                self.seal(out);
+                self.close_frame(out);
             }
             return bytes.len();
         }
 
         let head = if block.moved == 0 { &block.head.encode()[..] } else { &[] };
         if head.len() >= self.room() {
-            self.seal(out);
+            self.close_frame(out);
         }
         let taken = bytes.len().min(self.room().saturating_sub(head.len()));
         if taken > 0 {
             self.push(head, &bytes[..taken]);
             self.holder = (block.moved + taken < block.head.bytes).then_some(block.feeder);
-            // Links further on are held for this block, so no piece of it may linger here.
-            self.seal(out);
+            // This block holds links further along its route, so send each piece of it at once.
+            self.close_frame(out);
         }
         taken
     }
@@ -94,10 +100,10 @@ impl Outlet {
     }
 
     /// Sends the last frame, even if it is empty.
-    pub fn end(&mut self, out: &mut VecDeque<Sealed>) {
+    pub fn end(&mut self, out: &mut VecDeque<ReadyFrame>) {
         let mut frame = mem::take(&mut self.frame);
         frame.resize(frame.len().max(FrameHead::BYTES), 0);
-        out.push_back(Sealed { link: self.link, frame, last: true });
+        out.push_back(ReadyFrame { link: self.link, frame, last: true });
         self.ended = true;
     }
 
@@ -129,9 +135,9 @@ impl Outlet {
         self.credit -= added;
     }
 
-    fn seal(&mut self, out: &mut VecDeque<Sealed>) {
+    fn close_frame(&mut self, out: &mut VecDeque<ReadyFrame>) {
         if !self.frame.is_empty() {
-            out.push_back(Sealed {
+            out.push_back(ReadyFrame {
                 link: self.link,
                 frame: mem::take(&mut self.frame),
                 last: false,

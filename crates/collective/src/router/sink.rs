@@ -12,7 +12,7 @@ const BLOCK_OVERHEAD_BYTES: usize = size_of::<Block>() + 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Sink {
-    /// Those who were refused, and must try again when blocks have been polled.
+    /// Feeders that found no room. They are woken when blocks are polled.
     pub waiting: Vec<Feeder>,
     pub audit: Audit,
     limit_bytes: usize,

@@ -1,10 +1,10 @@
-//! Leads each block to its outlet or the sink, and remembers who is waiting for which.
+//! Directs each block to its outlet or to the sink, and tracks which feeders wait for which.
 
 use std::collections::VecDeque;
 
 use super::{
     Block, Fault,
-    outlet::{Outlet, Sealed},
+    outlet::{Outlet, ReadyFrame},
     sink::Sink,
     transit::{Exit, Feeder, Transit},
     wire::BlockHead,
@@ -20,8 +20,8 @@ pub(super) struct Switch {
     pub outlets: Vec<Outlet>,
     pub sink: Sink,
     /// Frames that are ready to go.
-    pub sealed: VecDeque<Sealed>,
-    /// Feeders that were refused, and may now have better luck.
+    pub ready_frames: VecDeque<ReadyFrame>,
+    /// Feeders that found no room before, and should try again.
     pub woken: VecDeque<Feeder>,
     plan: Plan,
     me: Rank,
@@ -30,7 +30,7 @@ pub(super) struct Switch {
 impl Switch {
     pub fn new(plan: Plan, me: Rank, outlets: Vec<Outlet>) -> Self {
         let sink = Sink::new(plan.sink_bytes());
-        Self { outlets, sink, sealed: VecDeque::new(), woken: VecDeque::new(), plan, me }
+        Self { outlets, sink, ready_frames: VecDeque::new(), woken: VecDeque::new(), plan, me }
     }
 
     pub fn me(&self) -> Rank {
@@ -53,7 +53,7 @@ impl Switch {
             Exit::Sink => (self.sink.offer(block, bytes), &mut self.sink.waiting),
             Exit::Outlet(at) => {
                 let outlet = &mut self.outlets[at];
-                let taken = outlet.offer(block, bytes, &mut self.sealed);
+                let taken = outlet.offer(block, bytes, &mut self.ready_frames);
                 let lets_go = block.moved > 0 && taken == block.left();
                 if lets_go {
                     wake(&mut outlet.waiting, &mut self.woken);
@@ -81,11 +81,11 @@ impl Switch {
     }
 
     pub fn end_stage(&mut self, stage: usize) {
-        // Starting after ourselves, so that not every node serves rank 0 first.
+        // Start with the next rank, so that not every node serves rank 0 first.
         let above = self.outlets.partition_point(|outlet| outlet.link.0 < self.me);
         let (lower, higher) = self.outlets.split_at_mut(above);
         for outlet in higher.iter_mut().chain(lower).filter(|it| it.link.1.index() == stage) {
-            outlet.end(&mut self.sealed);
+            outlet.end(&mut self.ready_frames);
         }
     }
 
@@ -110,7 +110,8 @@ impl Transit {
     }
 }
 
-/// Whoever was served first last time is at the front again, and now goes last.
+/// Wakes the waiting feeders. It rotates them for fairness, since the one that was served first
+/// last time is at the front again.
 fn wake(waiting: &mut Vec<Feeder>, woken: &mut VecDeque<Feeder>) {
     if !waiting.is_empty() {
         waiting.rotate_left(1);

@@ -6,7 +6,8 @@ use crate::{topology::Stage, view::Rank};
 /// What precedes a frame's piece of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FrameHead {
-    /// Never wraps in practice. A stale credit may lie in an idle link for any number of exchanges.
+    /// The exchange's number. It is wide enough never to wrap, since a stale credit may sit in an
+    /// idle link for any number of exchanges.
     pub exchange: u32,
     pub plan: u8,
     pub stage: Stage,

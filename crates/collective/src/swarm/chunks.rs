@@ -12,7 +12,7 @@ pub struct Chunk(pub u32);
 #[derive(Debug)]
 pub(super) struct Inventory {
     held: ChunkSet,
-    /// In order of arrival, so that what a subscriber has been told is one number.
+    /// The chunks in order of arrival, so that one index records what a subscriber has been told.
     arrivals: Vec<Chunk>,
     heard_of: ChunkSet,
     last_news: Duration,
@@ -106,7 +106,8 @@ impl ChunkSet {
         }
     }
 
-    /// The chunks that are in none of the `others`, from a place that `seed` picks, and round.
+    /// This set's chunks that are in none of the `others`. It starts at a place that `seed` picks,
+    /// and wraps round.
     pub fn without<'a>(
         &'a self,
         others: &'a [&Self],

@@ -1,4 +1,4 @@
-//! How fast something has lately gone.
+//! Measures the recent rate of some event.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -5,14 +5,16 @@ use std::time::Duration;
 use super::{Chunk, chunks::Inventory, reader::MOST_LEASE};
 use crate::view::HostId;
 
-/// After this long without news, whatever a lost reader had passed on is taken to have arrived.
+/// After this long without news, any chunk that a lost reader had passed on is assumed to have
+/// arrived.
 const REST: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct ReadPlanner {
-    /// Dealt from the end.
+    /// The chunks that are not leased yet. They are taken from the end.
     unread: Vec<Chunk>,
-    /// A loan with no host is in doubt: its reader is gone, or was chosen by an earlier read planner.
+    /// Each leased chunk with its reader. `None` means that it is in doubt: its reader is gone, or
+    /// was chosen by an earlier read planner.
     loans: Vec<(Chunk, Option<HostId>)>,
     /// When a chunk was last dealt or fell into doubt.
     last_change: Duration,
@@ -22,8 +24,8 @@ pub(super) struct ReadPlanner {
 impl ReadPlanner {
     /// The read planner with which a launch begins.
     pub fn first(chunks: u32, hosts: usize) -> Self {
-        // Leases descend through the files, so that no reader looks sequential to its file system,
-        // which would then fetch bytes that are another reader's.
+        // Lease the files from the end backwards, so that no reader looks sequential to its file
+        // system. That would read ahead, and fetch bytes that belong to another reader.
         let mut unread: Vec<_> = (0..chunks).map(Chunk).collect();
         if hosts == 1 {
             unread.reverse();
@@ -64,7 +66,8 @@ impl ReadPlanner {
         Some(lease)
     }
 
-    /// Takes back the loans in doubt that the swarm has come to rest without.
+    /// Once the swarm has gone quiet, takes back the leases in doubt whose chunks have not
+    /// appeared.
     pub fn recall(
         &mut self,
         inventory: &Inventory,
@@ -77,7 +80,8 @@ impl ReadPlanner {
             return;
         }
         self.last_recall = now;
-        // A reader can be of no use and yet stay in the view: its mount hangs, or one link is cut.
+        // After a long quiet, doubt every lease. A reader may be in the view and yet useless, if
+        // its mount hangs or one link is cut.
         let doubt_all = at_rest >= 2 * patience;
         self.loans.retain(|&(chunk, reader)| {
             let lost =

@@ -1,7 +1,7 @@
 //! How much a host should read from storage.
 //!
-//! Everyone waits for what only a reader has. So it takes on no more than it can both read and
-//! pass on in a moment, whichever of its links is slow.
+//! Until a reader passes a chunk on, all other hosts wait for it. So it leases only as much as it
+//! can both read and pass on in a short time, whether its storage or its network is the slower.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ pub(super) struct Reader {
     unread: usize,
     /// Chunks that have been read, and when, but that nobody has asked for.
     fresh: Vec<(Chunk, Duration)>,
-    /// By a clock that stands while there is nothing to do, so that a slow read planner does not make the
-    /// reader look slow.
+    /// When chunks were passed on, by the `busy` clock. That stops while there is nothing to do, so
+    /// that a slow read planner does not make the reader look slow.
     passed_on: Pace<MOST_LEASE>,
     busy: Duration,
     last_look: Duration,

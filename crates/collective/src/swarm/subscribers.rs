@@ -20,10 +20,11 @@ pub(super) struct Subscribers(BTreeMap<HostId, Subscriber>);
 
 #[derive(Debug, Default)]
 struct Subscriber {
-    /// How many of our arrivals it knows of.
+    /// How many of this host's chunks, in order of arrival, it has been told of.
     told: usize,
     next_notice: Duration,
-    /// Kept by any host, since a subscriber may know before we do that we are the read planner.
+    /// The size of the lease that it has asked for. Every host keeps this, since a subscriber may
+    /// learn that this host is the read planner before this host does.
     wanted_lease: Option<u32>,
 }
 

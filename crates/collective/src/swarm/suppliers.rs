@@ -16,7 +16,8 @@ use crate::view::HostId;
 /// A supplier is asked for one chunk more than it delivered in this long.
 const WINDOW_TIME: Duration = Duration::from_millis(40);
 const MOST_WINDOW: usize = 7;
-/// A request is overdue, and may be made of another, after this and four usual waits.
+/// A request is overdue after this plus four times the usual wait. The chunk may then be asked of
+/// another supplier.
 const LEAST_OVERDUE: Duration = Duration::from_millis(100);
 /// The rarest chunk is sought among this many.
 const SAMPLE: usize = 256;
@@ -71,7 +72,7 @@ impl Suppliers {
     pub fn choose(&mut self, members: &[HostId], actions: &mut VecDeque<Action>) {
         let count = members.len();
         let place = members.iter().position(|&member| member == self.me);
-        // A host outside the view stands in for a member, and pulls from that one too.
+        // A host outside the view takes the place of some member, and also pulls from that member.
         let place = place.unwrap_or((self.me.0 % count.max(1) as u64) as usize);
         let wanted: Vec<_> = iter::successors(Some(0), |&step| Some((2 * step).max(1)))
             .take_while(|&step| step < count)

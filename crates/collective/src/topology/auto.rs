@@ -20,15 +20,15 @@ const TEAM_SIZES: [u32; 5] = [1, 8, 16, 32, 64];
 const LARGE_PAIR_BYTES: u64 = 64 << 10;
 const SMALLER_PAIR_BYTES: [u64; 3] = [4 << 10, 256, 16];
 
-// Costs are in bytes: what could have been moved one hop in the same time.
+// Costs are in bytes: how many could have been moved one hop in the same time.
 const MESSAGE_COST: u64 = 16_000;
 /// A further frame on a link that is busy anyway.
 const FRAME_COST: u64 = MESSAGE_COST / 3;
 const ROUND_COST: u64 = 2 * MESSAGE_COST;
-/// Finding a block's way, which is no dearer across the network.
+/// The cost of routing one block, which is the same within a host and across the network.
 const BLOCK_COST: u64 = 128;
 const BLOCK_HEAD_BYTES: u64 = 8;
-/// How many times dearer a hop is if it leaves the host.
+/// How many times more a hop costs if it leaves the host.
 const NETWORK_FACTOR: u64 = 4;
 
 /// If nothing fits the buffers, returns the plan that comes nearest.
@@ -40,7 +40,8 @@ pub(super) fn choose(nodes_per_host: &[u32], buffer_bytes: usize) -> Vec<Plan> {
         let plans = even_radices(teams.count())
             .map(|radices| Plan::new(Arc::clone(&teams), &radices, buffer_bytes));
         candidates.extend(plans.filter(|plan| plan.max_links() <= PEER_LIMIT));
-        // The plans for small blocks cannot run over its links, and need room for their own.
+        // The plans for small blocks cannot reuse the gateways' links, so leave them half of the
+        // limit.
         let by_gateways = Plan::by_gateways(teams, buffer_bytes);
         candidates.extend((by_gateways.max_links() <= PEER_LIMIT / 2).then_some(by_gateways));
     }
@@ -66,7 +67,7 @@ pub(super) fn choose(nodes_per_host: &[u32], buffer_bytes: usize) -> Vec<Plan> {
     plans
 }
 
-/// One node's work in an exchange.
+/// The cost of an exchange to one node, under a plan.
 pub(super) fn cost(plan: &Plan, bytes_per_pair: u64) -> u64 {
     let frame_bytes = plan.window_bytes() as u64 / 2;
     let round = |Round { peers, blocks, remote }| {

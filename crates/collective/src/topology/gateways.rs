@@ -1,8 +1,9 @@
 //! Routes that cross the network only once, however few links a node may have.
 //!
-//! The members of a team share out the other teams among them. A block goes to its own team's
-//! gateway for the destination's team, from there to that team's gateway for ours, and then home.
-//! Two teams pick their gateways by the distance between them, so one socket serves both ways.
+//! The members of a team share out the other teams among them, each acting as the *gateway* for
+//! some. A block goes to its own team's gateway for the destination's team, from there to that
+//! team's gateway for the sender's, and then to its destination. Two teams pick their gateways by
+//! the distance between them, so one socket serves both ways.
 
 use super::{Stage, teams::Teams};
 use crate::view::Rank;

@@ -17,7 +17,7 @@ const MAX_SINK_BYTES: usize = 512 << 10;
 #[derive(Clone, Debug)]
 pub struct Plan {
     teams: Arc<Teams>,
-    /// None, if it goes by way of [`gateways`].
+    /// Empty if the plan uses [`gateways`].
     digits: Vec<Digit>,
     has_gateways: bool,
     buffer_bytes: usize,
@@ -35,7 +35,7 @@ pub(super) struct Round {
     pub peers: u32,
     /// The pairs of nodes whose blocks it sends.
     pub blocks: u32,
-    /// The thousandths of those that leave the host.
+    /// The share of those blocks that leave the host, in thousandths.
     pub remote: u64,
 }
 
@@ -134,7 +134,8 @@ impl Plan {
         self.need_bytes() <= self.buffer_bytes
     }
 
-    /// What one direction of a link may hold. A node pays for it at each end of each link.
+    /// How many bytes may be in flight in one direction of a link. A node needs that much buffer
+    /// both to send and to receive on each link.
     pub(crate) fn window_bytes(&self) -> usize {
         let each = (self.buffer_bytes - self.sink_bytes()) / (2 * self.max_links).max(1);
         each.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
@@ -283,7 +284,8 @@ impl Digit {
         (0..self.radix).map(|value| self.step(value)).filter(|&step| step != 0)
     }
 
-    /// A step of half a host's teams leaves the host from half of them.
+    /// The share of this digit's hops that leave the host, in thousandths. For example, a step of
+    /// half as many teams as a host has leaves the host from half of them.
     fn remote_thousandths(&self, teams: &Teams) -> u64 {
         if teams.host_count() == 1 {
             return 0;

@@ -7,7 +7,7 @@ use crate::view::Rank;
 /// There are as many lanes as the largest team has members. In a smaller team, some own several.
 #[derive(Debug)]
 pub(super) struct Teams {
-    /// Equal hosts make one row, however many they are.
+    /// The teams, run-length encoded. Any number of equal hosts make one row.
     rows: Vec<Row>,
     teams: u32,
     nodes: u32,
@@ -93,9 +93,9 @@ impl Teams {
         (i64::from(team) + step).rem_euclid(self.count().into()) as u32
     }
 
-    /// The most peers that a node can have in its own team, in its lanes of any `others`, and
-    /// `besides`, which depends on its team's size. It is exact for equal teams, and costs nothing
-    /// for each node, so that many plans can be weighed.
+    /// An upper bound on a node's peers: those in its own team, the owners of its lanes in `others`
+    /// other teams, and `besides` more, given its team's size. It is exact for equal teams. Its
+    /// cost does not grow with the nodes, so that many plans can be compared.
     pub fn max_peers(&self, others: usize, besides: impl Fn(u32) -> u32) -> usize {
         let for_size = |ours: u32| {
             // The owners of our lanes in a team of another size.

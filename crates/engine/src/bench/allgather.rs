@@ -18,7 +18,7 @@ use logstep_launcher::options::ClusterOptions;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Entrant, SHARED_NAME};
+use super::{BenchNode, SHARED_NAME};
 
 /// Runs the benchmark as a host or as one of its nodes. Host 0 prints the results.
 ///
@@ -29,15 +29,18 @@ pub fn allgather(file: &Path, every_node_reads: bool, options: &ClusterOptions) 
         &format!("allgather {file:?} {every_node_reads}"),
         shared,
         options,
-        async |entrant| {
-            let own =
-                if every_node_reads { read(entrant, file).await? } else { gather(entrant).await? };
-            let all = entrant.tree.all_reduce(own, Outcome::add).await?;
+        async |bench_node| {
+            let own = if every_node_reads {
+                read(bench_node, file).await?
+            } else {
+                gather(bench_node).await?
+            };
+            let all = bench_node.tree.all_reduce(own, Outcome::add).await?;
             let content =
                 all.content.filter(|_| !all.copies_differ).context("the copies differ")?;
-            let hosts = entrant.opening.view.hosts.len();
+            let hosts = bench_node.opening.view.hosts.len();
             let line = json!({
-                "nodes": entrant.opening.view.node_count(),
+                "nodes": bench_node.opening.view.node_count(),
                 "hosts": hosts,
                 "bytes": content.bytes,
                 "crc32": format!("{:08x}", content.crc32),
@@ -75,7 +78,7 @@ struct Content {
 
 /// Each chunk has been checked against its reader's checksum. To read the original once more would
 /// double what storage serves, so the whole copies are compared with each other.
-async fn gather(Entrant { opening, me, tree, loaded, .. }: &mut Entrant) -> Result<Outcome> {
+async fn gather(BenchNode { opening, me, tree, loaded, .. }: &mut BenchNode) -> Result<Outcome> {
     let loaded = loaded.recv().await.context("the host has gone")?;
     // Wait for all hosts first. Checking takes a core, which this host may need to supply a slower
     // one.
@@ -94,8 +97,8 @@ async fn gather(Entrant { opening, me, tree, loaded, .. }: &mut Entrant) -> Resu
     })
 }
 
-async fn read(entrant: &mut Entrant, file: &Path) -> Result<Outcome> {
-    entrant.tree.all_reduce((), |(), ()| ()).await?;
+async fn read(bench_node: &mut BenchNode, file: &Path) -> Result<Outcome> {
+    bench_node.tree.all_reduce((), |(), ()| ()).await?;
     let start = Instant::now();
     let content = Content::of(file.to_owned()).await?;
     let (slowest, storage_read_bytes) = (start.elapsed(), content.bytes);

@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use self::traffic::{Noise, Traffic};
-use super::Entrant;
+use super::BenchNode;
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -30,8 +30,8 @@ pub struct Exchanges {
 
 /// Runs the benchmark as a host or as one of its nodes. Host 0 prints the results.
 pub fn shuffle(exchanges: &Exchanges, options: &ClusterOptions) -> ExitCode {
-    super::run(&format!("{exchanges:?}"), None, options, async |entrant| {
-        measure(entrant, exchanges, options).await
+    super::run(&format!("{exchanges:?}"), None, options, async |bench_node| {
+        measure(bench_node, exchanges, options).await
     })
 }
 
@@ -47,7 +47,7 @@ struct Outcome {
 }
 
 async fn measure(
-    Entrant { opening, me, endpoint, tree, .. }: &mut Entrant,
+    BenchNode { opening, me, endpoint, tree, .. }: &mut BenchNode,
     exchanges: &Exchanges,
     options: &ClusterOptions,
 ) -> Result<String> {

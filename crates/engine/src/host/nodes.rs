@@ -128,7 +128,7 @@ impl Nodes {
     /// Returns what concerns the rest of the host. An error ends this host.
     pub fn handle(&mut self, serial: u32, event: NodeEvent) -> Result<Option<ToHost>> {
         let Some(process) = self.processes.get_mut(&serial) else { return Ok(None) };
-        process.watchdog.handle_word(self.now);
+        process.watchdog.handle_message(self.now);
         match (event, process.lifecycle) {
             (NodeEvent::Started { pid, channel }, _) => {
                 let (outbox, frames) = unbounded_channel();

@@ -30,7 +30,7 @@ impl Watchdog {
         Self { suspect_after, last_heard: now, last_stirred: now, naps: None }
     }
 
-    pub fn handle_word(&mut self, now: Duration) {
+    pub fn handle_message(&mut self, now: Duration) {
         *self = Self::new(now, self.suspect_after);
     }
 

@@ -1,8 +1,8 @@
 //! Where a job's files lie, and what they are called.
 //!
 //! Every name starts with the epoch in which its file was made, and is never used twice. So a node
-//! that wakes late can write only files that no record will name, and delete only those that were
-//! past use when it fell asleep.
+//! that wakes from a long pause can write only files that no record will name, and delete only
+//! those that were already obsolete when it was paused.
 //!
 //! A name also tells its subfolder, so that no folder grows with hosts times phases:
 //!
@@ -37,13 +37,14 @@ use logstep_store::{
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
-/// The folder in the state folder for what only saves time: cursors, and jobs' own files.
+/// The subfolder of the state folder for files that can be made again: cursors, and jobs' own
+/// files.
 pub(crate) const SCRATCH: &str = "scratch";
 
 /// Where the hosts of a rerun agree on who checks the inputs.
 pub(crate) const RERUNS: &str = "reruns";
 
-/// An epoch with more phases than this gets a further folder for each so many.
+/// An epoch's folder holds at most this many phases. Later ones go in further folders.
 const PHASES_A_FOLDER: u32 = 2048;
 
 /// The folders that a job writes its work in.
@@ -101,7 +102,7 @@ impl Folders {
         self.runs.path().join(writers_folder(&id.to_string()))
     }
 
-    /// Makes the names of some new files durable. Their writers have done so for their bytes.
+    /// Makes the names of some new files durable. Their writers have already synced their content.
     pub fn sync_names<'a>(&self, names: impl Iterator<Item = &'a String>) -> Result<()> {
         let mut folders = BTreeSet::new();
         for path in names.map(|name| self.path_of(name)) {
@@ -113,7 +114,8 @@ impl Folders {
             }
         }
         let sync = |folder: &PathBuf| match sync_dir(folder) {
-            // Its files are lost, or this host has a bad mount. Whoever reads them finds out which.
+            // Either its files are lost or this host has a bad mount. Whoever reads them will find
+            // out which.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             synced => synced.with_context(|| format!("cannot sync {}", folder.display())),
         };
@@ -144,7 +146,7 @@ pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf>
     entries.map(|entry| entry.path()).collect()
 }
 
-/// Whether a path's folder lists it. That often gets past a client's cache of absent names.
+/// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.
 pub(crate) fn is_listed(path: &Path) -> bool {
     let is_it = |name: &str| path.file_name().is_some_and(|own| own == name);
     path.parent().is_some_and(|folder| !list(folder, is_it).is_empty())
@@ -193,7 +195,7 @@ pub fn remove_unused_state(state: &Path) -> io::Result<()> {
             return Ok(());
         }
     }
-    // At one stroke, since a part of it would be refused as somebody else's folder.
+    // Rename it away first. A half-deleted state folder would be refused as somebody else's.
     let doomed = state.with_added_extension(format!("{:x}", fastrand::u64(..)));
     fs::rename(state, &doomed)?;
     fs::remove_dir_all(doomed)

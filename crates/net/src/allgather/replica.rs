@@ -60,7 +60,8 @@ impl Replica {
 
     /// Stores a chunk that has a place, unless it is stored already.
     ///
-    /// A write costs less than a mapping would: the pages are neither zeroed nor faulted in.
+    /// It writes to the file instead of mapping it, so that the pages are neither zeroed nor
+    /// faulted in.
     pub(super) fn store(&self, chunk: Chunk, bytes: &[u8], checksum: u32) -> io::Result<()> {
         let (place, stored) = (self.places[chunk.index()], &self.checksums[chunk.index()]);
         if stored.get().is_none() {

@@ -32,7 +32,7 @@ impl Subscription {
             loop {
                 let address = views.borrow().hosts.iter().find(|h| h.id == host).map(|h| h.address);
                 if let Some(address) = address {
-                    // Whether the supplier is dead is for membership to say.
+                    // On any error, dial again. Only membership decides that a supplier is dead.
                     _ = subscribe(host, address, &mut queue, &context).await;
                     context.tell(Event::Supplier { host, open: false });
                 }
@@ -55,7 +55,7 @@ async fn subscribe(
 ) -> Result<(), LinkError> {
     let Context { endpoint, label, patience, .. } = context;
     let link = endpoint.dial(address, Some(host.0), *label, *patience).await?;
-    // These were meant for the last link.
+    // Drop the requests that were queued for the previous link.
     while requests.try_recv().is_ok() {}
     context.tell(Event::Supplier { host, open: true });
 

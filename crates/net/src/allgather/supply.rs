@@ -56,7 +56,7 @@ async fn serve(
     let host = HostId(link.peer());
     // Moves the socket to this runtime, so that the endpoint's is not woken for every packet.
     let stream = link.stream.move_here()?;
-    // Chunks wait here rather than in the kernel, where a notice could not pass them.
+    // Keep the kernel's queue short, so that a notice can overtake chunks that are waiting.
     stream.configure(SocketOptions {
         unsent_bytes: Some(CHUNK_BYTES as u32),
         ..SocketOptions::default()

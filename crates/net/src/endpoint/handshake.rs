@@ -89,7 +89,8 @@ pub(super) async fn hear(stream: &mut Stream, ours: Credentials) -> Result<Hello
         return Err(LinkError::Stranger);
     }
     if tag != ours.secret.tag(Step::Hello, &hello, &[]) {
-        // Another job's node. A blank answer tells it so, where hanging up would invite a redial.
+        // This is another job's process. A blank answer tells it so. If the connection were just
+        // closed, it would dial again.
         write(stream, &BLANK, [0; blake3::OUT_LEN].into()).await?;
         return Err(LinkError::Stranger);
     }
@@ -124,7 +125,7 @@ enum Step {
     Hello,
     Answer,
     Proof,
-    /// The tags of these two are never sent. They are the keys.
+    /// The tags of this step and the next are never sent. They are the link's two keys.
     CallerSends,
     AnswererSends,
 }

@@ -17,7 +17,7 @@ pub(super) struct Dialer {
     pub channel: Channel,
     me: Rank,
     patience: Duration,
-    /// The next is last.
+    /// The peers still to dial, taken from the end.
     to_dial: Vec<(Rank, (NodeId, SocketAddr))>,
     dialling: JoinSet<Result<(Rank, Link), BrokenLink>>,
     to_answer: BTreeSet<u64>,
@@ -34,7 +34,7 @@ impl Dialer {
         let we_dial = |peer: &Rank| (me < *peer) == (me.0 + peer.0).is_multiple_of(2);
         let (mut to_dial, to_answer): (Vec<_>, Vec<_>) =
             neighbours.iter().copied().partition(we_dial);
-        // Each node starts just after itself, so that no listener is everybody's first.
+        // Each node dials the ranks after its own first, so that they do not all dial the same one.
         to_dial.sort_unstable_by_key(|peer| me.0.wrapping_sub(peer.0));
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
         let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());

@@ -29,13 +29,14 @@ pub(super) struct Sockets {
     /// Those with bytes that the kernel had no room for.
     backed_up: BTreeSet<Rank>,
     ready: Arc<Ready>,
-    /// Every read lands here, so it stays in the cache, and an idle link holds no memory.
+    /// The buffer for every read. Sharing it keeps it in the processor's cache, and an idle link
+    /// holds no memory.
     scratch: Vec<u8>,
 }
 
 impl Sockets {
     pub fn insert(&mut self, peer: Rank, link: Link) {
-        let waker = Arc::new(Bell { peer, ready: Arc::clone(&self.ready) }).into();
+        let waker = Arc::new(SocketWaker { peer, ready: Arc::clone(&self.ready) }).into();
         let Link { stream, sending, receiving, .. } = link;
         let socket =
             Socket { stream, sending, receiving, waker, unsent: Vec::new(), torn: Vec::new() };
@@ -43,7 +44,7 @@ impl Sockets {
         self.scratch.resize(HEADER_BYTES + MAX_FRAME_BYTES, 0);
     }
 
-    /// Has every socket served once more, since a new exchange needs some that were left unread.
+    /// Marks every socket as ready, since a new exchange needs some that the last left unread.
     pub fn look_again(&mut self) {
         self.ready.lock().peers = self.sockets.keys().copied().collect();
     }
@@ -208,13 +209,14 @@ impl Ready {
     }
 }
 
-/// One socket's waker.
-struct Bell {
+/// One socket's waker. It puts the socket on the ready list, and wakes the task that serves them
+/// all.
+struct SocketWaker {
     peer: Rank,
     ready: Arc<Ready>,
 }
 
-impl Wake for Bell {
+impl Wake for SocketWaker {
     fn wake(self: Arc<Self>) {
         let mut ready = self.ready.lock();
         ready.peers.push_back(self.peer);

@@ -192,8 +192,8 @@ impl Health {
     /// Why the job has to fail, if it does. `is_idle` says that all other work is done.
     pub fn fatal(&self, members: &Members, is_idle: bool) -> Option<String> {
         let bad_tasks = || match self.keep_going {
-            true => is_idle.then(|| self.tasks.indictment(usize::MAX))?,
-            false => self.tasks.indictment(1),
+            true => is_idle.then(|| self.tasks.error_message(usize::MAX))?,
+            false => self.tasks.error_message(1),
         };
         let no_witness = self.awaited_witness.clone().filter(|(deadline, _)| self.now > *deadline);
         let no_witness = no_witness.map(|(_, message)| message);

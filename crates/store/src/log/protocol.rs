@@ -35,7 +35,8 @@ impl<S: Storage> Protocol<S> {
     /// `None` may be stale. Only [`Self::append`] can prove that a position was free.
     pub async fn read(&self, position: u64) -> Result<Option<Vec<u8>>, LogError> {
         self.persevere(async || {
-            // Whoever wrote the next record had this one, so it is durable, and needs no sync.
+            // If the next record exists, its writer saw this one durable, so this one needs no
+            // sync.
             let followed = self.exists(position.saturating_add(1)).await?;
             let envelope = match self.fetch(position).await? {
                 Some(seen) if !followed => Some(self.settle(seen).await?),
@@ -47,16 +48,16 @@ impl<S: Storage> Protocol<S> {
         .await
     }
 
-    /// Writes a record, unless its position is taken. The caller must have been given the record
-    /// before it, by a call here or by a peer that was.
+    /// Writes a record, unless its position is taken. The record before it must be known to be
+    /// durable: this process, or a peer that told it, must have read or appended that one.
     pub async fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
         let winner = self.persevere(async || self.claim(position, record).await).await?;
         let ours = winner.writer == self.writer && winner.record == record;
         Ok(if ours { Appended::Won } else { Appended::Lost(winner.record) })
     }
 
-    /// The number of records, in about twice the logarithm of how many lie beyond `at_least`.
-    /// It may be too low, as "not found" may be stale.
+    /// The number of records, found by a galloping search from `at_least`. It may be too low, since
+    /// "not found" may be stale.
     pub async fn len(&self, at_least: u64) -> Result<u64, LogError> {
         self.persevere(async || {
             let (mut low, mut stride) = (at_least, 1);
@@ -91,11 +92,12 @@ impl<S: Storage> Protocol<S> {
             Ok(()) => self.storage.link(&draft, &name(position)).await,
             failed => failed,
         };
-        // A draft that stays behind is only litter.
+        // If this fails, the leftover draft is harmless.
         let _ = self.storage.remove(&draft).await;
         let seen = match linked {
             Ok(()) => ours,
-            // Over NFS even "exists" may be the echo of our own success. Only the file can tell.
+            // Over NFS, "already exists" may answer a retransmission of this very link, which
+            // succeeded. Only the file's content tells who won.
             Err(cause) => self.fetch(position).await?.ok_or_else(|| self.io(position, cause))?,
         };
         self.settle(seen).await
@@ -148,7 +150,7 @@ impl<S: Storage> Protocol<S> {
 }
 
 impl LogError {
-    /// Whether waiting could help, as opposed to the user having to act.
+    /// Whether the error may be temporary, as opposed to one that the user has to fix.
     pub fn may_pass(&self) -> bool {
         use ErrorKind::*;
         match self {

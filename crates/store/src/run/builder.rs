@@ -47,7 +47,7 @@ impl BlockPacker {
 }
 
 impl MemoryBuilder {
-    /// For records of just so many bytes.
+    /// For records that add up to exactly `bytes`.
     pub fn new(bytes: usize, seed: u64) -> Self {
         let sampler = Sampler::new(Resolution::for_run(bytes as u64), seed);
         Self { slab: Slab::exactly(bytes), closed: Vec::new(), open_start: 0, sampler }

@@ -91,7 +91,8 @@ impl Cursor {
             let Some(record) = Record::decode(&mut rest) else { return Err(Error::Malformed) };
             let Record { key, order, unit, sequence, large, value } = record;
             let end = self.block.len() - rest.len();
-            // Its turn comes again only after the other cursors', by when these have arrived.
+            // Prefetch the next records. They will be in the cache by the time this cursor is next
+            // advanced.
             [64, 128, 192].into_iter().for_each(|ahead| prefetch(&self.block, end + ahead));
             let key_end = end - value.len();
             let key_span = key_end - key.len()..key_end;

@@ -104,7 +104,7 @@ pub struct Extent {
     pub checksum: u64,
 }
 
-/// The way into a file that is being written.
+/// How bytes get into a file that is being written: directly, or by way of the host.
 pub trait Medium: Send + Sync {
     /// Takes `bytes` in one piece, and says where they will lie.
     fn append(&self, bytes: &[u8]) -> io::Result<u64>;
@@ -156,7 +156,8 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
         _ => Err(error),
     });
     match opened {
-        // A client may look for the name, then ask for it, and lose to another host in between.
+        // A network file system's client may look the name up, try to create it, and lose to
+        // another host in between. Open it again.
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => open(),
         opened => opened,
     }
@@ -202,7 +203,7 @@ impl Folder {
         Self::new(&self.path.join(name), self.traffic.clone())
     }
 
-    /// Writes a file in the caller's own way.
+    /// Writes a file through the caller's own [`Medium`].
     pub fn write_through(&self, name: String, medium: impl Medium + 'static) -> Appender {
         Appender { folder: self.clone(), name, medium: Box::new(medium) }
     }
@@ -331,9 +332,9 @@ impl Reader {
         let _ = self.file.set_modified(date);
     }
 
-    /// Has later reads go to storage, since this host's cache would hide what has happened to the
-    /// file there. It is only advice to the kernel. A new file on a disk of this machine is spared:
-    /// every write to it goes through that cache.
+    /// Advises the kernel to drop the file from this host's cache, which would hide damage on
+    /// storage. It does nothing for a new file on a local disk, since every write to that goes
+    /// through the same cache.
     pub fn distrust_cache(&self) {
         const NEW: Duration = Duration::from_secs(5);
         let is_new = |(_, date): (u64, SystemTime)| time::age(date) < NEW;
@@ -344,7 +345,8 @@ impl Reader {
 
     /// Reads an extent, and checks it.
     pub fn read(&self, extent: Extent) -> Result<Vec<u8>, Error> {
-        // A damaged length must not be believed as far as allocating it.
+        // Check a large length against the file first, so that a corrupt one cannot cause a huge
+        // allocation.
         if extent.bytes > 1 << 24 && extent.end() > self.size()? {
             return Err(self.folder.damaged(&self.name, Flaw::ShorterThan(extent.end())));
         }
@@ -379,7 +381,8 @@ impl OwnedFile {
         &self.name
     }
 
-    /// Leaves the file to the commit log, which may be about to name it. Its writer has synced it.
+    /// Keeps the file from being deleted on drop, since a record of the log may be about to name
+    /// it. Its writer has synced it.
     pub fn keep(&self) {
         self.kept.store(true, Relaxed);
     }
@@ -388,8 +391,8 @@ impl OwnedFile {
 impl Drop for OwnedFile {
     fn drop(&mut self) {
         if !*self.kept.get_mut() {
-            // Storage may stall, and whoever lets go last may be an event loop. What is left
-            // behind is swept up by a later epoch.
+            // Delete on another thread, since storage may stall and this may be an event loop. If
+            // that fails, a later epoch sweeps the file up.
             let path = self.folder.path_of(&self.name);
             let _ = thread::Builder::new().spawn(|| fs::remove_file(path));
         }

@@ -1,8 +1,8 @@
 //! Pairs too large for a block.
 //!
-//! A merge holds a record of every run and a receiver a block from every sender, so large pairs
-//! would multiply. Instead each is written to a file when it is made. A small record travels in its
-//! place, and only its reducer ever holds it again.
+//! A merge holds a record of every run, and a receiver a block from every sender, so many large
+//! pairs could be in memory at once. Instead each is written to a file when it is emitted. A small
+//! record travels in its place, and only its reducer reads it back.
 
 use std::cmp::Ordering;
 
@@ -35,7 +35,7 @@ pub struct Resolved {
     loaded: Option<(LargePair, Vec<u8>)>,
 }
 
-/// What a large pair's record has for a value.
+/// Where a large pair is stored. It is the value of the record that stands in for the pair.
 #[derive(Serialize, Deserialize)]
 struct Location {
     file: String,
@@ -127,8 +127,8 @@ impl Resolved {
         Some(Record { key, order, unit, sequence, large: false, value })
     }
 
-    /// Whether the next pair has the same key, if that key is a long one. Damage that misleads this
-    /// is found when the next pair is loaded.
+    /// Whether the next pair has the same key, or `None` if the key is not a long one. It reads
+    /// unchecked bytes, but any damage is found when the next pair is loaded.
     #[inline]
     pub fn long_key_recurs(&self) -> Result<Option<bool>, Error> {
         let key = self.loaded.as_ref().and(self.current()).map(|record| record.key);
@@ -173,7 +173,8 @@ impl Resolved {
         Ok(())
     }
 
-    /// A stable merge sort, since the standard one has no way to fail.
+    /// A stable merge sort. The standard sort cannot be used, since comparing keys reads files and
+    /// may fail.
     fn sort_by_whole_key(&self, mut pairs: Vec<LargePair>) -> Result<Vec<LargePair>, Error> {
         if pairs.len() < 2 {
             return Ok(pairs);

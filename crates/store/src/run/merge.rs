@@ -13,7 +13,8 @@ pub struct Merge {
     /// A tournament over the cursors: the winner, then the loser of each match.
     losers: Vec<u32>,
     range: KeyRange,
-    /// Of the range's end. Keys with a lower prefix need no closer look.
+    /// The prefix of the range's end. Keys with a lower prefix are in the range without a full
+    /// comparison.
     end: Prefix,
     started: bool,
     ended: bool,

@@ -54,7 +54,7 @@ impl<'a> Record<'a> {
 }
 
 impl Prefix {
-    /// After every key's.
+    /// A prefix that sorts after that of every key.
     pub const END: Self = Self(u128::MAX);
 
     #[inline]

@@ -9,9 +9,9 @@ use super::keys::{KeyList, KeyReader, KeyWriter};
 
 /// Distinct, ascending keys, each standing for a number of bytes.
 ///
-/// One key is drawn from every stride of bytes, from a random start. So the weight of any range of
-/// keys is right on average, errors cancel when many sketches are added up, and a key heavier than
-/// a stride is never missed.
+/// One key is sampled from every stride of bytes, from a random start. So the estimated weight of
+/// any range of keys is unbiased, errors cancel when many sketches are added up, and a key heavier
+/// than a stride is never missed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sketch(KeyList);
 

@@ -4,7 +4,7 @@ use std::{cmp::Ordering, ops::Range};
 
 use super::{Record, Reservation, Run, builder::MemoryBuilder, record::Prefix, slab::prefetch};
 
-/// How many records ahead of the one being copied memory is asked for.
+/// How many records ahead of the one being copied to prefetch.
 const LOOK_AHEAD: usize = 12;
 
 /// A buffer of unsorted records, which its owner empties into a run when it is full.
@@ -73,7 +73,8 @@ impl Sorter {
         self.entries.clear();
     }
 
-    /// Empties it into memory, under a lease of [`run_bytes`](Self::run_bytes).
+    /// Sorts its records into a run in memory, under a reservation of
+    /// [`run_bytes`](Self::run_bytes).
     pub fn drain(&mut self, reservation: Reservation) -> Run {
         let mut run = MemoryBuilder::new(self.records.len(), self.seed());
         self.sorted().for_each(|(key, record)| run.push(key, record));

@@ -31,7 +31,8 @@ pub struct StoredRun {
 #[derive(Serialize, Deserialize)]
 pub struct Index {
     blocks: Vec<Extent>,
-    /// For each block, a key that none of its keys is before, and no earlier block's is after.
+    /// For each block, a separator: a key that is at most its first key, and at least the last key
+    /// of the block before.
     borders: KeyList,
     pub(super) sketch: Sketch,
 }
@@ -42,7 +43,7 @@ pub(super) struct RunWriter<'a> {
     /// Blocks not yet written, then the open one.
     buffer: Vec<u8>,
     open_start: usize,
-    /// The offsets of those from `written` on are within the buffer.
+    /// Every block's extent. From index `written` on, their offsets are relative to the buffer.
     blocks: Vec<Extent>,
     written: usize,
     borders: KeyWriter,

@@ -188,7 +188,7 @@ impl FailedSteps {
             let last = errors().max_by_key(|it| it.epoch)?;
             return Some(match last.cause {
                 Cause::Error => last.message.clone(),
-                _ => indictment(last, epochs(errors())),
+                _ => error_message(last, epochs(errors())),
             });
         }
         let crashes = || self.open(milestone).filter(|it| it.is_crash());
@@ -198,7 +198,7 @@ impl FailedSteps {
                 matches!(&other.attempt.work, Work::Reduce(others) if others.contains(&keys.from) || others.from == keys.from)
             };
             let times = epochs(crashes().filter(shares_key));
-            (times >= CRASHES).then(|| indictment(crash, times))
+            (times >= CRASHES).then(|| error_message(crash, times))
         })
     }
 
@@ -244,7 +244,7 @@ fn is_open(failure: &Failure, now: Milestone) -> bool {
     }
 }
 
-fn indictment(last: &Failure, times: usize) -> String {
+fn error_message(last: &Failure, times: usize) -> String {
     let Failure { attempt, host_name, message, .. } = last;
     format!("{attempt} failed: tried {times} times, as on {host_name}: {message}")
 }

@@ -172,7 +172,7 @@ impl FailedTasks {
     }
 
     /// An error message that names up to `most` tasks that have failed for good, if there are any.
-    pub fn indictment(&self, most: usize) -> Option<String> {
+    pub fn error_message(&self, most: usize) -> Option<String> {
         let line = |(at, (name, error)): (usize, &(String, String))| match at {
             ..SPELLED_OUT => format!("{name} failed: {error}"),
             _ => format!("{name} failed"),

@@ -3,9 +3,11 @@
 import csv
 import gzip
 import json
+import multiprocessing
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from . import human, spike, tools
@@ -55,8 +57,8 @@ def make_reads(options, kind):
     folder = tools.fresh(options.work / kind)
     count = options.samples * (1 if kind == "art" else 8)
     make = {"art": _art, "real": _real, "satellite": _with_satellite}[kind]
-    with ThreadPoolExecutor(CORES) as pool:
-        samples = list(pool.map(lambda number: make(options, folder, number), range(count)))
+    with ProcessPoolExecutor(CORES, multiprocessing.get_context("spawn")) as pool:
+        samples = list(pool.map(partial(make, options, folder), range(count)))
     write_sheet(folder / "samples.csv", samples)
     (folder / "samples.json").write_text(json.dumps(list(map(vars, samples))))
 

@@ -114,8 +114,12 @@ fn fast() -> Aligner<'static> {
     Aligner::new(&WORLD.index, Simd::detect())
 }
 
-/// How far `hit` is from perfect, worked out afresh from its CIGAR, which must cover the read.
 fn penalty(hit: Hit, read: &[u8]) -> u32 {
+    penalty_in(&WORLD.letters, hit, read)
+}
+
+/// How far `hit` is from perfect, worked out afresh from its CIGAR, which must cover the read.
+fn penalty_in(genome: &[u8], hit: Hit, read: &[u8]) -> u32 {
     let read = if hit.reverse { reverse_complement(read) } else { read.to_vec() };
     let (mut at, mut position) = (hit.clipped[0] as usize, hit.start as usize);
     let gap = |length: u32| (12 + 2 * length).min(23 + length);
@@ -123,8 +127,7 @@ fn penalty(hit: Hit, read: &[u8]) -> u32 {
     for &operation in hit.cigar {
         let (bases, faced, cost) = match operation {
             Match(n) => {
-                let differing =
-                    (0..n as usize).filter(|i| read[at + i] != WORLD.letters[position + i]);
+                let differing = (0..n as usize).filter(|i| read[at + i] != genome[position + i]);
                 (n, n, 10 * differing.count() as u32)
             }
             Insertion(n) => (n, 0, gap(n) + 2 * n),
@@ -252,6 +255,43 @@ fn no_alignment_leaves_its_contig() {
     let hits = align(fast(), reads.iter(), None);
     for hit in (0..reads.len()).filter_map(|read| hits.get(read)) {
         assert!(hit.end <= WORLD.index.genome().contig_at(hit.start).span.end, "{hit:?}");
+    }
+}
+
+#[test]
+fn scraps_of_tandem_repeats_in_tiny_genomes_give_sound_alignments() {
+    let rng = &mut Rng::with_seed(8);
+    for _ in 0..40 {
+        let units: Vec<_> =
+            (0..4).map(|_| [1, 2, 5, 37, 150].map(|most| rng.usize(1..=most))).collect();
+        let units: Vec<_> = units.iter().flatten().map(|&length| random(rng, length)).collect();
+        let scraps = |rng: &mut Rng, length: usize| {
+            let mut letters = Vec::new();
+            while letters.len() < length {
+                let (repeat, rate) =
+                    (units[rng.usize(..units.len())].repeat(rng.usize(1..30)), rng.f64() / 20.0);
+                letters.extend(mutate(rng, &repeat, rate));
+            }
+            letters[..length].to_vec()
+        };
+        let lengths: Vec<_> = (0..rng.usize(1..6)).map(|_| 1 << rng.usize(..15)).collect();
+        let contigs: Vec<_> = lengths.into_iter().map(|length| scraps(rng, length)).collect();
+        let folder = build(&contigs.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        let index = Index::open(&folder.path().join("ref")).unwrap();
+
+        let lengths: Vec<_> = (0..41).map(|_| rng.usize(..270)).collect();
+        let reads: Vec<_> = lengths.into_iter().map(|length| scraps(rng, length)).collect();
+        let insert = rng.bool().then_some(InsertSize { least: 1, ..INSERT });
+        let hits = align(Aligner::new(&index, Simd::detect()), reads.iter(), insert);
+        for (number, read) in reads.iter().enumerate() {
+            let Some(hit) = hits.get(number) else { continue };
+            penalty_in(&contigs.concat(), hit, read);
+            assert!(hit.end <= index.genome().contig_at(hit.start).span.end, "{hit:?}");
+            assert!(
+                matches!(hit.cigar, [Match(1..)] | [Match(1..), .., Match(1..)])
+                    || hits.method(number) == Method::Minibwa
+            );
+        }
     }
 }
 

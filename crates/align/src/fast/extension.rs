@@ -74,10 +74,9 @@ impl Extender {
             path.clear();
             let clipped = side.clipped as usize;
             let clip = if end == 0 { 0..clipped } else { read.len - clipped..read.len };
-            let first_origin = place.origins[0] - WIDEST_BAND as i64;
             if side.hope == side.penalty
                 || clipped >= LONG_CLIP
-                    && !rescue::matches_nearby(&codes, clip, first_origin, reference)
+                    && !rescue::matches_nearby(&codes, clip, place.origins[0], reference)
             {
                 side.hope = side.penalty;
                 path.push(Match(bases.len() as u32 - side.clipped as u32));

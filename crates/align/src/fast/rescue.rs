@@ -46,16 +46,18 @@ pub fn scan(
     );
 }
 
-/// Whether some probe in this `part` of a read matches at one of the 128 origins from `first` on.
+/// Whether some probe in this `part` of a read matches within 64 bases of `origin`, but not there.
 #[inline(always)]
 pub fn matches_nearby(
     codes: &[u8; LONGEST_READ],
     part: Range<usize>,
-    first: i64,
+    origin: i64,
     reference: Reference,
 ) -> bool {
     let probes = (part.start..=part.end - PROBE).step_by(PROBE / 2);
-    match_probes(codes, probes, reference.table.words::<{ 2 + READ_WORDS }>(first)) != [0; 2]
+    let [before, after] =
+        match_probes(codes, probes, reference.table.words::<{ 2 + READ_WORDS }>(origin - 64));
+    before | after >> 1 != 0
 }
 
 /// A bit for each of `64 * WORDS` origins, set if the probe at one of these offsets matches there.

@@ -53,20 +53,22 @@ def references(options, names):
 
 
 def make_reads(options, kind):
-    """Writes the samples of one kind of reads, and their sheet."""
+    """Writes the samples of one kind of reads."""
     folder = tools.fresh(options.work / kind)
     count = options.samples * (1 if kind == "art" else 8)
     make = {"art": _art, "real": _real, "satellite": _with_satellite}[kind]
     with ProcessPoolExecutor(CORES, multiprocessing.get_context("spawn")) as pool:
         samples = list(pool.map(partial(make, options, folder), range(count)))
-    write_sheet(folder / "samples.csv", samples)
     (folder / "samples.json").write_text(json.dumps(list(map(vars, samples))))
 
 
 def load_reads(options, kind):
     path = options.work / kind / "samples.json"
     tools.check(path.exists(), "there is no data: run `prepare` first")
-    return [Sample(**fields) for fields in json.loads(path.read_text())]
+    samples = [Sample(**fields) for fields in json.loads(path.read_text())]
+    folder = tools.fresh(path.parent / "copies")
+    copies = [_copy(sample, n, folder) for n in range(1, options.copies) for sample in samples]
+    return samples + copies
 
 
 def write_sheet(path, samples):
@@ -75,6 +77,14 @@ def write_sheet(path, samples):
         rows.writerow(["patient", "sample", "lane", "fastq_1", "fastq_2"])
         rows.writerows([sample.name, sample.name, 1, *sample.files] for sample in samples)
     return path
+
+
+def _copy(sample, number, folder):
+    name = f"{sample.name}_{number}"
+    files = [folder / f"{name}_R{mate}.fq.gz" for mate in (1, 2)]
+    for link, file in zip(files, sample.files):
+        link.symlink_to(file)
+    return Sample(name, list(map(str, files)), sample.bases, None)
 
 
 def _art(options, folder, number):

@@ -43,7 +43,7 @@ use self::{
     probe::Probe,
     roll::RollCall,
 };
-use crate::view::{Epoch, Host, View};
+use crate::view::{Epoch, Exclusion, Host, View};
 
 /// One host's part in deciding who takes part.
 #[derive(Debug)]
@@ -194,6 +194,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 }
             }
             (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
+            (Local::Exclude(exclusion), Role::Outsider(outsider))
+                if self.log_requests.under_way && self.host_state.roll.failed_launchers().next().is_none() =>
+            {
+                outsider.set_failed_launch(Some(exclusion));
+            }
             (Local::Fitness(fitness), _) => self.host_state.fitness = fitness,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
@@ -225,7 +230,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 let is_first = self.host_state.roll.failed_launchers().next().is_none();
                 match &mut self.role {
                     Role::Outsider(outsider) if is_first => {
-                        outsider.handle_failed_launch(reason);
+                        let address = self.host_state.entry.address;
+                        outsider.set_failed_launch(Some(Exclusion { address, reason, is_slow: false }));
                         self.refusal = Some(ending);
                     }
                     _ => self.refuse(ending),
@@ -234,6 +240,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             Reply::Looked(log_status) => {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
+                if let (Role::Outsider(outsider), None) = (&mut self.role, &self.refusal) {
+                    outsider.set_failed_launch(None);
+                }
                 if let Some(log_status) = log_status {
                     self.handle_log_status(log_status);
                 }

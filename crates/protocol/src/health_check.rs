@@ -1,8 +1,8 @@
 //! When a host checks its own health, and what follows from the result. No I/O.
 //!
 //! A member host checks itself only when its nodes are held up, and leaves the job if it fails
-//! several checks in a row. A host that has been left out is on *probation*: it applies to join
-//! again only once it has passed. [`reading`] says what passing means.
+//! several checks. A host that has been left out is on *probation*: it applies to join again only
+//! once it has passed. [`reading`] says what passing means.
 
 pub mod reading;
 #[cfg(test)]
@@ -12,8 +12,11 @@ use std::time::Duration;
 
 use reading::{Ailment, Finding, Scope};
 
-/// A member resigns after failing this many checks in a row.
+/// Once a member has failed a check, it goes on until it has failed this many, and resigns,
 const FAILURES: u32 = 3;
+
+/// or has passed this many. One is too few, since a lossy link is quick now and then.
+const ACQUITTALS: u32 = 2;
 
 /// An excluded host returns after passing this many in a row.
 const PASSES: u32 = 3;
@@ -44,8 +47,10 @@ pub struct HealthCheck {
     next_check: Duration,
     /// The pause after a member's last sound check.
     pause: Duration,
-    /// Checks failed in a row by a member, or passed in a row on probation.
+    /// Checks failed by a member so far, or passed in a row on probation.
     streak: u32,
+    /// Checks passed by a member since it failed one.
+    acquittals: u32,
     relapses: u32,
     last_return: Option<Duration>,
     conclusion: Option<Conclusion>,
@@ -161,12 +166,14 @@ impl HealthCheck {
         self.conclusion = Some(match finding {
             Finding::Ailing(_) if self.streak + 1 < FAILURES => return self.streak += 1,
             Finding::Ailing(ailment) => Conclusion::Unfit(ailment),
+            _ if self.streak > 0 && self.acquittals + 1 < ACQUITTALS => return self.acquittals += 1,
             Finding::Sound | Finding::Unknown => Conclusion::Sound,
         });
         let is_same_delay = now < self.next_check + 2 * self.pause;
         self.pause =
             if is_same_delay { LAST_MEMBER_PAUSE.min(2 * self.pause) } else { FIRST_PAUSE };
-        (self.concern, self.streak, self.next_check) = (None, 0, now + self.pause);
+        (self.concern, self.streak, self.acquittals) = (None, 0, 0);
+        self.next_check = now + self.pause;
     }
 
     fn review_probation(&mut self, mut probation: Probation, finding: Finding, now: Duration) {

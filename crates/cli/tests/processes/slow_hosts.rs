@@ -100,3 +100,22 @@ fn a_slow_file_server_and_slow_links_all_round_are_blamed_on_nobody() {
     scene.job.finish(scene.hosts);
     assert_eq!((scene.job.count("epoch"), scene.job.excluded()), (1, vec![]));
 }
+
+#[test]
+fn a_host_whose_link_is_too_slow_to_plan_leaves_that_to_another() {
+    let Some(rig) = Rig::up(4) else { return };
+    // To cut by lines, the planner reads all of the input, which would take it two minutes.
+    let mut job = Job::grouping(&data::skewed(32 * MIB)).args(["--task-lines", "20000"]);
+    let input = rig.shared().join("in0");
+    std::fs::copy(job.path("in0"), &input).unwrap();
+    job.set("--input", input.to_str().unwrap());
+    job.store_in(&rig.shared());
+    rig.act("throttle 2 0");
+    let hosts: Vec<_> = (0..4).map(|host| rig.start(&job, host, OPTIONS)).collect();
+    wait_until("the output appears", || job.output().exists());
+    job.assert_excluded(0, "its link is slow");
+    assert_eq!(job.count("epoch"), 1);
+    rig.act("heal");
+    rig.act("throttle 10000 0");
+    job.finish(hosts);
+}

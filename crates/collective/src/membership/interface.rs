@@ -75,7 +75,8 @@ pub enum Local<E> {
     Fitness(Fitness),
     /// The nodes need a new epoch, even one with the same members.
     Renew,
-    /// A member, which may be this host, is to be left out of the next view.
+    /// A member, which may be this host, is to be left out of the next view. Or this host, while it
+    /// plans a launch, has found itself unfit, so that another had better plan too.
     Exclude(Exclusion),
     /// The leader found a record in the log that it did not write.
     Fenced,

@@ -81,8 +81,8 @@ pub(super) struct Statement {
     pub accused: Vec<(usize, Suspicion)>,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
-    /// Why an applicant has failed to launch the job.
-    pub failed_launch: Option<String>,
+    /// Why an applicant leaves the launch of the job to another.
+    pub failed_launch: Option<Exclusion>,
 }
 
 /// From the weakest evidence to the strongest.

@@ -6,7 +6,7 @@ use super::{
     Fitness, HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
-use crate::view::{Epoch, Host, HostId, View};
+use crate::view::{Epoch, Exclusion, Host, HostId, View};
 
 /// How often the outsider that would take over the job reads the heartbeat file.
 const LOOK_OFTEN: Duration = Duration::from_millis(500);
@@ -26,7 +26,7 @@ pub(super) struct Outsider {
     knock: Knock,
     approached: bool,
     loaded: bool,
-    failed_launch: Option<String>,
+    failed_launch: Option<Exclusion>,
     /// A few members to gossip with, in case none of this seat's usual peers is one, and the roll
     /// call that they were drawn for.
     sponsors: (u32, Vec<Seat>),
@@ -88,8 +88,9 @@ impl Outsider {
         take(&mut self.past)
     }
 
-    pub fn handle_failed_launch(&mut self, reason: String) {
-        self.failed_launch = Some(reason);
+    /// Leaves the launch to the next applicant, or with `None` takes it up again.
+    pub fn set_failed_launch(&mut self, cause: Option<Exclusion>) {
+        self.failed_launch = cause;
     }
 
     pub fn handle_loaded(&mut self) {

@@ -189,10 +189,7 @@ impl RollCall {
     /// The exclusions that another host's launch would record for the applicants that failed to
     /// launch the job.
     pub fn failed_launchers(&self) -> impl Iterator<Item = Exclusion> {
-        self.applications.iter().flatten().filter_map(|notice| {
-            let (address, reason) = (notice.says.host.address, notice.says.failed_launch.clone()?);
-            Some(Exclusion { address, reason, is_slow: false })
-        })
+        self.applications.iter().flatten().filter_map(|notice| notice.says.failed_launch.clone())
     }
 
     pub fn awaited_members(&self, now: Duration, timing: &Timing) -> Option<Waiting> {

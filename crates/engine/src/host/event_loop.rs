@@ -1,11 +1,11 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use logstep_collective::{
     membership::{Action, Config, Fitness, Local, LogStatus, Membership, Seat},
-    view::{Epoch, HostId},
+    view::{Epoch, HostId, View},
 };
 use logstep_io::{
     process::{Signal, Signals},
@@ -46,6 +46,9 @@ use super::{
     watchdog::alive_period,
 };
 
+/// Planning that takes longer is a reason to check the link.
+const USUAL_PLANNING: Duration = Duration::from_secs(1);
+
 /// What start-up hands to the event loop.
 pub(super) struct Parts {
     pub workload: Arc<dyn Workload>,
@@ -68,6 +71,8 @@ pub(super) struct EventLoop {
     membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<LoggedEpoch>,
+    /// The view that this host is planning a launch for, and since when.
+    launching: Option<(View, Duration)>,
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
@@ -113,6 +118,7 @@ impl EventLoop {
             events,
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
+            launching: None,
             stopping: false,
             interrupted: false,
             fitness: FitnessMonitor::new(address, prober, sender.clone(), console.clone()),
@@ -228,7 +234,10 @@ impl EventLoop {
                 self.membership.handle_link(now, id.0, event);
             }
             Event::Link(..) => {}
-            Event::Reply(reply) => self.membership.handle_reply(now, reply),
+            Event::Reply(reply) => {
+                self.launching.take_if(|_| !matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. }));
+                self.membership.handle_reply(now, reply);
+            }
             Event::Node(serial, event) => {
                 if let Some(message) = self.nodes.handle(serial, event)? {
                     self.handle_node(message);
@@ -237,24 +246,7 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
-            Event::Checked(finding) => {
-                let epoch = self.membership.opening().map(|opened| &*opened.opening);
-                if let Some(local) =
-                    epoch.and_then(|it| self.fitness.handle_finding(finding, it, now))
-                {
-                    self.tell(local);
-                }
-                // This host is healthy again. If its fault also made loading the shared files fail,
-                // load them again.
-                if self.files.has_failed()
-                    && !self.membership.is_member()
-                    && !self.fitness.is_on_probation()
-                {
-                    self.files.forget();
-                    self.membership.opening().cloned().map_or(Ok(()), |it| self.follow(&it))?;
-                }
-                self.membership.wake();
-            }
+            Event::Checked(finding) => self.handle_finding(finding)?,
             Event::Fatal(error) => return Err(error),
         }
         Ok(())
@@ -262,15 +254,36 @@ impl EventLoop {
 
     fn check_health(&mut self) {
         let now = self.started.elapsed();
-        let Some(opened) = self.membership.opening().filter(|_| !self.workload.is_benchmark())
-        else {
-            return;
+        let (view, shared) = match (&self.launching, self.membership.opening()) {
+            _ if self.workload.is_benchmark() => return,
+            (Some((view, _)), _) => (view, &[][..]),
+            (None, Some(opened)) => (&opened.opening.view, &opened.opening.launch.shared[..]),
+            (None, None) => return,
         };
-        if self.files.is_overdue() {
+        let is_slow_to_plan = self.launching.as_ref().is_some_and(|(_, since)| now > *since + USUAL_PLANNING);
+        if is_slow_to_plan || self.files.is_overdue() {
             self.fitness.handle_delay(Scope::Link, now);
         }
-        if let Some(task) = self.fitness.start_check(&opened.opening, now) {
+        if let Some(task) = self.fitness.start_check(view, shared, now) {
             self.nodes.start_trial(task, self.files.loaded().map(|loaded| &*loaded));
+        }
+    }
+
+    fn handle_finding(&mut self, finding: Finding) -> Result<()> {
+        let launching = self.launching.as_ref().map(|(view, _)| view);
+        let view = launching.or(self.membership.opening().map(AsRef::as_ref));
+        if let Some(local) = self.fitness.handle_finding(finding, view, self.started.elapsed()) {
+            self.tell(local);
+        }
+        self.membership.wake();
+        // Loading may have failed for the very reason that is now gone.
+        let has_recovered = !self.membership.is_member() && !self.fitness.is_on_probation();
+        match self.membership.opening().filter(|_| has_recovered && self.files.has_failed()).cloned() {
+            Some(opened) => {
+                self.files.forget();
+                self.follow(&opened)
+            }
+            None => Ok(()),
         }
     }
 
@@ -367,6 +380,7 @@ impl EventLoop {
             }
             Action::Propose(view) => {
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
+                self.launching = (!self.membership.is_member()).then(|| (view.clone(), self.started.elapsed()));
                 self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,
@@ -415,6 +429,7 @@ impl EventLoop {
     }
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
+        self.launching = None;
         self.workload.check_settings(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();

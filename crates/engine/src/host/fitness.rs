@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use logstep_collective::{
     membership::{Fitness, Local},
-    view::Exclusion,
+    view::{Exclusion, View},
 };
 use logstep_io::task;
 use logstep_protocol::{
@@ -12,7 +12,7 @@ use logstep_protocol::{
         Check, Conclusion, HealthCheck,
         reading::{Ailment, Finding, Scope},
     },
-    message::{local::Ending, record::EpochRecord},
+    message::{local::Ending, record::{EpochRecord, SharedFile}},
 };
 
 use super::{
@@ -95,14 +95,14 @@ impl FitnessMonitor {
     }
 
     /// Starts the next check, if one is due. If that is a trial, gives its task for a node to run.
-    pub fn start_check(&mut self, epoch: &EpochRecord, now: Duration) -> Option<u64> {
+    pub fn start_check(&mut self, view: &View, shared: &[SharedFile], now: Duration) -> Option<u64> {
         let scope = match self.check.poll_check(now)? {
             Check::Trial(task) => return Some(task),
             Check::Measure(scope) => scope,
         };
         self.checks += 1;
         let (prober, around, events) =
-            (self.prober.clone(), self.surroundings(epoch), self.events.clone());
+            (self.prober.clone(), self.surroundings(view, shared), self.events.clone());
         task::spawn(async move {
             let finding = if around.peers.is_empty() {
                 Finding::Sound
@@ -118,7 +118,7 @@ impl FitnessMonitor {
     pub fn handle_finding(
         &mut self,
         finding: Finding,
-        epoch: &EpochRecord,
+        view: Option<&View>,
         now: Duration,
     ) -> Option<Local<Ending>> {
         tracing::debug!(?finding, "health check");
@@ -138,7 +138,7 @@ impl FitnessMonitor {
         if self.check.is_on_probation() {
             self.announce(&exclusion.reason);
             Some(Local::Fitness(Fitness::Unfit(exclusion)))
-        } else if is_slow && epoch.view.room_for_slow_exclusions() == 0 {
+        } else if is_slow && view.is_none_or(|view| view.room_for_slow_exclusions() == 0) {
             self.doubtful_ending.take().map(Local::Ended)
         } else {
             Some(Local::Exclude(exclusion))
@@ -154,7 +154,7 @@ impl FitnessMonitor {
         epoch.view.excluded.iter().find(|it| it.address == self.address)
     }
 
-    fn surroundings(&self, EpochRecord { view, launch, .. }: &EpochRecord) -> Surroundings {
+    fn surroundings(&self, view: &View, shared: &[SharedFile]) -> Surroundings {
         let mut peers: Vec<_> = view.hosts.iter().map(|host| host.address).collect();
         peers.retain(|&peer| peer != self.address);
         // Each host has its own order, so that no witness is asked by many.
@@ -162,7 +162,7 @@ impl FitnessMonitor {
             xxhash_rust::xxh3::xxh3_64_with_seed(self.address.to_string().as_bytes(), self.checks);
         fastrand::Rng::with_seed(seed).shuffle(&mut peers);
         peers.truncate(PEERS);
-        let shared_files = launch.shared.iter().map(|file| file.path.clone()).collect();
+        let shared_files = shared.iter().map(|file| file.path.clone()).collect();
         Surroundings { epoch: view.epoch, peers, shared_files }
     }
 }

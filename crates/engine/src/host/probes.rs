@@ -16,6 +16,7 @@ use logstep_collective::view::{Epoch, HostId};
 use logstep_io::{
     fs::{self, File},
     net,
+    sync::Mutex,
     task::{self, JoinSet},
     thread,
     time::{Instant, sleep, timeout},
@@ -44,6 +45,9 @@ const SECOND_PEER_AFTER: Duration = Duration::from_millis(60);
 /// How long a witness has to answer.
 const WITNESS_LIMIT: Duration = Duration::from_secs(6);
 
+/// How long the witnesses' readings of their links stay good.
+const ANSWER_LIFE: Duration = Duration::from_millis(1500);
+
 /// Takes readings on this host.
 pub(super) struct Prober {
     endpoint: Endpoint,
@@ -53,6 +57,8 @@ pub(super) struct Prober {
     /// about this host.
     has_own_interface: bool,
     files_made: AtomicU64,
+    /// What the witnesses last said of their links, and when.
+    witnessed: Mutex<Option<(Instant, Vec<Reading>)>>,
 }
 
 /// What a check needs to know of the running job.
@@ -84,7 +90,7 @@ impl Prober {
     pub fn start(endpoint: Endpoint, me: HostId, address: SocketAddr, state: &Path) -> Arc<Self> {
         let (state, has_own_interface) = (state.to_owned(), !address.ip().is_loopback());
         let prober =
-            Arc::new(Self { endpoint, me, state, has_own_interface, files_made: 0.into() });
+            Arc::new(Self { endpoint, me, state, has_own_interface, files_made: 0.into(), witnessed: Mutex::default() });
         let witness = Arc::clone(&prober);
         task::spawn(async move {
             loop {
@@ -100,10 +106,7 @@ impl Prober {
         let link = self.probe_link(&around.peers).await;
         let is_link_good = link.is_good(Resource::Link, scope);
         if !is_link_good && around.peers.len() > 1 {
-            let others =
-                |witness| around.peers.iter().copied().filter(move |&peer| peer != witness);
-            let readings =
-                self.ask(around, |witness| Request::Link(others(witness).collect())).await;
+            let readings = self.links_of_witnesses(around).await;
             tracing::debug!(?link, ?readings, "checked the link");
             match link.compare(&readings, Resource::Link, scope) {
                 Finding::Sound if scope > Scope::Link => {}
@@ -115,6 +118,18 @@ impl Prober {
         // With only two hosts, a slow link looks the same from both. The one at fault is the one
         // that reaches storage slowly too.
         self.check_storage(scope, around).await
+    }
+
+    /// Asking is slow over a slow link, so one answer serves for the next few checks.
+    async fn links_of_witnesses(self: &Arc<Self>, around: &Surroundings) -> Vec<Reading> {
+        let is_recent = |(then, _): &(Instant, _)| then.elapsed() < ANSWER_LIFE;
+        if let Some((_, readings)) = self.witnessed.lock().clone().filter(is_recent) {
+            return readings;
+        }
+        let others = |witness| around.peers.iter().copied().filter(move |&peer| peer != witness);
+        let readings = self.ask(around, |witness| Request::Link(others(witness).collect())).await;
+        *self.witnessed.lock() = (!readings.is_empty()).then(|| (Instant::now(), readings.clone()));
+        readings
     }
 
     async fn check_storage(self: &Arc<Self>, scope: Scope, around: &Surroundings) -> Finding {

@@ -77,7 +77,10 @@ impl Reading {
     pub fn compare(&self, others: &[Self], resource: Resource, scope: Scope) -> Finding {
         let factor = if scope == Scope::Readmission { 4.0 } else { 8.0 };
         let best = others.iter().filter_map(Self::rate).max_by(f64::total_cmp);
-        let what = if resource == Resource::Link { "its link" } else { "its storage" };
+        let what = match resource {
+            Resource::Link => "its link is slow or lossy, or its processor is too slow to serve it",
+            Resource::Storage => "its storage is slow",
+        };
         let (reason, is_slow) = match (self, best) {
             _ if others.is_empty() => return Finding::Unknown,
             (Self::Failed(error), Some(_)) => (format!("{error}, unlike other hosts"), false),
@@ -85,7 +88,7 @@ impl Reading {
                 if self.rate().is_some_and(|own| own * factor < best) =>
             {
                 let [own, best] = [self.rate().unwrap_or(0.0), best].map(|rate| rate / 1e6);
-                (format!("{what} is slow: {own:.2} MB/s, where another host gets {best:.1}"), true)
+                (format!("{what}: {own:.2} MB/s, where another host gets {best:.1}"), true)
             }
             _ => return Finding::Sound,
         };

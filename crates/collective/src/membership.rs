@@ -197,7 +197,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             (Local::Exclude(exclusion), Role::Outsider(outsider))
                 if self.log_requests.under_way && self.host_state.roll.failed_launchers().next().is_none() =>
             {
-                outsider.set_failed_launch(Some(exclusion));
+                outsider.yield_launch(Some(exclusion));
             }
             (Local::Fitness(fitness), _) => self.host_state.fitness = fitness,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
@@ -231,7 +231,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 match &mut self.role {
                     Role::Outsider(outsider) if is_first => {
                         let address = self.host_state.entry.address;
-                        outsider.set_failed_launch(Some(Exclusion { address, reason, is_slow: false }));
+                        let exclusion = |reason| Exclusion { address, reason, is_slow: false };
+outsider.yield_launch(reason.map(exclusion));
                         self.refusal = Some(ending);
                     }
                     _ => self.refuse(ending),
@@ -241,7 +242,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.log_requests.under_way = false;
                 self.log_requests.last_return = self.host_state.now;
                 if let (Role::Outsider(outsider), None) = (&mut self.role, &self.refusal) {
-                    outsider.set_failed_launch(None);
+                    outsider.resume_launching();
                 }
                 if let Some(log_status) = log_status {
                     self.handle_log_status(log_status);

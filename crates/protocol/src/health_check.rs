@@ -166,6 +166,8 @@ impl HealthCheck {
         self.conclusion = Some(match finding {
             Finding::Ailing(_) if self.streak + 1 < FAILURES => return self.streak += 1,
             Finding::Ailing(ailment) => Conclusion::Unfit(ailment),
+            // A link that is too slow to reach a witness is no proof of health.
+            Finding::Unknown if self.acquittals + 1 < ACQUITTALS => return self.acquittals += 1,
             _ if self.streak > 0 && self.acquittals + 1 < ACQUITTALS => return self.acquittals += 1,
             Finding::Sound | Finding::Unknown => Conclusion::Sound,
         });

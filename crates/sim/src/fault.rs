@@ -8,6 +8,7 @@ use std::{mem, time::Duration};
 use logstep_io::traits::Signal;
 
 use crate::{
+    blame,
     chance,
     check::checker,
     cluster::{Cluster, MAX_HOSTS, STATE},
@@ -95,6 +96,7 @@ impl Fault {
         let term = self.draw_term(machine);
         note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
         trace::count(&format!("fault: {self:?}"), 1);
+        blame::note_fault(self, machine);
         site(|site| site.last_fault = executor::now());
         checker(|checker| checker.excuses.may_stall |= self.holds_work_up());
         let everyone = site(|site| site.machines());

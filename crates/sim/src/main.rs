@@ -7,6 +7,7 @@
 //! a seed replays exactly. Start reading at [`run`].
 
 mod batch;
+mod blame;
 mod chance;
 mod check;
 mod cluster;

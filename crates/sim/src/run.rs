@@ -6,6 +6,7 @@
 use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
 use crate::{
+    blame,
     chance,
     check::{Checker, checker},
     cluster::{Cluster, MAX_HOSTS, STATE},
@@ -41,6 +42,7 @@ pub fn seed(seed: u64) -> ! {
     schedule::draw();
     event::observe(|event| {
         checker(|checker| checker.observe(event));
+        blame::observe(event);
         schedule::observe(event);
     });
     while !checker(|checker| checker.is_committed()) && !was_refused(&job) {

@@ -110,8 +110,8 @@ pub enum Reply<O, E> {
     /// The proposed view would start a launch, and the job refuses to be launched.
     Refused(E),
     /// The same, for a reason that may be this host's alone, such as a file that it cannot find. If
-    /// another host can launch the job, this one is excluded for that reason.
-    CannotLaunch(E, String),
+    /// another host can launch the job, this one is excluded for the reason given, if any.
+    CannotLaunch(E, Option<String>),
     /// Answers [`Action::Knock`].
     Knocked {
         /// Whether every address refused the connection, or was answered by another process.

@@ -239,7 +239,7 @@ impl Member {
                 stalled,
                 accused,
                 excludes,
-                failed_launch: None,
+                yields_launch: false,
             };
             roll.post(author, says, now);
         }

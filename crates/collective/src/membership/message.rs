@@ -81,8 +81,8 @@ pub(super) struct Statement {
     pub accused: Vec<(usize, Suspicion)>,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
-    /// Why an applicant leaves the launch of the job to another.
-    pub failed_launch: Option<Exclusion>,
+    /// Whether an applicant leaves the launch of the job to another.
+    pub yields_launch: bool,
 }
 
 /// From the weakest evidence to the strongest.

@@ -26,7 +26,9 @@ pub(super) struct Outsider {
     knock: Knock,
     approached: bool,
     loaded: bool,
-    failed_launch: Option<Exclusion>,
+    yields_launch: bool,
+    /// Why, if the other's launch is to exclude this host.
+    own_exclusion: Option<Exclusion>,
     /// A few members to gossip with, in case none of this seat's usual peers is one, and the roll
     /// call that they were drawn for.
     sponsors: (u32, Vec<Seat>),
@@ -88,9 +90,13 @@ impl Outsider {
         take(&mut self.past)
     }
 
-    /// Leaves the launch to the next applicant, or with `None` takes it up again.
-    pub fn set_failed_launch(&mut self, cause: Option<Exclusion>) {
-        self.failed_launch = cause;
+    /// Leaves the launch to the next applicant.
+    pub fn yield_launch(&mut self, exclusion: Option<Exclusion>) {
+        (self.yields_launch, self.own_exclusion) = (true, exclusion);
+    }
+
+    pub fn resume_launching(&mut self) {
+        (self.yields_launch, self.own_exclusion) = (false, None);
     }
 
     pub fn handle_loaded(&mut self) {
@@ -149,7 +155,7 @@ impl Outsider {
             Intent::Propose(View {
                 epoch,
                 hosts,
-                excluded: host_state.roll.failed_launchers().collect(),
+                excluded: host_state.roll.failed_launchers().flat_map(|says| says.excludes.clone()).collect(),
             })
         })
     }
@@ -220,7 +226,7 @@ impl Outsider {
         }
         let excludes = match &host_state.fitness {
             Fitness::Unfit(exclusion) if !is_listed => vec![exclusion.clone()],
-            _ => Vec::new(),
+            _ => self.own_exclusion.iter().cloned().collect(),
         };
         let says = Statement {
             host: host_state.entry.clone(),
@@ -228,7 +234,7 @@ impl Outsider {
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
             excludes,
-            failed_launch: self.failed_launch.clone(),
+            yields_launch: self.yields_launch,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);

@@ -9,7 +9,7 @@ use super::{
     config::Timing,
     message::{Author, Gossip, Notice, Statement, Suspicion},
 };
-use crate::view::{Exclusion, View};
+use crate::view::View;
 
 #[derive(Debug)]
 pub(super) struct RollCall {
@@ -182,14 +182,13 @@ impl RollCall {
             .filter(|&seat| self.applicants.contains(seat))
             .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
             .filter(|(_, says)| {
-                !says.stalled && !says.host.nodes.is_empty() && says.failed_launch.is_none()
+                !says.stalled && !says.host.nodes.is_empty() && !says.yields_launch
             })
     }
 
-    /// The exclusions that another host's launch would record for the applicants that failed to
-    /// launch the job.
-    pub fn failed_launchers(&self) -> impl Iterator<Item = Exclusion> {
-        self.applications.iter().flatten().filter_map(|notice| notice.says.failed_launch.clone())
+    /// The applicants that leave the launch of the job to another.
+    pub fn failed_launchers(&self) -> impl Iterator<Item = &Statement> {
+        self.applications.iter().flatten().map(|notice| &notice.says).filter(|says| says.yields_launch)
     }
 
     pub fn awaited_members(&self, now: Duration, timing: &Timing) -> Option<Waiting> {

@@ -42,11 +42,15 @@ const STORAGE_LIMIT: Duration = Duration::from_secs(3);
 /// The first peer may be the slow one, so a second is tried if it has not answered by then.
 const SECOND_PEER_AFTER: Duration = Duration::from_millis(60);
 
-/// How long a witness has to answer.
-const WITNESS_LIMIT: Duration = Duration::from_secs(6);
+/// How long a witness has to answer. That takes five round trips, and on a slow link that is full
+/// each takes seconds.
+const WITNESS_LIMIT: Duration = Duration::from_secs(30);
 
-/// How long the witnesses' readings of their links stay good.
-const ANSWER_LIFE: Duration = Duration::from_millis(1500);
+/// A storage error counts only if it comes this many times in a row.
+const STORAGE_TRIES: usize = 8;
+
+/// For how many more checks the witnesses' answers serve, where asking them is slow.
+const REUSES: u32 = 3;
 
 /// Takes readings on this host.
 pub(super) struct Prober {
@@ -57,8 +61,8 @@ pub(super) struct Prober {
     /// about this host.
     has_own_interface: bool,
     files_made: AtomicU64,
-    /// What the witnesses last said of their links, and when.
-    witnessed: Mutex<Option<(Instant, Vec<Reading>)>>,
+    /// What the witnesses last said over a slow link, of what, and when.
+    witnessed: Mutex<Option<(Resource, Instant, Vec<Reading>)>>,
 }
 
 /// What a check needs to know of the running job.
@@ -85,6 +89,15 @@ enum Request {
 /// A probe's file, which is deleted with this.
 struct ProbeFile(PathBuf);
 
+impl Surroundings {
+    fn request(&self, resource: Resource, witness: SocketAddr) -> Request {
+        match resource {
+            Resource::Link => Request::Link(self.peers.iter().copied().filter(|&it| it != witness).collect()),
+            Resource::Storage => Request::Storage(self.epoch, self.shared_files.clone()),
+        }
+    }
+}
+
 impl Prober {
     /// Starts to answer other hosts.
     pub fn start(endpoint: Endpoint, me: HostId, address: SocketAddr, state: &Path) -> Arc<Self> {
@@ -104,41 +117,48 @@ impl Prober {
     /// Takes this host's readings, and has witnesses take theirs if one of them is poor.
     pub async fn check(self: &Arc<Self>, scope: Scope, around: &Surroundings) -> Finding {
         let link = self.probe_link(&around.peers).await;
-        let is_link_good = link.is_good(Resource::Link, scope);
-        if !is_link_good && around.peers.len() > 1 {
-            let readings = self.links_of_witnesses(around).await;
-            tracing::debug!(?link, ?readings, "checked the link");
-            match link.compare(&readings, Resource::Link, scope) {
-                Finding::Sound if scope > Scope::Link => {}
-                finding => return finding,
-            }
-        } else if is_link_good && scope == Scope::Link {
+        if link.is_good(Resource::Link, scope) && scope == Scope::Link {
             return Finding::Sound;
         }
-        // With only two hosts, a slow link looks the same from both. The one at fault is the one
-        // that reaches storage slowly too.
-        self.check_storage(scope, around).await
+        if !link.is_good(Resource::Link, scope) {
+            // With only two hosts, a slow link looks the same from both. The one at fault is the one
+            // that reaches storage slowly too.
+            let resource = if around.peers.len() > 1 { Resource::Link } else { Resource::Storage };
+            let own = async {
+                match resource {
+                    Resource::Link => link,
+                    Resource::Storage => self.probe_storage(around.epoch, &around.shared_files).await.0,
+                }
+            };
+            let (own, others) = tokio::join!(own, self.ask_over_slow_link(resource, around));
+            tracing::debug!(?resource, ?own, ?others, "compared");
+            match own.compare(&others, resource, scope) {
+                _ if own.is_good(resource, scope) => {}
+                Finding::Sound if scope == Scope::Link => return Finding::Sound,
+                Finding::Sound => {}
+                finding => return finding,
+            }
+        }
+        if scope == Scope::Link { Finding::Sound } else { self.check_storage(scope, around).await }
     }
 
-    /// Asking is slow over a slow link, so one answer serves for the next few checks.
-    async fn links_of_witnesses(self: &Arc<Self>, around: &Surroundings) -> Vec<Reading> {
-        let is_recent = |(then, _): &(Instant, _)| then.elapsed() < ANSWER_LIFE;
-        if let Some((_, readings)) = self.witnessed.lock().clone().filter(is_recent) {
+    async fn ask_over_slow_link(self: &Arc<Self>, resource: Resource, around: &Surroundings) -> Vec<Reading> {
+        let life = REUSES * if resource == Resource::Link { LINK_LIMIT } else { STORAGE_LIMIT };
+        let is_recent = |(of, then, _): &(Resource, Instant, _)| *of == resource && then.elapsed() < life;
+        if let Some((.., readings)) = self.witnessed.lock().clone().filter(is_recent) {
             return readings;
         }
-        let others = |witness| around.peers.iter().copied().filter(move |&peer| peer != witness);
-        let readings = self.ask(around, |witness| Request::Link(others(witness).collect())).await;
-        *self.witnessed.lock() = (!readings.is_empty()).then(|| (Instant::now(), readings.clone()));
+        let readings = self.ask(around, |witness| around.request(resource, witness)).await;
+        *self.witnessed.lock() = (!readings.is_empty()).then(|| (resource, Instant::now(), readings.clone()));
         readings
     }
 
     async fn check_storage(self: &Arc<Self>, scope: Scope, around: &Surroundings) -> Finding {
-        let (own, file) = self.probe_storage(around.epoch, around.shared_files.clone()).await;
+        let (own, file) = self.probe_storage(around.epoch, &around.shared_files).await;
         if !own.is_good(Resource::Storage, scope) {
-            let request = Request::Storage(around.epoch, around.shared_files.clone());
-            let readings = self.ask(around, |_| request.clone()).await;
-            tracing::debug!(?own, ?readings, "checked storage");
-            match own.compare(&readings, Resource::Storage, scope) {
+            let others = self.ask(around, |witness| around.request(Resource::Storage, witness)).await;
+            tracing::debug!(?own, ?others, "compared storage");
+            match own.compare(&others, Resource::Storage, scope) {
                 Finding::Sound => {}
                 finding => return finding,
             }
@@ -190,17 +210,20 @@ impl Prober {
     async fn probe_storage(
         &self,
         epoch: Epoch,
-        shared: Vec<PathBuf>,
+        shared: &[PathBuf],
     ) -> (Reading, Option<ProbeFile>) {
         let path =
             files::probe_path(&self.state, epoch, self.me, self.files_made.fetch_add(1, Relaxed));
         let meter = self.meter();
-        let probing = detached(move || {
+        let shared = shared.to_vec();
+        let probe = move |file: &ProbeFile| {
             shared.iter().try_for_each(|file| read_a_byte(file))?;
+            write_durably(&file.0).map_err(|error| format!("it cannot write {}: {error}", file.0.display()))
+        };
+        let probing = detached(move || {
             let file = ProbeFile(path);
-            write_durably(&file.0)
-                .map_err(|error| format!("it cannot write {}: {error}", file.0.display()))?;
-            Ok(file)
+            let outcome = (1..STORAGE_TRIES).fold(probe(&file), |last, _| last.or_else(|_| probe(&file)));
+            outcome.map(|()| file)
         });
         let sent = |_, sent| sent;
         match timeout(STORAGE_LIMIT, probing).await {
@@ -266,7 +289,7 @@ impl Prober {
                 sender.send(&receiver.recv().await.ok()?).await.ok()?;
             },
             Request::Link(peers) => self.probe_link(&peers).await,
-            Request::Storage(epoch, shared) => self.probe_storage(epoch, shared).await.0,
+            Request::Storage(epoch, shared) => self.probe_storage(epoch, &shared).await.0,
             Request::Read(path) => {
                 let meter = self.meter();
                 let read = detached(move || read_a_byte(&path)).await.ok()?;

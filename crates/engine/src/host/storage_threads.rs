@@ -186,10 +186,7 @@ impl LogClient {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
                         _ if view.hosts.len() > 1 && refusal.root_cause().is::<io::Error>() => {
-                            let reason = format!(
-                                "it cannot plan the job, and another host can: {refusal:#}"
-                            );
-                            return Ok(Reply::CannotLaunch(failure(&refusal), reason));
+                            return Ok(Reply::CannotLaunch(failure(&refusal), bad_mount(&refusal)));
                         }
                         _ => return Ok(Reply::Refused(failure(&refusal))),
                     }
@@ -265,6 +262,15 @@ impl LogClient {
         refresh(&state.join("log"));
         Heartbeat::read(state).map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
     }
+}
+
+/// What to hold against a host that cannot plan the job, should another be able to. An error that
+/// may pass, such as a full disk, says nothing about the host.
+fn bad_mount(error: &anyhow::Error) -> Option<String> {
+    use io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+    let kind = error.root_cause().downcast_ref::<io::Error>()?.kind();
+    matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem)
+        .then(|| format!("it cannot plan the job, and another host can: {error:#}"))
 }
 
 pub(super) fn may_pass(error: &anyhow::Error) -> bool {

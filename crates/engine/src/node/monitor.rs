@@ -16,6 +16,7 @@ use logstep_io::{
     sync::Mutex,
     time::{Instant, sleep},
 };
+use logstep_store::run::KeyRange;
 use logstep_protocol::{
     coordinator::task_queue::BATCH_TIME,
     message::{
@@ -308,6 +309,11 @@ impl Watched {
     /// Reports that the work has failed, unless its epoch is over.
     pub fn fail(self, message: String) {
         self.fail_as(|_| {}, message);
+    }
+
+    /// Reports that a step has failed because one of its reducers did.
+    pub fn fail_reducer(self, message: String) {
+        self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), message);
     }
 
     /// Reports that the first task of a batch, with this input, has failed or timed out.

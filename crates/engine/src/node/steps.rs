@@ -93,6 +93,7 @@ impl Steps {
             let Some(Order { step, in_cell, tasks, unsaved }) = order else { return Ok(()) };
             let peers = cell.as_deref_mut().filter(|_| in_cell).unwrap_or(&mut *cluster);
             let watched = runtime.node_state.monitor.watch(work_of(&step));
+            let is_reduce = work_of(&step) == Work::Store;
             let answer = match step {
                 Step::Survey { stage, keys, manifests, scans, .. } => {
                     self.abandon();
@@ -131,10 +132,12 @@ impl Steps {
                 Step::Publish(ops) => Ok(self.publish(ops).await),
                 Step::Verify(damage) => Ok(self.verify(damage).await),
             };
+            let is_job_error = is_reduce && answer.as_ref().is_err_and(|it| !is_storage_error(it));
             let answer = answer.unwrap_or_else(|error| failed(&runtime.node_state, [error]));
             // A step is cancelled when one of its reducers times out. That timeout has been
             // reported already, so do not report the step too.
             match answer.failure.clone().filter(|_| !self.cx.is_cancelled()) {
+                Some(message) if is_job_error => watched.fail_reducer(message),
                 Some(message) => watched.fail(message),
                 None => drop(watched),
             }
@@ -364,6 +367,14 @@ impl Drop for Steps {
     fn drop(&mut self) {
         self.cx.cancel();
     }
+}
+
+/// Whether it was the engine's own reading or writing that failed, however the job passed that on.
+fn is_storage_error(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
+        cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
+    })
 }
 
 fn work_of(step: &Step) -> Work {

@@ -61,6 +61,21 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::TakeOutput, 2),
 ];
 
+/// The faults that make one host or one task sick, and those that only look as if they did.
+const AILMENTS: &[Fault] = &[
+    Fault::FailingTasks,
+    Fault::SlowLink,
+    Fault::LossyLink,
+    Fault::SlowProcessor,
+    Fault::SlowStorage,
+    Fault::StuckWrite,
+    Fault::BadTask(Mishap::Fails),
+    Fault::BadTask(Mishap::CrashesItsNode),
+    Fault::StorageStall,
+    Fault::StorageErrors,
+    Fault::DiskFull,
+];
+
 /// What a fault waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Moment {
@@ -103,6 +118,11 @@ thread_local! {
 
 /// Draws a seed's faults. Many seeds have only a few kinds, so that rare combinations recur.
 pub fn draw() {
+    // With a single ailment there is no doubt about who is to blame.
+    if chance::one_in(8) {
+        KINDS.set(AILMENTS.iter().map(|&fault| (fault, 1)).collect());
+        return lay_ambush(0, true);
+    }
     let one_in = chance::among([1, 3, 8]);
     KINDS.set(WEIGHTS.iter().copied().filter(|_| chance::one_in(one_in)).collect());
     for _ in 0..chance::among([0, 1, 2, 3, 5, 8]) {

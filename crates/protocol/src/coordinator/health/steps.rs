@@ -208,7 +208,7 @@ impl FailedSteps {
     fn is_charge(&self, failure: &Failure, members: &Members) -> bool {
         let is_telling = match (&failure.attempt.work, failure.cause) {
             (Work::Shuffle, _) => false,
-            (work, Cause::Error) => *work == Work::Store,
+            (work, Cause::Error) => work.is_call(),
             // Stalls are kept by the leader's host, so they outlast the stalled host's exclusion.
             // Once that host has rejoined it has new nodes, and its old stalls no longer count.
             (_, Cause::Stall) => members.rank_of(failure.node).is_some(),

@@ -1,0 +1,89 @@
+//! Whether the engine blames the right host, or the right task.
+//!
+//! The [checker](crate::check) lets a job fail whenever some fault could explain that. This is
+//! stricter, where the faults so far leave no doubt about what is wrong.
+
+use std::cell::RefCell;
+
+use logstep_io::traits::Exit;
+
+use crate::{
+    fake::{
+        event::Event,
+        machines::{self, MachineId},
+        processes,
+    },
+    fault::Fault,
+    trace,
+    verdict::violation,
+};
+
+/// A bad task must end its launch within this many epochs.
+const EPOCHS: u32 = 10;
+
+#[derive(Default)]
+struct Record {
+    /// Each fault so far, with its victim's machine.
+    faults: Vec<(Fault, MachineId)>,
+    /// Since the first of them, or since a command last failed.
+    epochs: u32,
+    /// Whether a host has had an epoch to itself, with nobody to compare it with.
+    was_alone: bool,
+}
+
+thread_local!(static RECORD: RefCell<Record> = RefCell::default());
+
+/// Notes that a fault has struck.
+pub fn note_fault(fault: Fault, victim: MachineId) {
+    RECORD.with_borrow_mut(|record| record.faults.push((fault, victim)));
+}
+
+/// Judges an event.
+pub fn observe(event: Event<'_>) {
+    RECORD.with_borrow_mut(|record| match event {
+        Event::Printed(pid, line) => record.printed(machines::of(pid), line),
+        Event::Exited(pid, Exit::Status(1)) if processes::is_command(pid) => record.failed(),
+        _ => {}
+    });
+}
+
+impl Record {
+    fn printed(&mut self, machine: MachineId, line: &str) {
+        if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
+            self.epochs += u32::from(!self.faults.is_empty());
+            self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
+        }
+        if line.contains("this host is excluded") && !self.may_blame(machine) {
+            violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
+        }
+    }
+
+    fn failed(&mut self) {
+        let epochs = std::mem::take(&mut self.epochs);
+        match self.faults[..] {
+            [(Fault::FailingTasks, machine)] if !self.was_alone => {
+                violation(format!("tasks failed on machine {machine} alone, and that failed the job"));
+            }
+            [(Fault::BadTask(_), _)] if epochs > EPOCHS => {
+                violation(format!("a bad task took {epochs} epochs to fail the job"));
+            }
+            [(Fault::BadTask(_), _)] => trace::count("commands ended by a bad task alone", 1),
+            _ => {}
+        }
+    }
+
+    fn may_blame(&self, machine: MachineId) -> bool {
+        use Fault::*;
+        // These strike whichever call comes next, so two may strike the same host.
+        let is_mishap = |it: &&(Fault, _)| matches!(it.0, MapMishap(_) | ReduceMishap(_));
+        self.faults.iter().filter(is_mishap).count() > 1
+            || self.faults.iter().any(|&(fault, victim)| match fault {
+                // Either end of a cut may be taken for the bad one, and so may either of two hosts
+                // that see different files.
+                Partition | OneWayCut | CutOneLink | Churn | BadMount(_) => true,
+                StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => false,
+                MapMishap(_) | ReduceMishap(_) | PowerCut | Stop | SecondLaunch => false,
+                _ => victim == machine,
+            })
+    }
+}

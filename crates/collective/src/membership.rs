@@ -195,7 +195,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             }
             (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
             (Local::Exclude(exclusion), Role::Outsider(outsider))
-                if self.log_requests.under_way && self.host_state.roll.failed_launchers().next().is_none() =>
+                if self.log_requests.under_way
+                    && self.host_state.roll.failed_launchers().next().is_none() =>
             {
                 outsider.yield_launch(Some(exclusion));
             }
@@ -232,7 +233,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                     Role::Outsider(outsider) if is_first => {
                         let address = self.host_state.entry.address;
                         let exclusion = |reason| Exclusion { address, reason, is_slow: false };
-outsider.yield_launch(reason.map(exclusion));
+                        outsider.yield_launch(reason.map(exclusion));
                         self.refusal = Some(ending);
                     }
                     _ => self.refuse(ending),

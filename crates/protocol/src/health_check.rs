@@ -168,7 +168,9 @@ impl HealthCheck {
             Finding::Ailing(ailment) => Conclusion::Unfit(ailment),
             // A link that is too slow to reach a witness is no proof of health.
             Finding::Unknown if self.acquittals + 1 < ACQUITTALS => return self.acquittals += 1,
-            _ if self.streak > 0 && self.acquittals + 1 < ACQUITTALS => return self.acquittals += 1,
+            _ if self.streak > 0 && self.acquittals + 1 < ACQUITTALS => {
+                return self.acquittals += 1;
+            }
             Finding::Sound | Finding::Unknown => Conclusion::Sound,
         });
         let is_same_delay = now < self.next_check + 2 * self.pause;

@@ -62,7 +62,9 @@ impl Record {
         let epochs = std::mem::take(&mut self.epochs);
         match self.faults[..] {
             [(Fault::FailingTasks, machine)] if !self.was_alone => {
-                violation(format!("tasks failed on machine {machine} alone, and that failed the job"));
+                violation(format!(
+                    "tasks failed on machine {machine} alone, and that failed the job"
+                ));
             }
             [(Fault::BadTask(_), _)] if epochs > EPOCHS => {
                 violation(format!("a bad task took {epochs} epochs to fail the job"));
@@ -81,7 +83,9 @@ impl Record {
                 // Either end of a cut may be taken for the bad one, and so may either of two hosts
                 // that see different files.
                 Partition | OneWayCut | CutOneLink | Churn | BadMount(_) => true,
-                StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => false,
+                StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => {
+                    false
+                }
                 MapMishap(_) | ReduceMishap(_) | PowerCut | Stop | SecondLaunch => false,
                 _ => victim == machine,
             })

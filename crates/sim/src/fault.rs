@@ -8,8 +8,7 @@ use std::{mem, time::Duration};
 use logstep_io::traits::Signal;
 
 use crate::{
-    blame,
-    chance,
+    blame, chance,
     check::checker,
     cluster::{Cluster, MAX_HOSTS, STATE},
     executor::{self, Pid},

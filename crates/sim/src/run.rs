@@ -6,8 +6,7 @@
 use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
 use crate::{
-    blame,
-    chance,
+    blame, chance,
     check::{Checker, checker},
     cluster::{Cluster, MAX_HOSTS, STATE},
     executor,

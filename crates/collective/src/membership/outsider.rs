@@ -155,7 +155,11 @@ impl Outsider {
             Intent::Propose(View {
                 epoch,
                 hosts,
-                excluded: host_state.roll.failed_launchers().flat_map(|says| says.excludes.clone()).collect(),
+                excluded: host_state
+                    .roll
+                    .failed_launchers()
+                    .flat_map(|says| says.excludes.clone())
+                    .collect(),
             })
         })
     }

@@ -181,14 +181,16 @@ impl RollCall {
         (first..self.applications.len())
             .filter(|&seat| self.applicants.contains(seat))
             .filter_map(|seat| Some((Seat(seat as u32), &self.applications[seat].as_ref()?.says)))
-            .filter(|(_, says)| {
-                !says.stalled && !says.host.nodes.is_empty() && !says.yields_launch
-            })
+            .filter(|(_, says)| !says.stalled && !says.host.nodes.is_empty() && !says.yields_launch)
     }
 
     /// The applicants that leave the launch of the job to another.
     pub fn failed_launchers(&self) -> impl Iterator<Item = &Statement> {
-        self.applications.iter().flatten().map(|notice| &notice.says).filter(|says| says.yields_launch)
+        self.applications
+            .iter()
+            .flatten()
+            .map(|notice| &notice.says)
+            .filter(|says| says.yields_launch)
     }
 
     pub fn awaited_members(&self, now: Duration, timing: &Timing) -> Option<Waiting> {

@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, Fitness, Local, LogStatus, Membership, Seat},
+    membership::{Action, Config, Fitness, Local, LogStatus, Membership, Reply, Seat},
     view::{Epoch, HostId, View},
 };
 use logstep_io::{
@@ -13,7 +13,7 @@ use logstep_io::{
 };
 use logstep_net::Endpoint;
 use logstep_protocol::{
-    health_check::reading::Scope,
+    health_check::reading::{Finding, Scope},
     message::{
         health::{Cause, Failure},
         local::{Ending, NodeConfig, ToHost, ToNode},
@@ -235,7 +235,8 @@ impl EventLoop {
             }
             Event::Link(..) => {}
             Event::Reply(reply) => {
-                self.launching.take_if(|_| !matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. }));
+                self.launching
+                    .take_if(|_| !matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. }));
                 self.membership.handle_reply(now, reply);
             }
             Event::Node(serial, event) => {
@@ -260,7 +261,8 @@ impl EventLoop {
             (None, Some(opened)) => (&opened.opening.view, &opened.opening.launch.shared[..]),
             (None, None) => return,
         };
-        let is_slow_to_plan = self.launching.as_ref().is_some_and(|(_, since)| now > *since + USUAL_PLANNING);
+        let is_slow_to_plan =
+            self.launching.as_ref().is_some_and(|(_, since)| now > *since + USUAL_PLANNING);
         if is_slow_to_plan || self.files.is_overdue() {
             self.fitness.handle_delay(Scope::Link, now);
         }
@@ -278,7 +280,12 @@ impl EventLoop {
         self.membership.wake();
         // Loading may have failed for the very reason that is now gone.
         let has_recovered = !self.membership.is_member() && !self.fitness.is_on_probation();
-        match self.membership.opening().filter(|_| has_recovered && self.files.has_failed()).cloned() {
+        match self
+            .membership
+            .opening()
+            .filter(|_| has_recovered && self.files.has_failed())
+            .cloned()
+        {
             Some(opened) => {
                 self.files.forget();
                 self.follow(&opened)
@@ -380,7 +387,8 @@ impl EventLoop {
             }
             Action::Propose(view) => {
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
-                self.launching = (!self.membership.is_member()).then(|| (view.clone(), self.started.elapsed()));
+                self.launching =
+                    (!self.membership.is_member()).then(|| (view.clone(), self.started.elapsed()));
                 self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,

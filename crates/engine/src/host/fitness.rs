@@ -12,7 +12,10 @@ use logstep_protocol::{
         Check, Conclusion, HealthCheck,
         reading::{Ailment, Finding, Scope},
     },
-    message::{local::Ending, record::{EpochRecord, SharedFile}},
+    message::{
+        local::Ending,
+        record::{EpochRecord, SharedFile},
+    },
 };
 
 use super::{
@@ -95,7 +98,12 @@ impl FitnessMonitor {
     }
 
     /// Starts the next check, if one is due. If that is a trial, gives its task for a node to run.
-    pub fn start_check(&mut self, view: &View, shared: &[SharedFile], now: Duration) -> Option<u64> {
+    pub fn start_check(
+        &mut self,
+        view: &View,
+        shared: &[SharedFile],
+        now: Duration,
+    ) -> Option<u64> {
         let scope = match self.check.poll_check(now)? {
             Check::Trial(task) => return Some(task),
             Check::Measure(scope) => scope,

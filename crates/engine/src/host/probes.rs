@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -39,6 +39,9 @@ const PROBE_BYTES: usize = 1 << 20;
 const LINK_LIMIT: Duration = Duration::from_millis(500);
 const STORAGE_LIMIT: Duration = Duration::from_secs(3);
 
+/// A probe of storage that has not returned after this long no longer holds back the next.
+const OVERDUE_LIFE: Duration = Duration::from_secs(60);
+
 /// The first peer may be the slow one, so a second is tried if it has not answered by then.
 const SECOND_PEER_AFTER: Duration = Duration::from_millis(60);
 
@@ -61,6 +64,8 @@ pub(super) struct Prober {
     /// about this host.
     has_own_interface: bool,
     files_made: AtomicU64,
+    /// The last probe of storage that ran out of time, and when it began.
+    overdue: Mutex<Option<(Weak<()>, Instant)>>,
     /// What the witnesses last said over a slow link, of what, and when.
     witnessed: Mutex<Option<(Resource, Instant, Vec<Reading>)>>,
 }
@@ -92,7 +97,9 @@ struct ProbeFile(PathBuf);
 impl Surroundings {
     fn request(&self, resource: Resource, witness: SocketAddr) -> Request {
         match resource {
-            Resource::Link => Request::Link(self.peers.iter().copied().filter(|&it| it != witness).collect()),
+            Resource::Link => {
+                Request::Link(self.peers.iter().copied().filter(|&it| it != witness).collect())
+            }
             Resource::Storage => Request::Storage(self.epoch, self.shared_files.clone()),
         }
     }
@@ -102,8 +109,15 @@ impl Prober {
     /// Starts to answer other hosts.
     pub fn start(endpoint: Endpoint, me: HostId, address: SocketAddr, state: &Path) -> Arc<Self> {
         let (state, has_own_interface) = (state.to_owned(), !address.ip().is_loopback());
-        let prober =
-            Arc::new(Self { endpoint, me, state, has_own_interface, files_made: 0.into(), witnessed: Mutex::default() });
+        let prober = Arc::new(Self {
+            endpoint,
+            me,
+            state,
+            has_own_interface,
+            files_made: 0.into(),
+            overdue: Mutex::default(),
+            witnessed: Mutex::default(),
+        });
         let witness = Arc::clone(&prober);
         task::spawn(async move {
             loop {
@@ -127,7 +141,9 @@ impl Prober {
             let own = async {
                 match resource {
                     Resource::Link => link,
-                    Resource::Storage => self.probe_storage(around.epoch, &around.shared_files).await.0,
+                    Resource::Storage => {
+                        self.probe_storage(around.epoch, &around.shared_files).await.0
+                    }
                 }
             };
             let (own, others) = tokio::join!(own, self.ask_over_slow_link(resource, around));
@@ -142,21 +158,28 @@ impl Prober {
         if scope == Scope::Link { Finding::Sound } else { self.check_storage(scope, around).await }
     }
 
-    async fn ask_over_slow_link(self: &Arc<Self>, resource: Resource, around: &Surroundings) -> Vec<Reading> {
+    async fn ask_over_slow_link(
+        self: &Arc<Self>,
+        resource: Resource,
+        around: &Surroundings,
+    ) -> Vec<Reading> {
         let life = REUSES * if resource == Resource::Link { LINK_LIMIT } else { STORAGE_LIMIT };
-        let is_recent = |(of, then, _): &(Resource, Instant, _)| *of == resource && then.elapsed() < life;
+        let is_recent =
+            |(of, then, _): &(Resource, Instant, _)| *of == resource && then.elapsed() < life;
         if let Some((.., readings)) = self.witnessed.lock().clone().filter(is_recent) {
             return readings;
         }
         let readings = self.ask(around, |witness| around.request(resource, witness)).await;
-        *self.witnessed.lock() = (!readings.is_empty()).then(|| (resource, Instant::now(), readings.clone()));
+        *self.witnessed.lock() =
+            (!readings.is_empty()).then(|| (resource, Instant::now(), readings.clone()));
         readings
     }
 
     async fn check_storage(self: &Arc<Self>, scope: Scope, around: &Surroundings) -> Finding {
         let (own, file) = self.probe_storage(around.epoch, &around.shared_files).await;
         if !own.is_good(Resource::Storage, scope) {
-            let others = self.ask(around, |witness| around.request(Resource::Storage, witness)).await;
+            let others =
+                self.ask(around, |witness| around.request(Resource::Storage, witness)).await;
             tracing::debug!(?own, ?others, "compared storage");
             match own.compare(&others, Resource::Storage, scope) {
                 Finding::Sound => {}
@@ -214,23 +237,42 @@ impl Prober {
     ) -> (Reading, Option<ProbeFile>) {
         let path =
             files::probe_path(&self.state, epoch, self.me, self.files_made.fetch_add(1, Relaxed));
-        let meter = self.meter();
+        let (meter, sent) = (self.meter(), |_, sent| sent);
+        if self.has_overdue_probe() {
+            sleep(STORAGE_LIMIT).await;
+            return (meter(0, sent), None);
+        }
         let shared = shared.to_vec();
         let probe = move |file: &ProbeFile| {
             shared.iter().try_for_each(|file| read_a_byte(file))?;
-            write_durably(&file.0).map_err(|error| format!("it cannot write {}: {error}", file.0.display()))
+            write_durably(&file.0)
+                .map_err(|error| format!("it cannot write {}: {error}", file.0.display()))
         };
+        let running = Arc::new(());
+        let probe_began = (Arc::downgrade(&running), Instant::now());
         let probing = detached(move || {
+            let _running = running;
             let file = ProbeFile(path);
-            let outcome = (1..STORAGE_TRIES).fold(probe(&file), |last, _| last.or_else(|_| probe(&file)));
+            let outcome =
+                (1..STORAGE_TRIES).fold(probe(&file), |last, _| last.or_else(|_| probe(&file)));
             outcome.map(|()| file)
         });
-        let sent = |_, sent| sent;
         match timeout(STORAGE_LIMIT, probing).await {
             Ok(Ok(Ok(file))) => (meter(PROBE_BYTES as u64, sent), Some(file)),
             Ok(Ok(Err(message))) => (Reading::Failed(message), None),
-            _ => (meter(0, sent), None),
+            _ => {
+                *self.overdue.lock() = Some(probe_began);
+                (meter(0, sent), None)
+            }
         }
+    }
+
+    /// Probes that piled up would choke a slow mount altogether.
+    fn has_overdue_probe(&self) -> bool {
+        let is_running = |(running, began): &(Weak<()>, Instant)| {
+            running.strong_count() > 0 && began.elapsed() < OVERDUE_LIFE
+        };
+        self.overdue.lock().as_ref().is_some_and(is_running)
     }
 
     /// Starts a measurement, and returns the closure that ends it. That takes the probe's own

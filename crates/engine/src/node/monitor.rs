@@ -16,7 +16,6 @@ use logstep_io::{
     sync::Mutex,
     time::{Instant, sleep},
 };
-use logstep_store::run::KeyRange;
 use logstep_protocol::{
     coordinator::task_queue::BATCH_TIME,
     message::{
@@ -24,6 +23,7 @@ use logstep_protocol::{
         local::{NodeConfig, ToHost},
     },
 };
+use logstep_store::run::KeyRange;
 
 use crate::host::HostLine;
 
@@ -245,9 +245,11 @@ impl Monitor {
             |wanted: fn(&Work) -> bool| notable.clone().filter(move |it| wanted(&it.attempt.work));
         let holds_up = || of_kind(|work| !work.is_map() && *work != Work::Shuffle);
         let holder = holds_up().find(|it| it.attempt.work != Work::Send).or(holds_up().next());
+        let me_if = |it: Option<&Entry>| it.map(|_| u64::from(me.0).into()).unwrap_or_default();
         Delays {
             longest: notable.clone().next().map(describe),
-            ranks: holder.map(|_| u64::from(me.0).into()).unwrap_or_default(),
+            ranks: me_if(holder),
+            saving: me_if(of_kind(|work| *work == Work::Save).next()),
             most_silent: holder.map(describe).into_iter().collect(),
             shuffle: of_kind(|work| *work == Work::Shuffle).next().map(describe),
             harmless_silence: state.harmless_silence,

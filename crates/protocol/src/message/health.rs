@@ -133,6 +133,8 @@ pub struct Delays {
     /// The ranks that hold up a step, a save or a commit. Nodes that only wait for others in a
     /// shuffle are not among them.
     pub ranks: RangeSet,
+    /// Those of them that hold up a save.
+    pub saving: RangeSet,
     /// The work of those ranks that has gone longest without progress, longest first.
     pub most_silent: Vec<Running>,
     /// Of the nodes in a shuffle, the one that made progress most recently.
@@ -260,6 +262,7 @@ impl Delays {
     fn add(&mut self, other: Self) {
         self.longest = self.longest.take().into_iter().chain(other.longest).max_by_key(|it| it.age);
         self.ranks.add(&other.ranks);
+        self.saving.add(&other.saving);
         self.most_silent.extend(other.most_silent);
         self.most_silent.sort_by_key(|it| Reverse(it.silence));
         self.most_silent.truncate(DELAYS);

@@ -61,7 +61,7 @@ impl FailedSteps {
         let usual = LEAST_PATIENCE
             .max(task_time.unwrap_or_default().saturating_mul(10))
             .max(delays.harmless_silence.saturating_mul(3));
-        let are_few = || stragglers(delays, members).is_some();
+        let are_few = || stragglers(&delays.ranks, members).is_some();
         let patience = |running: &Running| {
             let earlier: Vec<_> =
                 self.open(milestone).filter(|it| it.cause == Cause::Stall).collect();
@@ -117,7 +117,10 @@ impl FailedSteps {
             return RangeSet::default();
         }
         self.next_examination = now + EXAMINE_EVERY;
-        stragglers(delays, members).filter(|_| members.hosts().len() > 1).unwrap_or_default()
+        // One slow save stands out even while every host is busy with a long reducer.
+        let few =
+            stragglers(&delays.ranks, members).or_else(|| stragglers(&delays.saving, members));
+        few.filter(|_| members.hosts().len() > 1).unwrap_or_default()
     }
 
     /// The ranks to leave out when failed work is done again. These are all ranks of the hosts on
@@ -226,13 +229,13 @@ impl FailedSteps {
     }
 }
 
-/// The ranks that hold the others up, if they are few.
-fn stragglers(delays: &Delays, members: &Members) -> Option<RangeSet> {
+/// These ranks, which hold the others up, if they are few.
+fn stragglers(ranks: &RangeSet, members: &Members) -> Option<RangeSet> {
     let are_few = match members.hosts().len() {
-        1 => 2 * delays.ranks.len() <= u64::from(members.nodes()),
-        hosts => members.hosts_of(&delays.ranks).count() <= (hosts / 4).max(1),
+        1 => 2 * ranks.len() <= u64::from(members.nodes()),
+        hosts => members.hosts_of(ranks).count() <= (hosts / 4).max(1),
     };
-    (are_few && !delays.ranks.is_empty()).then(|| delays.ranks.clone())
+    (are_few && !ranks.is_empty()).then(|| ranks.clone())
 }
 
 fn is_open(failure: &Failure, now: Milestone) -> bool {

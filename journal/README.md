@@ -16,6 +16,9 @@ names a commit on main, which is often where the option that lost can still be b
 - [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
 - [The last check of the output](last-check.md): damage between the seal and the rename.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
+- [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
+- [Slow hosts](sick-hosts.md): checks by comparison, and probation.
+- [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.

@@ -13,7 +13,7 @@ use crate::{
         machines::{self, MachineId},
         processes,
     },
-    fault::Fault,
+    fault::{Fault, struck},
     trace,
     verdict::violation,
 };
@@ -23,20 +23,13 @@ const EPOCHS: u32 = 10;
 
 #[derive(Default)]
 struct Record {
-    /// Each fault so far, with its victim's machine.
-    faults: Vec<(Fault, MachineId)>,
-    /// Since the first of them, or since a command last failed.
+    /// Since the first fault, or since a command last failed.
     epochs: u32,
     /// Whether a host has had an epoch to itself, with nobody to compare it with.
     was_alone: bool,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
-
-/// Notes that a fault has struck.
-pub fn note_fault(fault: Fault, victim: MachineId) {
-    RECORD.with_borrow_mut(|record| record.faults.push((fault, victim)));
-}
 
 /// Judges an event.
 pub fn observe(event: Event<'_>) {
@@ -50,17 +43,17 @@ pub fn observe(event: Event<'_>) {
 impl Record {
     fn printed(&mut self, machine: MachineId, line: &str) {
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
-            self.epochs += u32::from(!self.faults.is_empty());
+            self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
-        if line.contains("this host is excluded") && !self.may_blame(machine) {
+        if line.contains("this host is excluded") && !may_blame(machine) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
     }
 
     fn failed(&mut self) {
         let epochs = std::mem::take(&mut self.epochs);
-        match self.faults[..] {
+        match struck()[..] {
             [(Fault::FailingTasks, machine)] if !self.was_alone => {
                 violation(format!(
                     "tasks failed on machine {machine} alone, and that failed the job"
@@ -73,21 +66,19 @@ impl Record {
             _ => {}
         }
     }
+}
 
-    fn may_blame(&self, machine: MachineId) -> bool {
-        use Fault::*;
-        // These strike whichever call comes next, so two may strike the same host.
-        let is_mishap = |it: &&(Fault, _)| matches!(it.0, MapMishap(_) | ReduceMishap(_));
-        self.faults.iter().filter(is_mishap).count() > 1
-            || self.faults.iter().any(|&(fault, victim)| match fault {
-                // Either end of a cut may be taken for the bad one, and so may either of two hosts
-                // that see different files.
-                Partition | OneWayCut | CutOneLink | Churn | BadMount(_) => true,
-                StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => {
-                    false
-                }
-                MapMishap(_) | ReduceMishap(_) | PowerCut | Stop | SecondLaunch => false,
-                _ => victim == machine,
-            })
-    }
+fn may_blame(machine: MachineId) -> bool {
+    use Fault::*;
+    // These strike whichever call comes next, so two may strike the same host.
+    let is_mishap = |it: &&(Fault, _)| matches!(it.0, MapMishap(_) | ReduceMishap(_));
+    struck().iter().filter(is_mishap).count() > 1
+        || struck().iter().any(|&(fault, victim)| match fault {
+            // Either end of a cut may be taken for the bad one, and so may either of two hosts
+            // that see different files.
+            Partition | OneWayCut | CutOneLink | Churn | BadMount(_) => true,
+            StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => false,
+            MapMishap(_) | ReduceMishap(_) | PowerCut | Stop | SecondLaunch => false,
+            _ => victim == machine,
+        })
 }

@@ -3,12 +3,12 @@
 mod files;
 pub mod schedule;
 
-use std::{mem, time::Duration};
+use std::{cell::RefCell, mem, time::Duration};
 
 use logstep_io::traits::Signal;
 
 use crate::{
-    blame, chance,
+    chance,
     check::checker,
     cluster::{Cluster, MAX_HOSTS, STATE},
     executor::{self, Pid},
@@ -85,6 +85,13 @@ pub enum Fault {
     TakeOutput,
 }
 
+thread_local!(static STRUCK: RefCell<Vec<(Fault, MachineId)>> = RefCell::default());
+
+/// Each fault so far, with its victim's machine.
+pub fn struck() -> Vec<(Fault, MachineId)> {
+    STRUCK.with_borrow(Vec::clone)
+}
+
 impl Fault {
     /// Lets it happen now.
     pub fn strike(self, victim: Pid) {
@@ -95,7 +102,7 @@ impl Fault {
         let term = self.draw_term(machine);
         note!(Events, "FAULT {self:?} of process {victim} on machine {machine}, {term:.3?}");
         trace::count(&format!("fault: {self:?}"), 1);
-        blame::note_fault(self, machine);
+        STRUCK.with_borrow_mut(|struck| struck.push((self, machine)));
         site(|site| site.last_fault = executor::now());
         checker(|checker| checker.excuses.may_stall |= self.holds_work_up());
         let everyone = site(|site| site.machines());

@@ -1,0 +1,30 @@
+# Second opinions on damage
+
+Code: `crates/protocol/src/coordinator/damage.rs`. Tests: `crates/cli/tests/processes/saved_work.rs`.
+
+## The problem
+A node that could not read a saved file reported it as damaged, and the leader discarded it. That is right
+for a flipped bit. But a host whose mount is missing, or is of another folder, finds every file missing, and
+on its word the job threw away work that all others could read.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| The leader looks for itself | Not built. The leader's host may be the one with the bad mount. |
+| Check each mount once, as its host joins | Not enough. A mount can go bad later, and the report then looks the same. |
+| Ask other hosts, as a step of the job | Chosen. |
+
+The file's writer, up to three other hosts and the reporter look again. The reporter is asked since a stale
+cache may have misled it. If the others read the file well, the reporter is excluded and named, and nothing
+is discarded. It costs nothing until damage is reported.
+
+## A host that is alone
+A host whose peers are all gone has nobody to ask. Our first rule made it wait on any missing file. The
+simulator then failed seeds in which a file really had been deleted, and the job should have made it again.
+A bad mount loses whole folders, so now only a missing folder makes it wait, for 30 s. Then it fails by name,
+and has discarded nothing. A job with only one host in its list still takes that host's word.
+
+## A stale view of the output
+An NFS client remembers that a name was absent. So a host could learn that the job was complete, fail to see
+the output, and advise deleting the state folder. Now it waits for the name, and no message advises that.
+Between two Linux clients, on NFS 3 and 4.2, the second host saw the output after 1 s and exited with 0.

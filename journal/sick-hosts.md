@@ -1,0 +1,49 @@
+# Slow hosts
+
+Code: `crates/protocol/src/health_check.rs`, and `probes.rs` and `fitness.rs` in `crates/engine/src/host`.
+Tests: `crates/cli/tests/processes/slow_hosts.rs`. Benchmark: `bench/sick-hosts`.
+
+## The problem
+A host whose link has fallen to a hundredth answers every heartbeat, and finishes its tasks. But each shuffle
+passes through it, so the whole job runs at its pace. From outside, its neighbours look just as slow.
+
+## Options
+Only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| Time each host in the shuffle | Back pressure makes every host wait alike, and a hot key looks like a slow link. |
+| Read retransmissions from `TCP_INFO` | It shows loss, at both ends, and says nothing of storage or of a low rate. |
+| Probe all the time | Thousands of hosts would load the file server for nothing. |
+| Probe when held up, and compare with other hosts | Chosen. |
+
+A host that is held up sends a megabyte to a peer and back, and writes one. If that is slow, two witnesses do
+the same at once. It resigns if one of them does eight times as well, in three checks. So a congested network or
+file server is blamed on nobody. The host's other traffic counts as part of its rate, so that a busy link is not
+taken for a slow one.
+
+An excluded host is on probation. It must pass three checks in a row, at twice as strict a limit, and is let in
+between waves. Each relapse makes the wait four times as long.
+
+## Wrong guesses
+- **That one good reading acquits.** A link that loses 5% is quick now and then, and kept its place for long.
+  It now takes two.
+- **That asking a witness is cheap.** Over the slow link each check took 1.1 s, and at 2 Mbit/s the answer
+  could miss a limit of 6 s altogether. One answer now serves several checks.
+- **That the job has begun before it matters.** The first host plans, and with a slow link it held up all
+  the others. It now checks itself after a second, and steps aside.
+
+## Measured
+`bench/sick-hosts --repeats 2 --patients 160`, on a 32-core machine, before the planner could step aside. The
+run was cut off after 10 of its 12 campaigns, so the VCFs were not compared. The goal is 1.15x.
+
+| 16 hosts | Faults from the start | Faults after 10 s |
+| --- | --- | --- |
+| No faults | 65.5 s | 53.5 s |
+| A link at a hundredth | 74.8 s, 1.14x | 59.6 s, 1.11x |
+| 5% loss | 61.5 s, 0.94x | 63.5 s, **1.19x** |
+| A processor at a tenth | 64.8 s, 0.99x | 61.7 s, 1.15x |
+| 13 sound hosts | 63.3 s | |
+| All three, against those 13 | 99.6 s, **1.57x** | |
+
+The two calm runs differ by 22%, so only the last miss is beyond the noise.

@@ -1,7 +1,11 @@
 # The journal
 
 Why logstep is as it is: each problem, the options with their figures, and the wrong guesses. A hash
-names a commit on main, which is often where the option that lost can still be built.
+names a commit on main, which is often where the option that lost can still be built. Commit 1202b75 is *the first
+version*. A page keeps its figures as they were measured, and says at its top if its subject has since
+changed. [ARCHITECTURE.md](../ARCHITECTURE.md) has the glossary. Two more words are common here: a *floor*
+is the least time that the hardware allows, and *the rig* is `rig/rig.sh`, which makes several hosts and
+a MooseFS file server on one machine.
 
 ## Design
 
@@ -23,7 +27,7 @@ names a commit on main, which is often where the option that lost can still be b
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
 - [Planning on the nodes](listing.md): millions of files, and no process that holds them all.
-- [Who writes a node's share of a phase](scribe.md): fewer requests to the file server.
+- [Who writes a node's share of a phase](write-coalescing.md): fewer requests to the file server.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Panics, limits and orphans](crashes.md): a job's panic, `ulimit`, and commands that outlived `kill -9`.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
@@ -66,3 +70,16 @@ names a commit on main, which is often where the option that lost can still be b
 - [Checking the commit protocol exhaustively](model-checking.md): every interleaving of three hosts.
 - [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.
+- [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
+
+## Old names
+
+Commits up to 1202b75, and their messages, use these names.
+
+| Then | Now |
+| --- | --- |
+| director, dealer, desk | coordinator, scheduler (or the swarm's read planner), task queue |
+| junction, cuts | aggregator, splitters |
+| clerk, registrar, scribe | committer, epoch log, write coalescer |
+| herald, pulse, vigil | progress reporter, heartbeat, watchdog |
+| parcel, holdings, chore | run set, map output, step |

@@ -1,5 +1,9 @@
 # Loading shared files
 
+Code: `crates/collective/src/swarm`, driven by `crates/net/src/allgather`. The figures are from before [links were
+encrypted](encryption.md). A *lease* here is some chunks that one host is to read, and has nothing to do with [the
+leases that were removed](leases.md).
+
 **The problem.** Every host needs the same 2 GB. On a rig of 16 hosts, having every node read a 32 MiB file took
 5.75 s, 16 times one host's read, and that grows with the hosts. So storage must serve each byte once, and the hosts
 pass it round. Each still has to take in the whole file, so the floor is its size over the slower of storage and link.
@@ -10,7 +14,7 @@ pass it round. Each still has to take in the whole file, so the floor is its siz
 - *Bruck.* Each host reads a slice, and sends 2^k slices to the host 2^k places away. We pipelined it by chunk, so no
   round waits for the one before.
 - *Pull by chunk.* Each host subscribes to the hosts 1, 2, 4... places on, hears what they have, and asks for the rarest
-  chunks. The first host leases runs of chunks to about log H readers, as fast as each passes them on.
+  chunks. The first host, the *read planner*, leases runs of chunks to about log H readers, as fast as each passes them on.
 
 The schedules and the script that races them are at 136a436 (`crates/net/examples/allgather_race.sh`). 256 MiB from
 MooseFS to 16 hosts in network namespaces, every link 500 Mbit/s each way, on 32 cores that others were using too. The
@@ -38,16 +42,16 @@ that read's. Each figure is one run.
 | 64 | 128 MiB | 200 Mbit/s | 1.24, 1.31, 1.35 | 1.01 | only 256 chunks |
 | 16 | 32 MiB | 800 Mbit/s | 1.98, 1.59, 1.70 | 1.00 | 0.23 to 0.36 s over the floor |
 
-A chunk is stored whole at each of up to log H hops, which costs a small file more than a large one. The simulator,
+A chunk is stored whole at each of up to log H hops, which costs a small file more than a large one. The swarm's own simulation,
 which knows nothing of CPUs or TCP, gives 1.03 for 2 GiB on 1,000 hosts with storage at 0.8 of the link's rate, and 1.07
 with the two equal.
 
 ## What we got wrong
 
 - *Fixed slices* were the plan. But a slow host's slice is late for everyone, however the rest travels. Hence leases.
-- *A slow dealer* then held everyone up: 13.6 and 19.0 s in the race above. A reader sized its lease by its last 200 ms,
-  most of which it had spent waiting for the dealer, so leases shrank just when they should have grown. Counting only
-  its busy time (a1c3e1d) gave 7.0 and 8.2 s. So a slow dealer still costs the others 2 to 3 s here.
+- *A slow read planner* then held everyone up: 13.6 and 19.0 s in the race above. A reader sized its lease by its last 200 ms,
+  most of which it had spent waiting for the read planner, so leases shrank just when they should have grown. Counting only
+  its busy time (a1c3e1d) gave 7.0 and 8.2 s. So a slow read planner still costs the others 2 to 3 s here.
 - *Pacing a reader by its subscribers* ties two hosts together: the simulator showed the quick one taking ten times the
   floor. With two hosts there is now no pacing.
 
@@ -55,9 +59,9 @@ with the two equal.
 
 - **Read-ahead** would fetch another reader's bytes. Leases descend through the file and are at most 8 MiB, so that no
   reader looks sequential. Each turns the kernel's read-ahead off, and asks for just its own range ahead of the read.
-- **A lost reader's chunks** are read again only once the dealer has heard of nothing new for half a second. That needs
-  no agreement on who holds what, and a mistake costs one lease. A new dealer starts the same way.
-- **CPU.** A chunk is received into a buffer, checked, and written to the memfd; `sendfile` sends it on. In a profile of
+- **A lost reader's chunks** are read again only once the read planner has heard of nothing new for half a second. That needs
+  no agreement on who holds what, and a mistake costs one lease. A new read planner starts the same way.
+- **CPU.** A chunk is received into a buffer, checked, and written to the memfd; `sendfile` sent it on, until [links were encrypted](encryption.md). In a profile of
   one host the largest item was the kernel's allocation of pages, at eight times the checksum.
 - **Sealing** uses `F_SEAL_FUTURE_WRITE`, since `F_SEAL_WRITE` fails while a socket holds any of the pages.
 

@@ -5,11 +5,11 @@ kills something checks a different moment on every machine, and on a busy one it
 
 **Two kinds of test,** both in `crates/cli/tests/processes`, with the Unix pipeline or the serial run as the judge.
 
-- *Held jobs.* The mapper and the reducer are shell scripts that note each attempt and wait for the test's leave. So a
+- *Held jobs.* The mapper and the reducer are shell scripts that note each attempt and wait until the test lets them go on. So a
   fault strikes at a known point, and "no saved task runs again" is an exact count. The job must finish with the fault
   still in place. Only then is it healed, and every host must exit with 0.
-- *Random schedules.* Ten overlapping faults from a seed, on four hosts of `rig/rig.sh`, while a witness polls the
-  status and the output. Saved tasks may never fall, and an output that has appeared must be right and must stay.
+- *Random schedules.* Ten overlapping faults from a seed, on four hosts of `rig/rig.sh`, while an observer polls the
+  status and the output. The count of saved tasks may never fall, and an output that has appeared must be right and must stay.
 
 At f64b0d7, seeds 6 to 37 passed for both `stream` and `call`: 64 schedules, 373 epochs in all, on a machine whose load
 was between 90 and 440. To repeat: `LOGSTEP_SEEDS=6..38 cargo test -p logstep --test processes schedules`.

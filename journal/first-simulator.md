@@ -2,7 +2,7 @@
 
 It ran the protocols' state machines inside a hand-written model of the node. That model has been deleted in favour of
 [a simulator that runs the production code](simulator.md). This page is kept as it was written, for its findings and its
-figures. Its commands work at 1202b75.
+figures. Its commands work at 1202b75, and the types that it names are [those of that commit](README.md#old-names).
 
 ## The problem
 The bugs that matter in recovery need two or three things to happen within milliseconds of each other. Tests on

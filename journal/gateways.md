@@ -4,7 +4,7 @@ Code: `crates/collective/src/topology/gateways.rs`.
 
 ## The problem
 A node may have 150 peers. With 250 hosts, one round over all of them is too many, so `auto` took two, and every byte
-crossed the network twice. We saw it in the plans that it chose, and 8x128 had won on 128 hosts by crossing once.
+crossed the network twice. On 128 hosts the fastest radix had been 8x128, which crosses only once.
 
 ## The idea
 A host has many nodes, and only one of them need know each other host. A block goes to its host's *gateway* for the
@@ -13,7 +13,7 @@ their gateway by the distance between the hosts, so they share a socket, and hos
 change: it is another plan. At 8,000 nodes, a node has 39 peers.
 
 ## Measured
-One-core machines, the median of three exchanges in one launch. The sizes are bytes a pair.
+One-core machines, the median of three exchanges in one launch. The sizes are what each node sends to each other node.
 
 | Hosts x nodes | Size | `gateways` | Two rounds across | One round across, with more peers |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Huge pages for the index
 
 **The problem.** 32 nodes on a one-core machine took twice the alignment CPU that we expected. The aligner reads
-its index at random, and a memfd comes in pages of 4 KiB: half a million for 2 GB, far more than a processor remembers.
+its index at random, and a memfd comes in pages of 4 KiB: half a million for 2 GB, far more than a processor's TLB holds.
 
 **What we do** (fc558e5). While a shared file of 16 MiB or more is filled, a thread of the host asks for huge pages
 with `MADV_COLLAPSE`. A node moves the aligner's mapping to a 2 MiB boundary. It takes both: a small C program's dependent

@@ -1,5 +1,9 @@
 # The independent check
 
+The first six checks were of the first version, up to 1202b75. It promised that no saved task is *started* again, and
+kept that with [leases](leases.md). Both are gone: the promise is now that none is *dealt* again. "The simulator" in
+those checks is [the first one](first-simulator.md).
+
 `check/` was written from the requirements, the interface and the guides, without sight of the code.
 
     sudo check/check.py --seed 1 --count 10
@@ -49,7 +53,7 @@ noise would hide a small cost. A joined file's stripes are checked as they are c
 back: no call of the job's runs between that and the seal, and damage there is like damage after it.
 
 **`status` gave fewer phases than were announced** (seed 6100; 0869e7a). The seal's progress was
-taken when the last chore ended, and a save that was under way was committed after that. Only the
+taken when the last step ended, and a save that was under way was committed after that. Only the
 count was wrong.
 
 **Saved tasks started again** (5cd0393, 2ed6c5b). There were three causes.
@@ -70,8 +74,8 @@ allow for the last heartbeat's age, is right, but did nothing to that count. Wha
 [the guide](../docs/operating.md#what-is-protected-and-what-is-not).
 
 **About 30 s on a finished job, after a 70 s cut from storage.** This is MooseFS's client. `strace`
-showed one `read` of the 43-byte `pulse` that took 24 s. We guessed that the host's own unfinished
-write held it up, and skipped the pulse (98af33a, since removed). Then the first `read` of the log
+showed one `read` of the 43-byte heartbeat file that took 24 s. We guessed that the host's own unfinished
+write held it up, and skipped the heartbeat (98af33a, since removed). Then the first `read` of the log
 took 28 s instead, and no host can do without that. The check still fails on such a schedule,
 but the host now says what it waits for.
 
@@ -108,7 +112,7 @@ damaged in the last quarter of a second. No seed was run again, and the checker 
 Three changed tests were judged by reading them:
 
 - 5c16836, the simulator's audit: stricter. It drops an excuse and adds none.
-- 2ed6c5b, the desk's wake test: stricter. It forbids a start for one more tick, and still needs one.
+- 2ed6c5b, the task queue's wake test: stricter. It forbids a start for one more tick, and still needs one.
 - 06e52ee, the stop test: stricter in its bound (20 of 20 tasks, not 17), but **not as strict
   overall**. Its tasks are now slower, so it no longer covers a stop among quick, batched tasks.
   That case should come back, with a bound of its own.

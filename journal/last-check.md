@@ -22,7 +22,7 @@ as long, nor to let saved data and the output be one file.
 | Look at dates after the seal, and go back to work if need be | Chosen. |
 
 ## How it works
-A node dates a part two seconds in the past, and then checks it. Any later write moves the date, even
+A node sets a part's modification time, its *date*, two seconds in the past, and then checks the part. Any later write moves the date, even
 where the clock ticks once a second. After the seal and the report, the leader deletes the parts' saved
 names, looks at each file's size and date, and renames. A file with another date is read by checksum,
 and then all are looked at again. So a joined file, which was never read back before, now is: once, by

@@ -1,5 +1,7 @@
 # Starting under srun and mpirun
 
+Code: `crates/launcher`. A *task* here is a process that the launcher starts, and not a map task.
+
 **The problem.** A launcher starts tasks and tells each its rank. It gives no addresses, and logstep links no MPI.
 
 **Options.** Only the last was built; the others fell to reasoning, or to a look at the launchers.

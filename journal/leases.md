@@ -1,6 +1,7 @@
 # Leases, and why they were removed
 
 **Leases are gone.** They were added in f0f894c, and 1202b75 still has them, in `director/lease.rs` and `director/tenure.rs`.
+A node could start tasks only while it held a *lease* from the leader, and the leader could renew leases only during its *tenure*.
 They kept a promise that we had made stricter than anyone needed: that no saved task is ever *started* again. The promise is
 now that no saved task is *dealt* again, and that exactly one attempt counts. The epoch's fence keeps that by itself.
 
@@ -9,7 +10,7 @@ stopped task starts everywhere: from 67 a second to 1 on eight hosts. It delayed
 And it could never be kept in full, as the last section admits. The rest of this page describes the design as it was.
 
 ## The problem
-A node that has been left out may not know it, and still has tasks in its queue, or failed ones to retry. Its attempts
+A *stray*, a node that has been left out, may not know it, and still has tasks in its queue, or failed ones to retry. Its attempts
 never count, but a user's command has side effects. A lease of three quarters of `--suspect-after` covered a node that
 had been silent. It did not cover one that was dropped sooner, nor a whole launch that woke after a takeover and renewed
 its own leases. `tests/processes/strays.rs` stages both: the old code started saved tasks 3 and 6 times.
@@ -29,14 +30,14 @@ writes no record before then. That leaves the length of the lease. Only the last
 after a cut from storage. Pauses and other cuts cost nothing more. Where ticks take over 0.7 s, it comes later than 3 s.
 
 ## Taken over
-Outsiders take over once the pulse has stood still for twice `--suspect-after` and 3 s. So the leader renews leases only
-for `--suspect-after` and 2 s from the start of its host's last pulse. After a longer gap it must win a record, an
+Outsiders take over once the heartbeat has stood still for twice `--suspect-after` and 3 s. So the leader renews leases only
+for `--suspect-after` and 2 s from the start of its host's last heartbeat. After a longer gap it must win a record, an
 empty phase if need be. This covers a launch that is awake but cut from storage too, which the guide had not listed.
 
 Reading the log after a gap was the first idea. But "not found" may be stale, and the outsider may have made up its mind
 and be about to write. Only an append settles it. A new epoch would too, but would throw a wave away after every stall.
 
-## In the simulator
+## In [the first simulator](first-simulator.md)
 Its audit already excused no start of a saved task. It had passed because random storms do not reach these corners.
 `logstep-sim campaigns 3000 --strays` aims at them, and all pass, as do 10,000 random ones (b028c0c). Without the wait,
 9 of 1,000 such seeds fail, and without the tenure, 100. Our first two versions of that storm caught the missing wait in

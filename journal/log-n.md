@@ -1,5 +1,9 @@
 # What grows with the cluster
 
+The figures are of the first version, from [the first simulator](first-simulator.md). Since then
+[manifests](manifests.md) have taken the lists of files out of a phase's record and the ledger. A *cut* here is a
+splitter, the key at which one reducer's range ends and the next begins, and not a cut of the network.
+
 **The goal:** a node's peers, control messages and memory grow no faster than log N, apart from the member list.
 **It is met in part.** Messages and peers are bounded, and an ordinary node's task sets and grouped cuts no longer grow.
 The cuts of a stage without groups still grow with N at every node, and so does everything at the top of the tree.
@@ -16,7 +20,7 @@ memory, and the leader's figure leaves out its ledger.
 
 ## Chosen: a branch hears only of what it has
 
-Each inner node's `Junction` remembers, for each branch, the tasks that it was dealt or has claimed since they were last
+Each inner node's `Aggregator` remembers, for each branch, the tasks that it was dealt or has claimed since they were last
 saved, and the groups that it has pairs of. Task sets are cut down to those on the way down, and cuts to the ranges that
 meet those groups, with the branch's own. A key that falls in a range left out halts the job; it is never sent astray.
 A leaf remembers nothing. Consumed units only free cached copies, so everyone hears of the lowest 16 stretches.

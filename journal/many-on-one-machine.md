@@ -1,6 +1,6 @@
 # Many nodes on one machine
 
-Before a thousand hosts, 2,048 real node processes on one. It has 32 cores, and other builds and tests kept its load
+Before trying many machines, we ran 2,048 real node processes on one. It has 32 cores, and other builds and tests kept its load
 average above 250 throughout. So the times show little, but the starvation was real.
 
 ## What broke: a starved node was taken for dead
@@ -10,7 +10,7 @@ launch left no other trace. We guessed that the host had killed one of its own n
 
 The host killed a node that had been silent for `--suspect-after`, unless the kernel showed it as runnable at that
 moment. But a node can wait ten seconds for a core, get one, say that it is alive, and go back to sleep. If the host,
-which is as starved, looks before it has read that word, it sees a silent sleeper.
+which is as starved, looks before it has read that message, it sees a silent sleeper.
 
 To provoke this, we ran a small `stream` job on 256 nodes, all confined to one busy core, with `--suspect-after 1s`.
 
@@ -22,9 +22,9 @@ To provoke this, we ran a small `stream` job on 256 nodes, all confined to one b
 A sound node wakes at least eight times in `--suspect-after`, and the kernel counts each time that it goes back to
 sleep. The host now looks at a silent node every half of that time. It kills one whose count has not moved, and none of
 whose threads waits for a core or a device. How far behind the host is no longer matters, and a paused node is found as
-soon as before. A node that stirs but never speaks is still given up, after 30 times `--suspect-after`.
+soon as before. A node that keeps waking but never says that it is alive is still killed, after 30 times `--suspect-after`.
 
-Checking the socket for unread bytes was the other option. We did not build it: the word may also be in the host's own
+Checking the socket for unread bytes was the other option. We did not build it: the message may also be in the host's own
 queues, and it does nothing for a node whose main thread waits for a lock that a starved thread holds.
 
 The times in the table follow the other load on that core, and the host itself used under a second of it in the slowest
@@ -87,7 +87,7 @@ their number follows the budget: 6.4, 3.9, 2.4 and 1.4 million at 32, 48, 64 and
 
 Nothing broke in the engine. These were mended before they could:
 
-- **Requests to storage followed the nodes, not the hosts.** See [scribe.md](scribe.md).
+- **Requests to storage followed the nodes, not the hosts.** See [write-coalescing.md](write-coalescing.md).
 - **The floor let its socket buffers grow,** so its memory in the kernel followed the bytes a pair. That may be why it
   never finished 128 KiB on 128 hosts. It also ran each size once more to warm up.
 - **The script had no way to go on without a host,** and a benchmark waits for all. Each part now starts with a roll

@@ -1,6 +1,7 @@
 # Membership
 
 Code: `crates/collective/src/membership`, driven by `crates/engine/src/host` and by `crates/membership-sim`.
+This page is about hosts that die or fall silent. "The simulator" in it is `crates/membership-sim`.
 
 ## The problem
 A thousand hosts must agree on who takes part, with no master and no full mesh. Work should go on
@@ -11,7 +12,7 @@ The [commit log](commit-protocol.md) makes any view safe. So all of this is abou
 view soon.
 
 ## The design
-- **Heartbeats** go to the two neighbours in the view. A closed link that refuses a redial is a death.
+- **Heartbeats** go to the two neighbours in the view. If a link closes and a new connection is refused, the host is dead.
 - **Gossip** runs over the roster, at distances of ±1, 4, 16, ...: 10 peers at 1,000 hosts.
 - **A roll call** answers what a ring cannot: who is left on this side? Each answer is one bit.
   Only a host with something to say posts a notice.
@@ -24,15 +25,15 @@ view soon.
 - **Storage:** a host whose probe hangs says so. It is dropped only if the proposer's own probes
   have been quick for `--suspect-after`. So a stall of the whole file system drops nobody.
 - **Outsiders** take over only when the log has halted, the old hosts refuse connections, or the
-  pulse has stood still for twice `--suspect-after` and a little more. Refusals never count against
-  a beating pulse. An evicted host comes back once it can reach those that it fell out with.
+  heartbeat file has stood still for twice `--suspect-after` and a little more. Refusals never count against
+  a heartbeat file that keeps changing. An evicted host comes back once it can reach those that it fell out with.
 
 ## Options not built
 These were set aside by reasoning, not by measurement.
 
 | Option | Why not |
 | --- | --- |
-| Every host beats to the leader | One process would talk to all. |
+| Every host sends heartbeats to the leader | One process would talk to all. |
 | A ring alone | Fifty adjacent hosts would be found two at a time: 25 timeouts. |
 | SWIM | No agreed view, and its indirect probes hide just the partial cuts that stop a shuffle. |
 | Every answer carries its host's entry | About 43 KiB on each link for each call at 1,000 hosts, against 250 bytes of bits. |

@@ -1,5 +1,8 @@
 # Barriers, saves and compression
 
+This page settles three questions: whether mapping should stop during a wave, how often to save, and whether to
+compress.
+
 Each rival design was built behind a switch, and removed after it was timed. `bench/trials` at
 7a8fb97 has them all. Runs alternate. "The rig" is four hosts and a file server on one machine, every
 link at 800 Mbit/s, with the state and the output on the server and the input local. It ran on a

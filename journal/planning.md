@@ -1,7 +1,11 @@
 # Planning many files, and waiting for a silent host
 
+**Superseded.** This page describes the first version, up to 1202b75. Many files are now [listed on the
+nodes](listing.md), ticks [go on without a silent host](silent-hosts.md), and [leases](leases.md) are gone. Stamping
+files from their folder's listing is still in use.
+
 Where storage is the limit, a second in which the server sends nothing is a second of the job. The
-runs [on many machines](scale.md) showed two such gaps. The first is mostly closed. The second is not.
+runs [on many machines](scale.md) showed two such gaps. By 1202b75 the first was mostly closed, and the second was not.
 
 `bench/planning` has the same shape on the rig: 1,000 patients in about 27,800 files, 8 one-core
 hosts of 4 nodes, and a server at 100 Mbit/s. The files are a fiftieth of the size. Every VCF
@@ -84,7 +88,7 @@ in the later rounds and makes the jobs' whole times useless.
 
 So a silent host costs the whole of `--suspect-after`, and little more when the machine is calm.
 
-- **Longer queues** were a change of one line in `Desk::demand`, and at best won a second. Two things
+- **Longer queues** were a change of one line in `TaskQueue::demand`, and at best won a second. Two things
   rightly stop them. The lease ends about a second after the last tick. And the throttle counts
   queued tasks, so when storage is the limit there is no room to deal ahead.
 - **A long lease, and a reserve that the throttle does not count** could keep the server busy for

@@ -43,7 +43,7 @@ That the missed round met this stall was not reproduced. A kill during a stall o
 `bench/recovery campaign` kills the leader's host every 30 s, and starts it again 10 s later.
 
 **The first try found a bug.** On a crowded machine, 6 patients took 415 s without faults. With them, after 585 s and
-38 epochs, only 716 of 2,149 tasks were saved, in two phases, and we gave up. Each epoch's director counted
+38 epochs, only 716 of 2,149 tasks were saved, in two phases, and we gave up. Each epoch's coordinator counted
 `--save-every`, and the time between waves, from its own start. So epochs of 10 and 20 s never saved, and sooner or
 later each host died with all that it had done. The random schedules save every 500 ms, and could not see it.
 

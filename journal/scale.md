@@ -1,5 +1,10 @@
 # On many machines
 
+These runs were of the first version, before 1202b75, and have not been repeated on many machines. "Not mended" below
+was true then. Since then [tasks are dealt while a host is silent](silent-hosts.md), [the nodes list the
+input](listing.md), [the log has manifests and snapshots](manifests.md), and [the nodes help to publish many
+parts](last-check.md#thousands-of-parts).
+
 **8,000 nodes have run, but on 125 machines of 64 nodes, not on 999 of 8.** A request to grow from 300 machines to 999
 never finished, and cost most of the machine hours that we had. Two later requests for 250 got none.
 
@@ -18,10 +23,10 @@ the server killed and restarted, a one-way cut, and the leader cut from storage.
 the serial run's both times, but the first run was slow, for two reasons.
 
 - **Readers swamped the server.** See [throttle.md](throttle.md).
-- **One dead leader took eight more with it.** It was cut off in the middle of writing the pulse
+- **One dead leader took eight more with it.** It was cut off in the middle of writing the heartbeat
   file, and MooseFS kept that file locked for two minutes. Each next leader blocked on it. Its
   storage probe opened the same file, so it was dropped as cut off from storage. Now each epoch's
-  pulse is a new file, and the probe asks for a name that does not exist.
+  heartbeat is a new file, and the probe asks for a name that does not exist.
 
 In the second run a new epoch opened 4 to 6 s after each pause or cut between hosts, and 8 s after
 the cut from storage, where the goal is 7. Evicted hosts were slow to get back in, because waves

@@ -1,5 +1,9 @@
 # The shuffle
 
+Code: `crates/collective/src/router` and `topology`, driven by `crates/net/src/mesh`. The figures are from before [links
+between hosts were encrypted](encryption.md). "Bytes a pair" are what each node sends to each other node, and the
+*floor* is the same exchange over bare sockets.
+
 **The problem.** 8,000 nodes that all send to each other need 64 million links. On 1,024 processes over 128 hosts,
 bare sockets took 3.4 s for a direct exchange of 16 B a pair, and 0.047 s in four rounds. But relaying a round at a
 time needs memory for all that passes through, and one hot reducer then overflows the bystanders.

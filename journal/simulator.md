@@ -113,4 +113,4 @@ counts from the last phase too, and a stall needs a cause.
 `crates/sim/tests/fuzz` mutates sound bytes, with no coverage guidance, so that it runs on stable Rust in `make test`:
 about 200,000 cases, or N times as many with `LOGSTEP_FUZZ=N`. It covers frames, blocks, indexes, sketches, locations of
 large pairs, record files, records, reports and orders. Mutations get past the checksums, and what is decoded is then used:
-merged, applied to a ledger, or played to a director or a desk in the middle of a recorded job. Ten million cases pass.
+merged, applied to a ledger, or played to a coordinator or a task queue in the middle of a recorded job. Ten million cases pass.

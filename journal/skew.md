@@ -1,5 +1,8 @@
 # Skew, and the memory limit
 
+The figures are of the first version, before 1202b75, in which [every tick waited for a slow node](silent-hosts.md).
+Parking is in `crates/engine/src/node/parking.rs`.
+
 All on 64 nodes unless noted, with each node's private resident memory read from `/proc` by another
 process. Every output was checked. Times are from a 32-core virtual machine that ran nothing else,
 but for those marked as crowded.
@@ -34,7 +37,7 @@ values that are in memory, but every node would wait in the shuffle while one re
 
 `bench/skew`. The limit is `--memory` plus 48 MiB.
 
-| Case | Seconds | Even | Worst ratio | Goal | Fullest node |
+| Case | Seconds | Without the skew | Worst ratio | Goal | Fullest node |
 | --- | --- | --- | --- | --- | --- |
 | Giant key | 4.62, 2.29, 2.38 | | | | 22 of 80 MiB |
 | The same, each node in a cgroup | 2.66, 2.65, 2.37 | | | | 26 of 80 MiB |

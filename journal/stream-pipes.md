@@ -1,5 +1,7 @@
 # Feeding a user's command
 
+Later faults in `stream` have [a page of their own](stream-correctness.md).
+
 **The problem.** A command has three pipes. Whoever blocks on one of them can wait for ever: the command may
 write before it reads, flood its stderr, fall silent after its task was given to another node, or fail and leave
 a background child holding its output open.

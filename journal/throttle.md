@@ -1,5 +1,7 @@
 # Not swamping the file system
 
+Code: `crates/protocol/src/coordinator/throttle.rs`, fed by `crates/engine/src/node/leader/latency_probe.rs`.
+
 ## The problem
 
 We had planned for 8,000 nodes reading the index at once. We had not seen that reading the *input*
@@ -21,7 +23,7 @@ Reading more files at once got the bytes no sooner. It only made a queue.
 | Control by the tasks' own times | Not built. Tasks differ, and a sleeping mapper looks like a slow disk. |
 | **Control by the time of an empty request** | The same faults: 11 epochs, 161 s, no healthy host dropped. |
 
-The second run also had the fix to the pulse file ([scale.md](scale.md)), which accounts for the
+The second run also had the fix to the heartbeat file ([scale.md](scale.md)), which accounts for the
 epochs after the last fault. Each was run once.
 
 The leader looks up a name that does not exist, ten times a second. While that takes over 200 ms, it

@@ -1,5 +1,8 @@
 # Ticks and waves
 
+Code: `coordinator` and `aggregator.rs` in `crates/protocol`. Ticks are no longer in lock step: see [silent
+hosts](silent-hosts.md). Waves can now also run side by side, in [cells](cells.md).
+
 ## The problem
 
 Thousands of nodes must share out ten million tasks, agree on which attempt at each counts, and

@@ -97,17 +97,17 @@ impl Endpoint {
         }
     }
 
-    /// Waits for a link with this label, which may have come already. Cancelling loses nothing.
+    /// Waits for a link with this label, which may have come already. It is cancel safe.
     pub async fn accept(&self, label: Label) -> Link {
         self.accept_if(|found| *found == label).await.1
     }
 
-    /// Waits for any link of a channel. Cancelling loses nothing.
+    /// Waits for any link of a channel. It is cancel safe.
     pub async fn accept_any(&self, channel: Channel) -> (Label, Link) {
         self.accept_if(|found| found.channel == channel).await
     }
 
-    /// Waits for a link whose label is `wanted`. Cancelling loses nothing.
+    /// Waits for a link whose label is `wanted`. It is cancel safe.
     pub async fn accept_if(&self, wanted: impl Fn(&Label) -> bool) -> (Label, Link) {
         loop {
             let arrival = self.lobby.arrival.notified();

@@ -122,7 +122,7 @@ impl Sender {
 }
 
 impl Receiver {
-    /// Waits for the next frame. Cancelling this loses nothing.
+    /// Waits for the next frame. It is cancel safe.
     pub async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {
         self.recv_in_place(None).await.map(<[u8]>::to_vec)
     }

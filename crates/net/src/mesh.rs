@@ -69,7 +69,7 @@ impl Mesh {
     }
 
     /// Opens the links that the first exchange would otherwise wait for. It returns once all
-    /// neighbours have called it too. Cancelling loses nothing.
+    /// neighbours have called it too. It is cancel safe.
     pub async fn connect(&mut self) -> Result<(), BrokenLink> {
         loop {
             tokio::select! {
@@ -83,7 +83,7 @@ impl Mesh {
         }
     }
 
-    /// Waits for a link to break between exchanges. Cancelling loses nothing.
+    /// Waits for a link to break between exchanges. It is cancel safe.
     ///
     /// The last bytes that this node sent may still be in flight. If the kernel gives up on them,
     /// only this end is told, and without this check their receiver would wait for ever.

@@ -85,7 +85,7 @@ impl Tree {
     }
 
     /// Waits for the next message, or for a link to break. The other links go on working after
-    /// that. Cancelling loses nothing.
+    /// that. It is cancel safe.
     pub async fn receive<Up: DeserializeOwned, Down: DeserializeOwned>(
         &mut self,
     ) -> Result<Received<Up, Down>, BrokenLink> {

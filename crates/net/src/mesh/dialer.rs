@@ -51,7 +51,7 @@ impl Dialer {
         }
     }
 
-    /// The next link to open, until all are. Cancelling loses nothing.
+    /// The next link to open, until all are. It is cancel safe.
     pub async fn next(&mut self) -> Result<Option<(Rank, Link)>, BrokenLink> {
         while self.dialling.len() < CONCURRENT_DIALS
             && let Some((peer, (id, address))) = self.to_dial.pop()

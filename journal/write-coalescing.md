@@ -1,6 +1,8 @@
 # Who writes a node's share of a phase
 
-A phase makes one file a host. At first each node opened that file, wrote its share and synced it. We had counted
+Code: `crates/engine/src/host/write_coalescer.rs` and `node/pack.rs`.
+
+A phase makes one file for each host, its *pack*. At first each node opened that file, wrote its share and synced it. We had counted
 files, and took the number of requests to follow. It follows the nodes.
 
 We counted what one MooseFS client sent to its server (`.stats` in the mount) during a campaign of 64 patients, on a rig
@@ -14,7 +16,7 @@ of 16 hosts with 32 nodes and one core each. That is the load that a host has am
 At some 3,000 requests a second, the first would have taken longer than reading the input does. Of those that are left,
 about a third open the FASTQ files, and a third follow the links to the shared files, once a node.
 
-A node now hands a share of up to 64 KiB to its host's *scribe*, and waits to hear that it is durable. The scribe waits
+A node now hands a share of up to 64 KiB to its host's *write coalescer*, and waits to hear that it is durable. That waits
 until every node has come, or for 2 ms for each host in the job, and then opens, writes and syncs once. A lone node never
 waits, and 250 hosts wait half a second at worst. Larger shares are written by their nodes as before, so the host never
 holds much.

@@ -1,0 +1,42 @@
+# An independent reading
+
+Someone who had written none of logstep read it at 41df434, with nothing but the repository. The task was to follow one pair
+from `Job::map` to the output, and one killed host from detection to resume, by the two diagrams of ARCHITECTURE.md.
+
+Every file that the diagrams name was there, and did what they say. The trouble lay between the boxes, in words that were
+never defined, and in the comments.
+
+## Where the reader got lost
+
+| Place | Why | What changed |
+| --- | --- | --- |
+| `node/collector`, the second file of the walk | "Turns the pairs of some units into a run set." *Unit*, *piece* and *pack* were not in the glossary | Added, with *part*, *sketch* and *splitters* |
+| From a finished task to "accepts the first attempt" | Tasks are finished, claimed, accepted, held and saved, and nothing gave that order. The node's half is under `coordinator/`, which the glossary says runs on the leader | A glossary row, and a pointer. The file has not moved |
+| From `node/member` to the scheduler | The diagram skipped `node/leader`, and nothing said who starts a wave | Both are named |
+| A killed host | The diagram had only a host that "falls silent". A kill is found another way, by a refused connection in `host/peers` | A paragraph follows it through `membership`'s files |
+| `host/event_loop` | `opening`, `opened`, `Seat` and *outsider* were used as if known | In the glossary, and at the top of `membership` |
+| "Each host tells its nodes" | That happens in `host/nodes`, which was not named | Corrected |
+| `process::shows_its_files` in `node/member` | Its comment did not say that this tests whether the host has died | Rewritten |
+| Words with two meanings | *Stage*, *task*, *cursor*, *report* and *heartbeat*; and the types `Sealed`, `Trial` and `Tally` | The words are listed under the glossary. The router's `Sealed` is now `ReadyFrame`, the benchmark's `Trial` is `Benchmark`, and membership's `Tally` is `ViewPlanner` |
+| The journal | Old pages said "not mended" of things that have been, and used names that the code no longer has | Notes at the top of those pages, and [a table of old names](README.md#old-names) |
+
+## The comments
+
+Over 800 comments were rewritten, of about 3,600 in `protocol`, `engine`, `collective`, `store`, `net` and `launcher`.
+Hardly any was false. They failed a newcomer in four ways.
+
+| Fault | Before | After |
+| --- | --- | --- |
+| The reason, without the decision | "A node whose host has been killed fails for want of the shared files. The job need not." | "If this node's host has been killed, the error probably comes from its shared files being gone. That must not fail the whole job." |
+| A fragment that leans on its neighbour | "Of those three." | "How long the finished, claimed and held tasks have waited to be saved." |
+| A figure of speech in place of the mechanism | "Away while it works." | "`None` while it carries out an effect on another thread." |
+| A private word where the field has one | "Cancelling loses nothing." | "It is cancel safe." |
+
+No behaviour changed. Each comment was rewritten from the code beside it, by one reader, and nobody has checked them since.
+
+## Left as it was
+
+- `opening` and `opened` would be clearer as `epoch_record` and `logged_epoch`, but are used in some 200 places.
+- `Answer` is still four types: a node's result, the broker's reply, and a message each of the handshake and the rendezvous.
+- Many comments still say "gives" for "returns", and "takes" for an input to a state machine.
+- The comments of tests, of the simulators and of the jobs were not read.

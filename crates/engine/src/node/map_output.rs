@@ -1,9 +1,12 @@
 //! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use logstep_api::{Counters, Stage};
-use logstep_io::sync::Mutex;
+use logstep_io::{
+    sync::{Condvar, Mutex},
+    time::Instant,
+};
 use logstep_protocol::{
     message::{saved::SavedPiece, usage::add_counters},
     run_set::RunSet,
@@ -16,14 +19,19 @@ use logstep_store::{
 /// Pairs of one stage, in memory or in this node's own spills.
 pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
 
-/// A node's sorted pairs, within their share of the memory budget. Only the `spilling` lock is ever
-/// held across a call to storage.
+/// How long others wait for a spill to make room. Its write may never return.
+const SPILL_WAIT: Duration = Duration::from_secs(10);
+
+/// A node's sorted pairs, within their share of the memory budget. No lock is ever held across a
+/// call to storage.
 pub struct MapOutputStore {
     pool: Pool,
     unsaved: Mutex<Unsaved>,
     /// Oldest first.
     copies: Mutex<VecDeque<Copy>>,
-    spilling: Mutex<()>,
+    /// When the spill that is under way began. There is one at a time.
+    spilling: Mutex<Option<Instant>>,
+    spilled: Condvar,
 }
 
 #[derive(Default)]
@@ -42,8 +50,8 @@ struct Copy {
 
 impl MapOutputStore {
     pub fn new(bytes: usize) -> Self {
-        let (unsaved, copies, spilling) = Default::default();
-        Self { pool: Pool::new(bytes), unsaved, copies, spilling }
+        let (unsaved, copies, spilling, spilled) = Default::default();
+        Self { pool: Pool::new(bytes), unsaved, copies, spilling, spilled }
     }
 
     /// Takes the output of some tasks.
@@ -120,7 +128,7 @@ impl MapOutputStore {
     }
 
     /// Reserves room for a new run, by dropping copies and then by spilling accepted tasks. Returns
-    /// `None` if the rest of the share is taken by work in progress.
+    /// `None` if the rest of the share is taken by work in progress, or if a spill is stuck.
     pub fn make_room(
         &self,
         bytes: usize,
@@ -130,7 +138,28 @@ impl MapOutputStore {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
         }
-        let _one_at_a_time = self.spilling.lock();
+        let mut spilling = self.spilling.lock();
+        while let Some(began) = *spilling {
+            let Some(left) = SPILL_WAIT.checked_sub(began.elapsed()).filter(|it| !it.is_zero())
+            else {
+                return Ok(None);
+            };
+            spilling = self.spilled.wait_timeout(spilling, left);
+        }
+        *spilling = Some(Instant::now());
+        drop(spilling);
+        let room = self.spill_for(bytes, accepted, spill);
+        *self.spilling.lock() = None;
+        self.spilled.notify_all();
+        room
+    }
+
+    fn spill_for(
+        &self,
+        bytes: usize,
+        accepted: impl FnOnce() -> RangeSet,
+        spill: impl FnOnce(&[Piece]) -> Result<Piece, Error>,
+    ) -> Result<Option<Reservation>, Error> {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
         }

@@ -84,13 +84,13 @@ All were in production code that the first simulator did not run, or that was ne
 | A passing I/O error was kept as the verdict on a rerun | The rerun was refused after the cause had gone | 14b4e3a |
 | A leading node whose host had been killed halted the job | One death failed the job | 1c53535 |
 | A retry always went to the host where it had failed least, though that one gave it back | Hang | 029d632 |
-| With the output taken and the leader gone, each host in turn waited 65 s for it | Over a minute for each host to exit | 93c7281, and the next commit there |
-| A batch that was cancelled for a stop ended after a new leader had been told that it was running | Hang, one task short | "mend the hangs" |
-| A bad task had to fail on a second host, whose only thread was hung | Hang | "mend the hangs" |
-| A hung reducer kept its node's turn for large pairs | Hang | "mend the hangs" |
-| A hung reducer outlived epoch after epoch, and each one's traffic passed for its progress | Hang | "mend the hangs" |
-| A host was excluded in favour of one that had lost its storage | Hang | "mend the hangs" |
-| A cached absence of the secret, or of the log | A sound launch was refused | "mend the hangs" |
+| With the output taken and the leader gone, each host in turn waited 65 s for it | Over a minute for each host to exit | 93c7281, 7f325c3 |
+| A batch that was cancelled for a stop ended after a new leader had been told that it was running | Hang, one task short | 3635fcf |
+| A bad task had to fail on a second host, whose only thread was hung | Hang | 3635fcf |
+| A hung reducer kept its node's turn for large pairs | Hang | 3635fcf |
+| A hung reducer outlived epoch after epoch, and each one's traffic passed for its progress | Hang | 3635fcf |
+| A host was excluded in favour of one that had lost its storage | Hang | 3635fcf |
+| A cached absence of the secret, or of the log | A sound launch was refused | 3635fcf |
 
 The last six came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
 simulator's own: the three excuses above for stalls and chance, and a fake that left the paused nodes of a killed command alive,

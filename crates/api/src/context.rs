@@ -17,13 +17,13 @@ use crate::{
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
 };
 
-/// The surroundings of one call into a job. Nothing but the plan's data and the shared files may
-/// influence what the call emits.
+/// What one call into a job can ask of the engine. Only the plan's data, the shared files and the
+/// task's input may influence what the call emits.
 #[derive(Clone)]
 pub struct Context {
     node: Arc<NodeContext>,
     call: Arc<Call>,
-    /// Only in a call to reduce the last stage.
+    /// Present only in a call to reduce the last stage.
     outputs: Option<Arc<NamedOutputs>>,
 }
 
@@ -48,7 +48,7 @@ pub struct NodeContext {
 
 type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
 
-/// The right to hold a pair larger than [`Context::scratch_bytes`], until dropped.
+/// A turn to hold a pair larger than [`Context::scratch_bytes`]. It ends when this is dropped.
 pub struct LargePair(Arc<Gate>, Arc<Call>);
 
 #[derive(Default)]
@@ -102,15 +102,17 @@ impl Context {
         }
     }
 
-    /// A folder with each shared file under its own name. They lie in the host's memory and cannot
-    /// change, so mapping one costs nothing. The folder is the host's own, and goes when the job does.
+    /// A folder with each shared file under its own name. The files are in the host's memory and
+    /// are read-only, so mapping one takes no extra memory. Each host has its own folder, which is
+    /// deleted when the job ends.
     pub fn shared_dir(&self) -> &Path {
         &self.node.shared_dir
     }
 
-    /// A folder on shared storage for what does not fit in memory, or is of use to other tasks. Create
-    /// it before use. It outlives a launch, and goes when the job is complete. The engine does not
-    /// protect it, so a job must be able to make anything in it again.
+    /// A folder on shared storage, for data that does not fit in memory or that other tasks can
+    /// use. Create it before use. It outlives a launch, and is deleted when the job is complete.
+    /// The engine neither checks nor syncs its files, so a job must be able to make any of them
+    /// again.
     pub fn scratch_dir(&self) -> &Path {
         &self.node.scratch_dir
     }
@@ -167,7 +169,7 @@ impl Context {
     }
 
     /// Whether the call's result is no longer wanted. Emitting and reading pairs then fail, so only
-    /// a call that can go long without either needs to ask.
+    /// a call that can run long without doing either needs to check this.
     pub fn is_cancelled(&self) -> bool {
         self.call.cancelled.load(Ordering::Relaxed)
     }
@@ -189,7 +191,7 @@ impl Context {
         Self { node: self.node.clone(), call: Arc::new(call), outputs: None }
     }
 
-    /// Waits until no other reducer on this node has a large pair before it.
+    /// Waits until no other reducer on this node has a large pair loaded.
     #[doc(hidden)]
     pub fn load_large_pair(&self) -> LargePair {
         self.node.loading.enter(&self.call)
@@ -267,7 +269,7 @@ impl NodeContext {
 }
 
 impl Gate {
-    /// A cancelled call that holds on for this long has hung, and is passed over.
+    /// A call that keeps its turn this long after being cancelled has hung, and loses the turn.
     const GRACE: Duration = Duration::from_secs(5);
 
     fn enter(self: &Arc<Self>, call: &Arc<Call>) -> LargePair {

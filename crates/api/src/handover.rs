@@ -23,8 +23,8 @@ pub struct Cursor {
     pub state: Vec<u8>,
 }
 
-/// One task's part in a sequence. Until it is dropped, later tasks expect it to publish the next
-/// cursor, so take it before any slow preparation.
+/// One task's part in a sequence. Later tasks wait for it to publish the next cursor for as long as
+/// it exists, so create it before any slow preparation.
 ///
 /// The number of tasks is planned, but where each starts is found while the job runs. A task
 /// gets a [`Cursor`] from the task before it, quickly skims its own input to find
@@ -44,8 +44,9 @@ pub struct Cursor {
 /// # Ok(()) }
 /// ```
 pub trait Handover: Send {
-    /// Waits for this task's cursor. If nobody is going to publish that soon, gives the latest one
-    /// before it, from which the caller has to catch up. Fails only if the call is cancelled.
+    /// Waits for this task's cursor. If no task is going to publish that soon, returns the latest
+    /// earlier cursor, and the caller must skim forward from there. Fails only if the call is
+    /// cancelled.
     fn wait(&mut self, cx: &Context) -> Result<Cursor>;
 
     /// Passes a cursor on, and has it kept for a later attempt or launch. Losing it costs only time.

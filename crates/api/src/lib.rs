@@ -1,4 +1,4 @@
-//! What a job is: the whole interface between the engine and the science.
+//! The [`Job`] trait, and everything else that a job sees of the engine.
 //!
 //! A job is cut into numbered tasks. [`Job::map`] turns a task into key-value pairs. The engine
 //! sorts them by key and gives each key to one call of [`Job::reduce`], which writes a part of the
@@ -44,8 +44,8 @@ use serde::{Deserialize, Serialize};
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
 /// be cheap and must not touch storage.
 pub trait Job: Send + Sync + 'static {
-    /// Everything apart from the input files that decides the answer. A job refuses to resume if
-    /// one that its saved work depends on has changed.
+    /// Everything apart from the input files that decides the output. The job refuses to resume if
+    /// a setting that its saved work depends on has changed.
     fn settings(&self) -> Vec<Setting>;
 
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.

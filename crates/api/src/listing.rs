@@ -35,7 +35,7 @@ pub struct Source {
     pub name: String,
     /// Consecutive sources with the same number make one of [`Plan::groups`](crate::Plan::groups).
     pub group: u64,
-    /// The job's own notes on it.
+    /// Any bytes that the job needs to list it. The engine does not look at them.
     pub data: Vec<u8>,
 }
 
@@ -48,7 +48,7 @@ pub struct Item {
     pub tasks: u64,
     /// Whether the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
     pub is_sequence: bool,
-    /// The job's own notes on it.
+    /// Any bytes that the job needs to run its tasks. The engine does not look at them.
     pub data: Vec<u8>,
 }
 
@@ -63,7 +63,7 @@ impl Source {
     /// task numbers to itself, so that none has to wait for the count of another.
     pub const MAX_TASKS: u64 = 10_000_000;
 
-    /// A source that its name says all about.
+    /// A source with only a name.
     pub fn new(name: impl Into<String>) -> Self {
         Self { name: name.into(), ..Self::default() }
     }

@@ -39,10 +39,10 @@ pub struct Finish {
     pub trailer: Vec<u8>,
     /// More files for the output folder, by name.
     pub files: Vec<(String, Vec<u8>)>,
-    /// What the job has to say in the report.
+    /// Tables to show in the report.
     pub tables: Vec<Table>,
-    /// What is doubtful about the output. Each is printed after `logstep: warning:` once the output
-    /// is in place, and kept in the report.
+    /// Warnings about the output. Each is printed after `logstep: warning:` once the output is in
+    /// place, and kept in the report.
     pub warnings: Vec<String>,
 }
 

@@ -4,9 +4,10 @@ use anyhow::Result;
 
 /// Takes the pairs that a job makes.
 ///
-/// A key's values reach its reducer by ascending `order`. Equal ones come in the order of their
-/// tasks, then as emitted; after [`Job::chain`](super::Job::chain), in the order of their groups,
-/// then in a fixed order, which for pairs under 16 KiB is that of their bytes.
+/// A key's values reach its reducer by ascending `order`. Among map output, values with equal
+/// `order` come in the order of their tasks, and then in the order of emission. Among the output of
+/// [`Job::chain`](super::Job::chain), they come in the order of their groups, and then in a fixed
+/// order that depends on their content: byte order, for pairs under 16 KiB.
 ///
 /// Pairs of up to 64 KiB travel in memory. Larger ones, up to [`Context::max_pair_bytes`], go by
 /// way of shared storage.
@@ -41,7 +42,8 @@ pub trait PairSource: Send {
     /// The pair moved to, or nothing at the end.
     fn current(&self) -> Option<Pair<'_>>;
 
-    /// For a key that is too long to be copied: whether the next pair has it too.
+    /// If the current key is too long to be copied, whether the next pair has the same key.
+    /// Otherwise `None`.
     fn long_key_recurs(&mut self) -> Result<Option<bool>> {
         Ok(None)
     }
@@ -57,7 +59,8 @@ pub struct Pairs<'a> {
     unread: bool,
     /// The key that `next_key` gave last, unless it is a long one.
     key: Option<Vec<u8>>,
-    /// A long key is left in the source, which stays on its pairs. This is whether more follow.
+    /// Set while the current key is a long one, which is not copied but left in the source. It says
+    /// whether more pairs with that key follow.
     long_key_recurs: Option<bool>,
 }
 
@@ -145,8 +148,9 @@ impl Values<'_, '_> {
     }
 }
 
-/// Orders chained values that tie on key, order and group. When they were emitted depends on where
-/// ranges were cut, so only their content can decide. Small ones are left to be compared in place.
+/// The tie-breaker for chained values with the same key, order and group. The order of emission
+/// depends on where ranges were cut, so only their content may decide. Large pairs get a hash of
+/// the value, and small ones 0, so that their bytes are compared directly.
 #[doc(hidden)]
 pub fn chained_sequence(key: &[u8], value: &[u8]) -> u64 {
     if key.len() + value.len() < 16 << 10 { 0 } else { xxhash_rust::xxh3::xxh3_64(value) | 1 }

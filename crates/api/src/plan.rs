@@ -46,8 +46,8 @@ pub struct Plan {
     pub shared: Vec<PathBuf>,
     /// How the parts become the output.
     pub layout: Layout,
-    /// The job's own notes, such as a table of tasks, for [`Context::plan_data`]. A host holds one
-    /// copy.
+    /// Any bytes that the job's calls need, such as a table of tasks. They get them from
+    /// [`Context::plan_data`], and a host holds one copy.
     ///
     /// [`Context::plan_data`]: super::Context::plan_data
     #[serde(skip)]
@@ -143,8 +143,9 @@ impl Setting {
 impl FileStamp {
     /// Stamps a file, and makes sure that it is a regular one that can be read.
     ///
-    /// Where times are whole seconds, a file that has just been written is waited for. It could
-    /// change unseen within its second, and MooseFS sets its last time a second after its close.
+    /// On a file system whose times are whole seconds, this waits for a file that has just been
+    /// written. Otherwise a change within the same second would go unseen. MooseFS also sets a
+    /// file's final time up to a second after it is closed.
     pub fn of(path: &Path) -> Result<Self> {
         const SETTLING: Duration = Duration::from_secs(3);
         let stamp = Self::at_once(path)?;
@@ -232,7 +233,8 @@ impl fmt::Display for FileStamp {
     }
 }
 
-/// Going by its mode alone. Reads are often another user's, and shared through a group.
+/// Whether this user may read a file, going by its mode alone. Input files often belong to another
+/// user, and are shared through a group.
 fn is_readable(Metadata { mode, owner: (uid, gid), .. }: Metadata) -> bool {
     let is_in_group = || {
         let mut groups = getgroups().into_iter().flatten().chain([getegid()]);

@@ -23,7 +23,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
         _ => return Err(malformed()),
     };
     let bytes = number.parse::<f64>().map_err(|_| malformed())? * unit as f64;
-    // Up to here a float counts every byte.
+    // Beyond 2^53 a float cannot represent every whole number.
     if bytes > (1u64 << 53) as f64 {
         return Err(format!("`{text}` is too large"));
     }

@@ -127,7 +127,7 @@ pub fn remove_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
     machine::current().files.remove_dir_all(path.as_ref())
 }
 
-/// Moves a name at one stroke.
+/// Renames atomically.
 pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
     machine::current().files.rename(from.as_ref(), to.as_ref())
 }

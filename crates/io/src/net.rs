@@ -32,7 +32,7 @@ impl Listener {
         self.0.address()
     }
 
-    /// Waits for the next caller. Cancelling loses nothing.
+    /// Waits for the next caller. It is cancel safe.
     pub async fn accept(&self) -> io::Result<Stream> {
         poll_fn(|cx| self.0.poll_accept(cx)).await
     }

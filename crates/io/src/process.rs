@@ -17,7 +17,7 @@ impl Signals {
         machine::current().processes.catch(signal).map(Self)
     }
 
-    /// Waits for the signal. Cancelling loses nothing.
+    /// Waits for the signal. It is cancel safe.
     pub async fn recv(&mut self) {
         poll_fn(|cx| self.0.poll_next(cx)).await;
     }
@@ -58,7 +58,8 @@ pub fn vitals(pid: u32) -> Option<Vitals> {
     machine::current().processes.vitals(pid)
 }
 
-/// Whether a process's files in memory can still be opened.
+/// Whether a process's in-memory files can still be opened. Nodes use it to tell that their host
+/// has been killed, which shows here before the host has finished exiting.
 pub fn shows_its_files(pid: u32) -> bool {
     machine::current().processes.shows_its_files(pid)
 }

@@ -138,7 +138,7 @@ impl<T: Send + 'static> JoinSet<T> {
         self.0.is_empty()
     }
 
-    /// Waits for any task's result, unless none is left. Cancelling loses nothing.
+    /// Waits for any task's result, unless none is left. It is cancel safe.
     pub async fn join_next(&mut self) -> Option<Result<T, JoinError>> {
         self.0.next().await
     }

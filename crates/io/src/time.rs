@@ -100,7 +100,7 @@ impl Instant {
 }
 
 impl Interval {
-    /// Waits for the next tick. Cancelling loses nothing.
+    /// Waits for the next tick. It is cancel safe.
     pub async fn tick(&mut self) {
         poll_fn(|cx| {
             ready!(self.timer.as_mut().poll(cx));

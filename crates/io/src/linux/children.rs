@@ -24,8 +24,9 @@ use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process
 use super::procfs;
 use crate::traits::{Channel, Children, Exit};
 
-/// Holds the inode number of a child's channel, so a `logstep` that a user's command runs does not
-/// take itself for a node. The child's commands inherit it, which marks them as that child's.
+/// An environment variable with the inode number of a child's channel. Checking it against stdin
+/// keeps a `logstep` that a user's command runs from taking itself for a node. The child's commands
+/// inherit it, which also marks them as that child's.
 const NODE_VARIABLE: &str = "LOGSTEP_NODE";
 
 /// How long to wait for killed processes. One that hangs in a file call may take longer.
@@ -46,8 +47,9 @@ impl Family {
         Ok(Self { marks: HashMap::new(), inherited: procfs::children() })
     }
 
-    /// Kills what dead children have left, and no more. A living one may still be reading from a
-    /// command's background child, and would take its death for the end of the output.
+    /// Kills the orphans of the dead children with these marks, and no others. A living child may
+    /// still be reading from an orphaned background process, and would take its death for the end
+    /// of the output.
     fn kill_orphans(&self, marks: &HashSet<String>) {
         let living = self.marks.keys().map(|&pid| number(pid)).collect();
         for &orphan in procfs::children().difference(&living) {

@@ -11,12 +11,12 @@ use nix::libc;
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A smaller file has few enough pages for the processor to remember.
+/// A smaller file has few enough pages to fit in the TLB.
 const LEAST_BYTES: u64 = 16 << 20;
 const MADV_COLLAPSE: i32 = 25;
 
-/// Does so while the file is being filled, since clearing the pages takes a while. It changes no
-/// byte, and a refusal costs only speed.
+/// Asks for huge pages on another thread, while the file is being filled, since clearing them takes
+/// a while. It changes no byte, and a refusal costs only speed.
 pub(super) fn request(memfd: &File, bytes: u64) {
     if let (LEAST_BYTES.., Ok(memfd)) = (bytes, memfd.try_clone()) {
         let _ = thread::Builder::new().spawn(move || collapse(&memfd, bytes));

@@ -2,8 +2,8 @@
 //!
 //! A host cleans up after a dead node, and a node after its dead host. But `kill -9` of both leaves
 //! neither. So a small shell outside the process group waits on a pipe that only the host can write
-//! to. If the pipe closes without a word, the shell kills every process that has the host's mark in
-//! its environment, with their descendants.
+//! to. If the pipe closes with nothing written, the shell kills every process that has the host's
+//! mark in its environment, with their descendants.
 
 use std::{
     env,
@@ -35,7 +35,7 @@ const SCRIPT: &str = r#"exec 3<&0
     done
 } &"#;
 
-/// Stands guard until it is dropped.
+/// Keeps that shell waiting. Dropping this dismisses it.
 pub struct OrphanKiller {
     pipe: PipeWriter,
     /// Closes when the shell has exited.

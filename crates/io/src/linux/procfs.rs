@@ -78,7 +78,7 @@ pub fn has_dying_namesake() -> bool {
     fs::read_dir("/proc").into_iter().flatten().flatten().any(|entry| is_dying(entry) == Some(true))
 }
 
-/// Thousands of nodes that all searched `/proc` at once would take a while.
+/// A cheap test, which saves thousands of nodes from all searching `/proc` at once.
 fn has_children() -> bool {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     waitid(WaitId::All, peek).is_ok()

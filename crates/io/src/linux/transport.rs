@@ -96,7 +96,7 @@ impl Connection for TcpStream {
 
 async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
     let socket = open(target)?;
-    // The kernel keeps this time rather than a timer of ours, which a starved process would find
+    // Let the kernel enforce the timeout. With a timer of our own, a starved process could find it
     // expired before it had looked at the socket.
     set_patience(&SockRef::from(&socket), patience)?;
     let reaches = source.is_ipv4() == target.is_ipv4()

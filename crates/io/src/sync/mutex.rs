@@ -167,7 +167,7 @@ impl<T> Drop for Release<'_, T> {
     }
 }
 
-/// A look that finds nothing the first time, and so waits for one change.
+/// A condition that is false only the first time, so that waiting for it waits for one wake-up.
 fn second_look() -> impl FnMut() -> Option<()> {
     let mut has_looked = false;
     move || mem::replace(&mut has_looked, true).then_some(())

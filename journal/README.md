@@ -82,4 +82,4 @@ Commits up to 1202b75, and their messages, use these names.
 | junction, cuts | aggregator, splitters |
 | clerk, registrar, scribe | committer, epoch log, write coalescer |
 | herald, pulse, vigil | progress reporter, heartbeat, watchdog |
-| parcel, holdings, chore | run set, map output, step |
+| parcel, holdings, chore | run set, map output, assembly operation |

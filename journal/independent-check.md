@@ -53,7 +53,7 @@ noise would hide a small cost. A joined file's stripes are checked as they are c
 back: no call of the job's runs between that and the seal, and damage there is like damage after it.
 
 **`status` gave fewer phases than were announced** (seed 6100; 0869e7a). The seal's progress was
-taken when the last step ended, and a save that was under way was committed after that. Only the
+taken when the output had been assembled, and a save that was under way was committed after that. Only the
 count was wrong.
 
 **Saved tasks started again** (5cd0393, 2ed6c5b). There were three causes.

@@ -37,6 +37,6 @@ No behaviour changed. Each comment was rewritten from the code beside it, by one
 ## Left as it was
 
 - `opening` and `opened` would be clearer as `epoch_record` and `logged_epoch`, but are used in some 200 places.
-- `Answer` is still four types: a node's result, the broker's reply, and a message each of the handshake and the rendezvous.
+- `Answer` was four types. Two are renamed, and it is still both a node's result and a message of the handshake.
 - Many comments still say "gives" for "returns", and "takes" for an input to a state machine.
 - A few comments of `api` and `io` were rewritten too. Those of the tests, the simulators and the jobs were not read.

@@ -1,6 +1,6 @@
 //! Finding a job's tasks by listing its sources, and finding a task's item again.
 //!
-//! A small input is listed by the host that plans the launch ([`expand`]), and its items travel
+//! A small input is listed by the host that plans the launch ([`expand()`]), and its items travel
 //! with the plan. A large one is listed by the nodes, which store their listings as [`pages`]. So
 //! no process holds a record for every file: a node reads only the page that its task is on
 //! ([`ItemTable`]), and a new launch compares the old listing with the new one as two streams

@@ -26,7 +26,7 @@ use super::{HostEntry, task::LauncherRank, wait_for};
 /// Finds all hosts, and lists them in the order of their ranks.
 pub(super) fn meet(state: &Path, task: &LauncherRank, address: SocketAddr) -> Result<HostEntry> {
     let (rank, tasks, nonce) = (task.rank, task.local_tasks, fastrand::u64(..));
-    let mine = &Answer { rank, tasks, nonce, address, name: task.host_name() };
+    let mine = &HostAnswer { rank, tasks, nonce, address, name: task.host_name() };
     let board = Board { dir: state.join("rendezvous"), job: task.job };
     let answers =
         if task.rank == 0 { collect(&board, mine, task.tasks) } else { answer(&board, mine) };
@@ -39,7 +39,7 @@ pub(super) fn meet(state: &Path, task: &LauncherRank, address: SocketAddr) -> Re
 }
 
 /// The first host's part.
-fn collect(board: &Board, mine: &Answer, tasks: u32) -> Result<Vec<Answer>> {
+fn collect(board: &Board, mine: &HostAnswer, tasks: u32) -> Result<Vec<HostAnswer>> {
     let tray = board.tray(mine.nonce);
     fs::create_dir_all(&tray)?;
     let own_file = tray.join(mine.to_string());
@@ -48,7 +48,7 @@ fn collect(board: &Board, mine: &Answer, tasks: u32) -> Result<Vec<Answer>> {
     let answers = wait_for("every host to start", || {
         let names = fs::read_dir(&tray)?.collect::<io::Result<Vec<_>>>()?;
         let answers = names.iter().filter_map(|name| name.file_name().to_str()?.parse().ok());
-        let mut answers: Vec<Answer> = answers.collect();
+        let mut answers: Vec<HostAnswer> = answers.collect();
         answers.sort_unstable();
         let answered: u64 = answers.iter().map(|answer| u64::from(answer.tasks)).sum();
         Ok((answered >= tasks.into() && answers.contains(mine)).then_some(answers))
@@ -59,7 +59,7 @@ fn collect(board: &Board, mine: &Answer, tasks: u32) -> Result<Vec<Answer>> {
 }
 
 /// Every other host's part.
-fn answer(board: &Board, mine: &Answer) -> Result<Vec<Answer>> {
+fn answer(board: &Board, mine: &HostAnswer) -> Result<Vec<HostAnswer>> {
     let mut own_file = None;
     let answers = wait_for("every host to start", || {
         match board.read()? {
@@ -92,11 +92,11 @@ struct Board {
 #[derive(Serialize, Deserialize)]
 enum Post {
     Call(u64),
-    List(Vec<Answer>),
+    List(Vec<HostAnswer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Answer {
+struct HostAnswer {
     rank: u32,
     tasks: u32,
     nonce: u64,
@@ -131,14 +131,14 @@ impl Board {
     }
 }
 
-impl fmt::Display for Answer {
+impl fmt::Display for HostAnswer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { rank, tasks, nonce, address, name } = self;
         write!(f, "{rank},{tasks},{nonce},{address},{name}")
     }
 }
 
-impl FromStr for Answer {
+impl FromStr for HostAnswer {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {

@@ -16,7 +16,7 @@ use logstep_api::{Cursor, SequenceId};
 use logstep_collective::view::{Rank, View};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::message::handover::Answer;
+use crate::message::handover::BrokerReply;
 
 /// Neighbouring tasks are assigned together, and reach the broker within about this time.
 const GRACE: Duration = Duration::from_millis(300);
@@ -112,7 +112,7 @@ impl Broker {
     }
 
     /// Answers a task that asks for its cursor.
-    pub fn handle_ask(&mut self, claim: Claim, now: Duration) -> Answer {
+    pub fn handle_ask(&mut self, claim: Claim, now: Duration) -> BrokerReply {
         let Claim { sequence, position, .. } = claim;
         let latest = self.cursors.range((sequence, 0)..=(sequence, position)).next_back();
         let latest_cursor = latest.map_or(0, |(&(_, position), _)| position);
@@ -129,13 +129,13 @@ impl Broker {
         let stalled = now.saturating_sub(claimant.outlook.get_or_insert((outlook, now)).1);
         claimant.waiting = Some(now);
         match predecessor {
-            None if latest_cursor < position && stalled < GRACE => Answer::Unknown,
+            None if latest_cursor < position && stalled < GRACE => BrokerReply::Unknown,
             // If the predecessor is waiting too, let it do the catching up: this task can use the
             // result.
-            Some((_, is_waiting)) if is_waiting || stalled < self.patience => Answer::Expected,
+            Some((_, is_waiting)) if is_waiting || stalled < self.patience => BrokerReply::Expected,
             _ => {
                 claimant.waiting = None;
-                Answer::Start(latest.map(|(_, cursor)| cursor.clone()).unwrap_or_default())
+                BrokerReply::Start(latest.map(|(_, cursor)| cursor.clone()).unwrap_or_default())
             }
         }
     }

@@ -278,7 +278,8 @@ impl EventLoop {
             self.tell(local);
         }
         self.membership.wake();
-        // Loading may have failed for the very reason that is now gone.
+        // This host is healthy again. If its fault also made loading the shared files fail, load
+        // them again.
         let has_recovered = !self.membership.is_member() && !self.fitness.is_on_probation();
         match self
             .membership

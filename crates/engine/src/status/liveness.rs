@@ -39,7 +39,7 @@ pub(super) enum Life {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Knock {
+enum Reachability {
     Refused,
     Unanswered,
     Answered,
@@ -50,7 +50,7 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
         Some(sealed) => fs::exists(&sealed.staging),
         None => !matches!(history.ending, Some(Ending::Halted(_))),
     });
-    let answer = open.map_or(Knock::Refused, |opening| knock(state, &opening.view));
+    let answer = open.map_or(Reachability::Refused, |opening| knock(state, &opening.view));
     let last_sign = open.map_or(0, |opening| opening.unix_ms);
     let last_sign =
         history.heartbeat.as_ref().map_or(last_sign, |heartbeat| heartbeat.unix_ms.max(last_sign));
@@ -58,7 +58,9 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     let grace =
         history.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| 2 * heartbeat.suspect_after);
     let quiet = age(last_sign);
-    if answer == Knock::Answered || answer == Knock::Unanswered && quiet < grace + 2 * STILL {
+    if answer == Reachability::Answered
+        || answer == Reachability::Unanswered && quiet < grace + 2 * STILL
+    {
         let silence = || format!("its leader or the file system, silent for {} s", quiet.as_secs());
         return Life::Working { silence: (quiet > 2 * STILL).then(silence) };
     }
@@ -68,7 +70,7 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     let watch = match (answer, newest) {
         // No host could be reached. The heartbeat's age may be wrong if clocks differ, so watch it
         // for the full time.
-        (Knock::Unanswered, _) => STILL,
+        (Reachability::Unanswered, _) => STILL,
         (_, newest) => newest.map_or(Duration::ZERO, |sign| STILL.saturating_sub(age(sign))),
     };
     let began = Instant::now();
@@ -87,39 +89,39 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
 
 /// Connects to some hosts, and returns the best answer. That takes the job's secret, so it works
 /// only for the job's owner.
-fn knock(state: &Path, view: &View) -> Knock {
+fn knock(state: &Path, view: &View) -> Reachability {
     let knock_on_all = async {
         let (me, address) = (fastrand::u64(..), (Ipv4Addr::LOCALHOST, 0).into());
         let endpoint = Endpoint::bind(address, me, secret::find(state).ok()??).ok()?;
         let hosts = view.hosts.iter().take(HOSTS_TRIED);
         let mut knocks: JoinSet<_> =
             hosts.map(|host| knock_on(host.clone(), endpoint.clone(), me)).collect();
-        let mut best = Knock::Refused;
-        while best != Knock::Answered
+        let mut best = Reachability::Refused;
+        while best != Reachability::Answered
             && let Some(Ok(answer)) = knocks.join_next().await
         {
             best = best.max(answer);
         }
         Some(best)
     };
-    task::run_event_loop(knock_on_all).ok().flatten().unwrap_or(Knock::Unanswered)
+    task::run_event_loop(knock_on_all).ok().flatten().unwrap_or(Reachability::Unanswered)
 }
 
-async fn knock_on(host: Host, endpoint: Endpoint, me: u64) -> Knock {
+async fn knock_on(host: Host, endpoint: Endpoint, me: u64) -> Reachability {
     let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: me };
     let dial = endpoint.dial(host.address, Some(host.id.0), label, KNOCK_LIMIT);
     match timeout(KNOCK_LIMIT, dial).await {
-        Ok(Ok(_)) => Knock::Answered,
-        Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Knock::Refused,
+        Ok(Ok(_)) => Reachability::Answered,
+        Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Reachability::Refused,
         Ok(Err(LinkError::Io(error)))
             if matches!(
                 error.kind(),
                 ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset
             ) =>
         {
-            Knock::Refused
+            Reachability::Refused
         }
-        _ => Knock::Unanswered,
+        _ => Reachability::Unanswered,
     }
 }
 

@@ -17,15 +17,15 @@ fn joined<const N: usize>(positions: [u64; N]) -> (Broker, [Claim; N]) {
 #[test]
 fn each_task_starts_when_the_one_before_has_published() {
     let (mut broker, [first, second, third]) = joined([0, 1, 2]);
-    assert_eq!(broker.handle_ask(first, ZERO), Answer::Start(cursor(0)));
+    assert_eq!(broker.handle_ask(first, ZERO), BrokerReply::Start(cursor(0)));
     assert_eq!(
         [second, third].map(|task| broker.handle_ask(task, ZERO)),
-        [const { Answer::Expected }; 2]
+        [const { BrokerReply::Expected }; 2]
     );
     broker.handle_publish(SequenceId(8), &cursor(2));
     broker.handle_publish(SEQUENCE, &cursor(1));
     assert_eq!([first, second, third].map(|task| broker.is_due(task)), [false, true, false]);
-    assert_eq!(broker.handle_ask(second, ZERO), Answer::Start(cursor(1)));
+    assert_eq!(broker.handle_ask(second, ZERO), BrokerReply::Start(cursor(1)));
 }
 
 #[test]
@@ -33,10 +33,10 @@ fn when_a_task_is_gone_only_the_next_catches_up() {
     let (mut broker, [first, second, third]) = joined([4, 5, 6]);
     broker.handle_publish(SEQUENCE, &cursor(4));
     broker.handle_leave(first);
-    assert_eq!(broker.handle_ask(second, ZERO), Answer::Unknown);
-    assert_eq!(broker.handle_ask(third, ZERO), Answer::Expected);
-    assert_eq!(broker.handle_ask(second, GRACE), Answer::Start(cursor(4)));
-    assert_eq!(broker.handle_ask(third, GRACE), Answer::Expected);
+    assert_eq!(broker.handle_ask(second, ZERO), BrokerReply::Unknown);
+    assert_eq!(broker.handle_ask(third, ZERO), BrokerReply::Expected);
+    assert_eq!(broker.handle_ask(second, GRACE), BrokerReply::Start(cursor(4)));
+    assert_eq!(broker.handle_ask(third, GRACE), BrokerReply::Expected);
 }
 
 #[test]
@@ -45,11 +45,11 @@ fn a_task_that_hangs_is_passed_over_but_a_long_line_that_moves_is_not() {
     for step in 0..3 {
         let now = PATIENCE / 2 * step;
         broker.handle_publish(SEQUENCE, &cursor(u64::from(step) + 1));
-        assert_eq!(broker.handle_ask(second, now), Answer::Expected);
-        assert_eq!(broker.handle_ask(third, now), Answer::Expected);
+        assert_eq!(broker.handle_ask(second, now), BrokerReply::Expected);
+        assert_eq!(broker.handle_ask(third, now), BrokerReply::Expected);
     }
-    assert_eq!(broker.handle_ask(second, 2 * PATIENCE), Answer::Start(cursor(3)));
-    assert_eq!(broker.handle_ask(third, 2 * PATIENCE), Answer::Expected);
+    assert_eq!(broker.handle_ask(second, 2 * PATIENCE), BrokerReply::Start(cursor(3)));
+    assert_eq!(broker.handle_ask(third, 2 * PATIENCE), BrokerReply::Expected);
 }
 
 #[test]
@@ -57,6 +57,6 @@ fn the_oldest_cursors_make_room_for_new_ones() {
     let (mut broker, [old, new]) = joined([2, 100]);
     assert!((1..=100).all(|position| broker.handle_publish(SEQUENCE, &cursor(position))));
     assert!(broker.bytes <= 4000);
-    assert_eq!(broker.handle_ask(old, ZERO), Answer::Unknown);
-    assert_eq!(broker.handle_ask(new, ZERO), Answer::Start(cursor(100)));
+    assert_eq!(broker.handle_ask(old, ZERO), BrokerReply::Unknown);
+    assert_eq!(broker.handle_ask(new, ZERO), BrokerReply::Start(cursor(100)));
 }

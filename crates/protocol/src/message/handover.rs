@@ -13,7 +13,7 @@ pub enum Request {
         /// Its place there.
         position: u64,
     },
-    /// Asks for the task's cursor. It is repeated until the answer is [`Answer::Start`].
+    /// Asks for the task's cursor. It is repeated until the answer is [`BrokerReply::Start`].
     Ask,
     /// A cursor that the task has found.
     Publish(Cursor),
@@ -21,7 +21,7 @@ pub enum Request {
 
 /// From the broker to a task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
+pub enum BrokerReply {
     /// An earlier task is at work, so the cursor is on its way.
     Expected,
     /// No earlier task is at work, though one may be about to start.

@@ -13,7 +13,7 @@ use logstep_net::{Endpoint, identity};
 use logstep_protocol::{
     broker::broker_of,
     message::{
-        handover::{Answer, Request},
+        handover::{BrokerReply, Request},
         record::EpochRecord,
     },
 };
@@ -32,7 +32,7 @@ pub struct Client {
     sequence: SequenceId,
     position: u64,
     requests: UnboundedSender<Request>,
-    answers: mpsc::Receiver<Answer>,
+    answers: mpsc::Receiver<BrokerReply>,
     archive: Archive,
     patience: Duration,
 }
@@ -41,7 +41,7 @@ pub struct Session {
     sequence: SequenceId,
     position: u64,
     requests: UnboundedReceiver<Request>,
-    answers: mpsc::Sender<Answer>,
+    answers: mpsc::Sender<BrokerReply>,
 }
 
 pub fn new(
@@ -66,10 +66,10 @@ impl Handover for Client {
             let Some(answer) = self.ask() else { continue };
             heard = Instant::now();
             match answer {
-                Answer::Start(cursor) if cursor.position <= self.position => break cursor,
+                BrokerReply::Start(cursor) if cursor.position <= self.position => break cursor,
                 // No earlier task is running. It may have been saved long ago, so look in the
                 // archive.
-                Answer::Unknown if !searched => {
+                BrokerReply::Unknown if !searched => {
                     searched = true;
                     if let Some(cursor) = self.search(self.position - 1) {
                         break cursor;
@@ -87,15 +87,15 @@ impl Handover for Client {
 }
 
 impl Client {
-    /// Asks the broker. Returns at once on [`Answer::Start`], and otherwise with the last answer
+    /// Asks the broker. Returns at once on [`BrokerReply::Start`], and otherwise with the last answer
     /// that comes within [`RETRY`].
-    fn ask(&mut self) -> Option<Answer> {
+    fn ask(&mut self) -> Option<BrokerReply> {
         let _ = self.requests.send(Request::Ask);
         let (deadline, mut last) = (Instant::now() + RETRY, None);
         while let Ok(answer) =
             self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
         {
-            if let Answer::Start(_) = last.insert(answer) {
+            if let BrokerReply::Start(_) = last.insert(answer) {
                 break;
             }
         }

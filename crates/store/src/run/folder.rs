@@ -149,9 +149,14 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
     let opened = open().or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => {
             let folders: Vec<_> = path.ancestors().skip(1).take(NESTING).collect();
-            // Others may be making the same. If one is still missing, opening says so.
-            folders.into_iter().rev().for_each(|folder| _ = fs::create_dir(folder));
-            open()
+            // Others may be making the same, so an error matters only if opening fails too.
+            let errors = folders.into_iter().rev().filter_map(|it| fs::create_dir(it).err());
+            let causes: Vec<_> =
+                errors.filter(|error| error.kind() != io::ErrorKind::AlreadyExists).collect();
+            open().map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => causes.into_iter().next().unwrap_or(error),
+                _ => error,
+            })
         }
         _ => Err(error),
     });

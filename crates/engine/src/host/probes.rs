@@ -176,10 +176,14 @@ impl Prober {
     }
 
     async fn check_storage(self: &Arc<Self>, scope: Scope, around: &Surroundings) -> Finding {
-        let (own, file) = self.probe_storage(around.epoch, &around.shared_files).await;
+        let (mut own, mut file) = self.probe_storage(around.epoch, &around.shared_files).await;
         if !own.is_good(Resource::Storage, scope) {
             let others =
                 self.ask(around, |witness| around.request(Resource::Storage, witness)).await;
+            // The witnesses came later, and a full disk may have been emptied meanwhile.
+            if matches!(own, Reading::Failed(_)) {
+                (own, file) = self.probe_storage(around.epoch, &around.shared_files).await;
+            }
             tracing::debug!(?own, ?others, "compared storage");
             match own.compare(&others, Resource::Storage, scope) {
                 Finding::Sound => {}

@@ -195,6 +195,8 @@ fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Endin
     loop {
         match log_client.look() {
             Err(error) if may_pass(&error) && Instant::now() < deadline => {}
+            // An earlier launch's ending would show later, and pass for this one's.
+            Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}
             result => return result,
         }
         thread::sleep(Duration::from_secs(1));

@@ -224,7 +224,7 @@ impl LogClient {
     }
 
     /// Whether this machine still takes the log for absent, though another has begun it.
-    fn is_log_hidden(&self) -> bool {
+    pub fn is_log_hidden(&self) -> bool {
         let log = self.workload.state().join("log");
         self.epoch_log.opened().is_none()
             && is_listed(&log)

@@ -20,6 +20,12 @@ catch both a changed script and hosts that disagree.
 A pickle cannot serve as that digest. It names an imported function without its code, has line numbers, orders
 sets by chance, and gives each class of the script a random id. `_fingerprint.py` walks those things itself.
 
+We first took the user's own modules for constants, which workers import afresh. An independent check got wrong
+answers from that, with no fault at all: a script that sets `config.k = 100` had its workers use the default. So the walk
+now also collects the variables of those modules that the code names, and a worker assigns those that differ from its own.
+Pickling whole modules by value would have been shorter, but fails on any module that holds a lock, and misses an
+`import` inside a function. The same check damaged a finished step unnoticed, so each record now has a checksum.
+
 ## A step is a whole job
 We expected to need nodes that stay up from step to step, which would have meant a second kind of launch in the
 host and the node. Then we timed an empty `stream` job on 32 nodes: 30 to 40 ms, on a file system in memory. What is

@@ -44,7 +44,10 @@ class Step:
         self._payload = Reader(path)
         folder, sys.path[:] = self._payload.load(ENVIRONMENT)
         os.chdir(folder)
-        self._map, self._combine, self._reduce, self._shared = self._payload.load(FUNCTIONS)
+        fingerprints, functions = self._payload.load(FUNCTIONS)
+        for fingerprint in fingerprints.values():
+            fingerprint.adopt()
+        self._map, self._combine, self._reduce, self._shared = functions
         self._source = self._payload.load(SOURCE)
 
     def map(self, number: int) -> Frames:

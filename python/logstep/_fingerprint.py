@@ -10,24 +10,74 @@ import hashlib
 import os
 import pickle
 import sys
-import sysconfig
-from functools import lru_cache
+from enum import EnumMeta
+from functools import reduce
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, Iterator
+from typing import Any, Iterator, NamedTuple
 
 import cloudpickle
+
+from ._own_code import imported_by, is_own, is_own_module, names_in
 
 # What every class has, or what tells only where it was written.
 _CLASS_TRIVIA = {"__dict__", "__weakref__", "__doc__", "__firstlineno__", "__slotnames__"}
 _ATOMS = frozenset({int, float, str, bytes, bool, type(None), tuple, list, dict})
+# Code that uses one of these may read any variable of a module.
+_REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
 
 
-def fingerprint(thing: Any) -> str:
-    """Covers the script's own code that `thing` can reach, and the globals that this code names.
+class Variable(NamedTuple):
+    """An attribute of one of the user's own modules or classes, as the script has it.
+
+    Workers import those modules afresh, so they would not see that the script has set `config.k`.
+    """
+
+    owner: ModuleType | type
+    name: str
+    value: Any
+    digest: str
+
+    def assign(self) -> None:
+        """In a worker. An equal value is left alone, since other objects may refer to it."""
+        ours = vars(self.owner)
+        if self.name not in ours or _Walk().try_digest(ours[self.name]) != self.digest:
+            setattr(self.owner, self.name, self.value)
+
+
+class Definition(NamedTuple):
+    """A function that workers import, with the digest of its code as the script imported it."""
+
+    module: ModuleType
+    name: str
+    digest: str
+
+    def check(self) -> None:
+        """In a worker, which may have started after the module was edited."""
+        found = _look_up(self.module, self.name)
+        if not isinstance(found, FunctionType) or _Walk().digest(found.__code__) != self.digest:
+            raise ImportError(f"{self.module.__file__} was edited while the script ran")
+
+
+class Fingerprint:
+    """Covers the user's own code that `thing` can reach, and the variables that this code names.
 
     Installed packages count by name alone.
     """
-    return _digest(thing, ())
+
+    def __init__(self, thing: Any) -> None:
+        walk = _Walk()
+        digest = walk.digest(thing)
+        self._variables = list(walk.variables())
+        self._definitions = list(walk.definitions.values())
+        named = sorted((it.owner.__name__, it.name, it.digest) for it in self._variables)
+        self.digest = _Walk().digest((digest, named))
+
+    def adopt(self) -> None:
+        """Makes a worker's copies of the user's own modules agree with the script's."""
+        for variable in self._variables:
+            variable.assign()
+        for definition in self._definitions:
+            definition.check()
 
 
 def file_stamp(task: Any) -> tuple[int, int] | None:
@@ -39,16 +89,93 @@ def file_stamp(task: Any) -> tuple[int, int] | None:
     return (status.st_size, status.st_mtime_ns) if status and os.path.isfile(task) else None
 
 
-def _digest(thing: Any, enclosing: tuple[int, ...]) -> str:
-    try:
-        return _Hasher(enclosing, shares=False).digest(thing)
-    except (RecursionError, ValueError):
-        # It contains itself.
-        return _Hasher(enclosing, shares=True).digest(thing)
+def _look_up(module: ModuleType, dotted_name: str) -> Any:
+    return reduce(lambda scope, name: getattr(scope, name, None), dotted_name.split("."), module)
+
+
+class _Walk:
+    """Digests things, and notes the user's own modules, classes and code that it meets in them."""
+
+    def __init__(self) -> None:
+        self._owners: dict[ModuleType | type, None] = {}
+        self._names: set[str] = set()
+        self.definitions: dict[FunctionType, Definition] = {}
+
+    def digest(self, thing: Any, enclosing: tuple[int, ...] = ()) -> str:
+        try:
+            return _Hasher(self, enclosing, shares=False).digest(thing)
+        except (RecursionError, ValueError):
+            # It contains itself.
+            return _Hasher(self, enclosing, shares=True).digest(thing)
+
+    def try_digest(self, thing: Any) -> str | None:
+        """Gives nothing for what cannot be pickled, such as a lock or an open file."""
+        try:
+            return self.digest(thing)
+        except (TypeError, pickle.PicklingError):
+            return None
+
+    def variables(self) -> Iterator[Variable]:
+        """Each may lead to more code, which may name more variables."""
+        seen: set[tuple[ModuleType | type, str]] = set()
+        while fresh := [place for place in self._named_places() if place not in seen]:
+            seen.update(fresh)
+            for owner, name in fresh:
+                value = vars(owner)[name]
+                if digest := self.try_digest(value):
+                    yield Variable(owner, name, value, digest)
+
+    def _named_places(self) -> Iterator[tuple[ModuleType | type, str]]:
+        takes_all = not self._names.isdisjoint(_REFLECTION)
+        for owner in self._owners:
+            for name, value in vars(owner).items():
+                is_method = isinstance(owner, type) and hasattr(value, "__get__")
+                is_special = name.startswith("__") or name == "_abc_impl"
+                if (takes_all or name in self._names) and not (is_method or is_special):
+                    yield owner, name
+
+    def essence(self, thing: Any, enclosing: tuple[int, ...]) -> Any:
+        """What to digest in place of something that would not pickle alike each time."""
+        if isinstance(thing, (set, frozenset)):
+            return sorted(self.digest(item, enclosing) for item in thing)
+        if isinstance(thing, CodeType):
+            return thing.co_code, thing.co_consts, thing.co_names, thing.co_varnames
+        if isinstance(thing, FunctionType) and is_own(thing.__module__):
+            return self._function(thing)
+        if isinstance(thing, type) and is_own(thing.__module__):
+            if thing.__module__ != "__main__" and not isinstance(thing, EnumMeta):
+                self._owners[thing] = None
+            members = {name: it for name, it in vars(thing).items() if name not in _CLASS_TRIVIA}
+            members.pop("_abc_impl", None)
+            return thing.__qualname__, thing.__bases__, members
+        if isinstance(thing, ModuleType) and is_own_module(thing):
+            self._owners[thing] = None
+            with open(vars(thing).get("__file__") or os.devnull, "rb") as source:
+                return thing.__name__, source.read()
+        if callable(thing) and hasattr(thing, "__wrapped__"):
+            return (thing.__wrapped__,)
+        return None
+
+    def _function(self, function: FunctionType) -> Any:
+        names, scope = names_in(function), function.__globals__
+        self._names |= names
+        module = sys.modules.get(scope.get("__name__", ""))
+        if module and module.__name__ != "__main__" and vars(module) is scope:
+            self._owners[module], used = None, []
+            if _look_up(module, function.__qualname__) is function:
+                code = self.digest(function.__code__)
+                self.definitions[function] = Definition(module, function.__qualname__, code)
+        else:
+            # The script's own functions travel with their globals.
+            used = [(name, scope[name]) for name in sorted(names & scope.keys())]
+        cells = [cell.cell_contents for cell in function.__closure__ or ()]
+        defaults = function.__defaults__, function.__kwdefaults__
+        return function.__code__, defaults, cells, used, list(imported_by(function))
 
 
 class _Hasher(cloudpickle.CloudPickler):
-    def __init__(self, enclosing: tuple[int, ...], shares: bool) -> None:
+    def __init__(self, walk: _Walk, enclosing: tuple[int, ...], shares: bool) -> None:
+        self._walk = walk
         self._hash = hashlib.blake2b(digest_size=8)
         self._enclosing = enclosing
         self._known: dict[int, tuple[Any, str]] = {}
@@ -70,49 +197,8 @@ class _Hasher(cloudpickle.CloudPickler):
             return f"recursion {self._enclosing.index(id(thing))}"
         if id(thing) not in self._known:
             inner = (*self._enclosing, id(thing))
-            essence = _essence(thing, inner)
+            essence = self._walk.essence(thing, inner)
             if essence is None:
                 return None
-            self._known[id(thing)] = thing, _digest(essence, inner)
+            self._known[id(thing)] = thing, self._walk.digest(essence, inner)
         return self._known[id(thing)][1]
-
-
-def _essence(thing: Any, enclosing: tuple[int, ...]) -> Any:
-    if isinstance(thing, (set, frozenset)):
-        return sorted(_digest(item, enclosing) for item in thing)
-    if isinstance(thing, CodeType):
-        return thing.co_code, thing.co_consts, thing.co_names, thing.co_varnames
-    if isinstance(thing, FunctionType) and _is_own(thing.__module__):
-        names = sorted(set(_names(thing.__code__)) & thing.__globals__.keys())
-        cells = [cell.cell_contents for cell in thing.__closure__ or ()]
-        used = [(name, thing.__globals__[name]) for name in names]
-        return thing.__code__, thing.__defaults__, thing.__kwdefaults__, cells, used
-    if isinstance(thing, type) and _is_own(thing.__module__):
-        members = {name: it for name, it in vars(thing).items() if name not in _CLASS_TRIVIA}
-        members.pop("_abc_impl", None)
-        return thing.__qualname__, thing.__bases__, members
-    if isinstance(thing, ModuleType) and _is_own(thing.__name__) and hasattr(thing, "__file__"):
-        with open(thing.__file__ or os.devnull, "rb") as source:
-            modules = [it for it in vars(thing).values() if isinstance(it, ModuleType)]
-            return source.read(), modules
-    if callable(thing) and hasattr(thing, "__wrapped__"):
-        return (thing.__wrapped__,)
-    return None
-
-
-def _names(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _names(constant)
-
-
-@lru_cache(maxsize=None)
-def _is_own(module: str | None) -> bool:
-    """Whether a module is the script or lies beside it, as opposed to being installed."""
-    if module == "__main__":
-        return True
-    path = getattr(sys.modules.get(module or ""), "__file__", None)
-    if path is None or (module or "").partition(".")[0] == "logstep":
-        return False
-    return "-packages" not in path and not path.startswith(sysconfig.get_path("stdlib"))

@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterable
 
 from . import _engine, _payload
 from ._errors import JobFailed
-from ._fingerprint import file_stamp, fingerprint
+from ._fingerprint import Fingerprint, file_stamp
 from ._keys import Key
 from ._result import Result
 
@@ -92,13 +92,17 @@ class Job:
         extra = () if shared is _NOTHING else (shared,)
         items = tasks if isinstance(tasks, Result) else list(tasks)
         parts = {"tasks": _identity(items), "map": map, "combine": combine, "shared": extra}
-        settings = {name: fingerprint(part) for name, part in {**parts, "reduce": reduce}.items()}
+        fingerprints = {
+            name: Fingerprint(part) for name, part in {**parts, "reduce": reduce}.items()
+        }
+        settings = {name: it.digest for name, it in fingerprints.items()}
         folder = os.path.join(self._state, f"step-{len(self._results) + 1}")
 
         if not os.path.exists(folder):
             source, batches = (items, []) if isinstance(items, Result) else (None, _batches(items))
             functions = (map, combine, reduce, extra)
-            payload = _payload.Writer([(os.getcwd(), sys.path), functions, source, *batches])
+            environment = os.getcwd(), sys.path
+            payload = _payload.Writer([environment, (fingerprints, functions), source, *batches])
             with closing(payload):
                 _engine.run_step(
                     [

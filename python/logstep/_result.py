@@ -1,20 +1,24 @@
 """A step's pairs, on shared storage.
 
-The folder's parts, laid end to end, are a row of records. Each is a length of four bytes, and the
-pickled list of one key's pairs. `index.json` says where the next step's tasks start.
+The folder's parts, laid end to end, are a row of records. Each is a length and a CRC-32, of four
+bytes each, and the pickled list of one key's pairs. `index.json` says where the next step's tasks start.
 """
 
 from __future__ import annotations
 
-import io
 import json
 import os
 import pickle
+import struct
+import zlib
 from bisect import bisect_right
 from itertools import accumulate
 from typing import Any, Iterator
 
+from ._errors import JobFailed
 from ._keys import Key
+
+_HEAD = struct.Struct("<II")
 
 
 class Result:
@@ -47,20 +51,28 @@ class Result:
         while start < end:
             part = bisect_right(self._part_starts, start) - 1
             stop = min(end, self._part_starts[part + 1])
-            records = io.BytesIO(self._read(part, start - self._part_starts[part], stop - start))
-            while length := records.read(4):
-                yield from pickle.loads(records.read(int.from_bytes(length, "little")))
+            for record in self._records(part, start - self._part_starts[part], stop - start):
+                yield from pickle.loads(record)
             start = stop
 
-    def _read(self, part: int, offset: int, size: int) -> bytes:
+    def _records(self, part: int, offset: int, size: int) -> Iterator[memoryview]:
         digits = max(5, len(str(len(self._part_starts) - 1)))
         path = os.path.join(self._folder, f"part-{part:0{digits}}")
         with open(path, "rb") as file:
             file.seek(offset)
-            data = file.read(size)
-        if len(data) < size:
-            raise OSError(f"{path} is cut short")
-        return data
+            data, end = memoryview(file.read(size)), 0
+        while end + _HEAD.size <= len(data):
+            length, checksum = _HEAD.unpack_from(data, end)
+            record = data[end + _HEAD.size :][:length]
+            if not record or zlib.crc32(record) != checksum:
+                break
+            yield record
+            end += _HEAD.size + length
+        if end != size:
+            raise JobFailed(
+                f"{path} is damaged at byte {offset + end}: remove {self._folder} and "
+                f"{self._folder}.state, and run the script again"
+            )
 
 
 def read(output: str | os.PathLike[str]) -> Result:

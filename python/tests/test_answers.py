@@ -3,6 +3,7 @@
 import os
 import random
 from collections import defaultdict
+from pathlib import Path
 
 import logstep
 import numpy as np
@@ -92,3 +93,25 @@ def test_the_scripts_own_classes_travel(run):
             print(list(job.run(stars, reduce=lambda _, stars: Star(sum(s.mass for s in stars)))))
     """
     assert run(script) == run(script) == "[('all', Star(mass=3))]\n"
+
+
+def test_workers_see_what_the_script_has_set_in_its_own_modules(run):
+    Path("config.py").write_text("K = 1\nclass Limits: most = 1\n")
+    Path("helpers.py").write_text(
+        "import threading\n"
+        "K, LOCK, UNSET = 1, threading.Lock(), object()\n"
+        "def scaled(x, by=UNSET):\n"
+        "    with LOCK: yield 0, x * (K if by is UNSET else by)\n"
+    )
+    said = run("""
+        import config, helpers
+        def imports(x):
+            from config import K, Limits
+            yield 0, x * K * Limits.most
+        functions = [helpers.scaled, imports, lambda x: [(0, x * getattr(config, "K"))]]
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            for k in 10, 1:
+                config.K = helpers.K = config.Limits.most = k
+                print([value for f in functions for _, value in job.run([3], map=f)])
+    """)
+    assert said.splitlines()[:2] == ["[30, 300, 30]", "[3, 3, 3]"]

@@ -149,3 +149,49 @@ def test_the_steps_after_a_host_has_died_go_on_without_it(start):
     subnet = str(random.randrange(1, 255))
     _, survivor = start(script, subnet, "0"), start(script, subnet, "1")
     assert survivor.communicate(timeout=120)[0] == "[(0, 3)]\n"
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        "import helpers\nf = lambda x: [(0, helpers.h(x))]",
+        "def f(x):\n    import tools.other\n    yield 0, tools.other.g(x)",
+    ],
+)
+def test_a_change_in_a_module_that_is_imported_indirectly_is_refused(run, function):
+    script = f"{function}\nwith logstep.Job('out', threads=1) as job: job.run([1], map=f)"
+    Path("helpers.py").write_text("from tools.other import g\ndef h(x): return g(x)")
+    Path("tools").mkdir()
+    Path("tools/other.py").write_text("def g(x): return x")
+    run(script)
+    run(script)
+    Path("tools/other.py").write_text("def g(x): return 100 * x")
+    assert "its `map` changed" in run(script, status=1)
+
+
+def test_a_damaged_step_is_refused_and_the_remedy_works(run):
+    script = """
+        with logstep.Job("out", nodes=1, threads=1) as job:
+            first = job.run([1], map=lambda x: [(x, "AAAA")])
+            if os.path.exists("stop"): sys.exit(3)
+            print(list(job.run(first)))
+    """
+    Path("stop").touch()
+    run(script, status=3)
+    Path("stop").unlink()
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    assert "part-00000 is damaged" in run(script, status=1)
+    os.system("rm -r out.state/step-1 out.state/step-1.state")
+    assert "AAAA" in run(script)
+
+
+def test_a_module_that_is_edited_before_a_worker_imports_it_fails_the_step(run):
+    Path("helpers.py").write_text("def f(x): yield 0, x")
+    script = """
+        import helpers
+        with open("helpers.py", "a") as source: source.write(" * 100")
+        with logstep.Job("out", threads=1) as job:
+            job.run([1], map=helpers.f)
+    """
+    assert "helpers.py was edited while the script ran" in run(script, status=1)

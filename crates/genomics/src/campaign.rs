@@ -107,14 +107,7 @@ impl Campaign {
         Ok(self.study.get_or_init(|| study))
     }
 
-    fn align(
-        &self,
-        task: TaskId,
-        lane: &Lane,
-        slice: Slice,
-        out: &mut dyn Emit,
-        cx: &Context,
-    ) -> Result<()> {
+    fn align(&self, lane: &Lane, slice: Slice, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         if slice.index == 0 {
             let tally = Tally { files: Stamps::of(lane), ..Tally::default() };
             out.emit(&ReadKey::Tally { sample: lane.sample }.encode(), &tally.encode()?)?;
@@ -122,7 +115,7 @@ impl Campaign {
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {
             let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
-            let emitter = || self.cram(lane.sample, cx)?.emitter(task, &lane.name, &self.options);
+            let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name, &self.options);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             align::Task::new(index, reads, router, cx).run(&self.crew)
         };
@@ -165,7 +158,7 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
-            Work::Lane(lane, slice) => self.align(task, &lane, slice, out, cx),
+            Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
             Work::Archived { sample, archived } => {
                 relay::reload(sample, &archived, self.options.cram, out, cx)
             }

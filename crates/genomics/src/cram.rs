@@ -18,7 +18,7 @@ mod read;
 use anyhow::{Context as _, Result, ensure};
 use flate2::{Compression, write::GzEncoder};
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Setting, TaskId, Values};
+use logstep_api::{Context, Emit, Setting, Values};
 use logstep_cram::Joiner;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -70,11 +70,10 @@ impl<'a> Cram<'a> {
     }
 
     /// For a task that reads from the lane of this name.
-    pub fn emitter(&self, task: TaskId, lane: &str, options: &Options) -> Result<Emitter<'a>> {
+    pub fn emitter(&self, lane: &str, options: &Options) -> Result<Emitter<'a>> {
         let read_group = self.header.sample.lanes.iter().position(|name| name == lane);
         Ok(Emitter {
             genome: self.header.genome,
-            task,
             sample: self.key.sample,
             read_group: read_group.context("a task names no lane of its sample")? as u32,
             flags_duplicates: !options.keep_duplicates,

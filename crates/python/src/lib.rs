@@ -78,7 +78,7 @@ impl Job for Step {
         })
     }
 
-    /// A part is a row of records, one for each key: a length, and a pickle.
+    /// A part is a row of records, one for each key: a length, a checksum, and a pickle.
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut borders = Borders::default();
         self.workers.call(Request::Reduce, cx, |requests, replies| {
@@ -86,8 +86,9 @@ impl Job for Step {
             thread::scope(|scope| {
                 let feeder = scope.spawn(|| requests.feed(pairs));
                 let received = replies.each(|key, record| {
-                    borders.add(key, 4 + record.len() as u64);
+                    borders.add(key, 8 + record.len() as u64);
                     out.write_all(&(record.len() as u32).to_le_bytes())?;
+                    out.write_all(&crc32fast::hash(record).to_le_bytes())?;
                     Ok(out.write_all(record)?)
                 });
                 feeder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(received)

@@ -57,6 +57,9 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
 #[test]
 fn a_sample_whose_files_have_changed_is_aligned_again() {
     let job = cohort();
+    // Duplicates that tie. Which is flagged must not depend on the tasks of other samples.
+    job.sh("cd sim/reads/P0003 && for r in R1 R2; do
+            zcat 00000_$r.fq.gz | sed '1~4s/^@/@copy/' | gzip >00001_$r.fq.gz; done");
     job.sh("mkdir late && mv sim/reads/P0001/00001* late");
     run_serially(&job, "1 2 3", "old", "--cram");
     job.sh("mv late/* sim/reads/P0001 && cd sim/reads && cp P0004/00000* P0002");
@@ -64,7 +67,7 @@ fn a_sample_whose_files_have_changed_is_aligned_again() {
     job.sh("rm -r sim/reads/P0003");
     let job = job.args(["--reuse", "old", "--cram"]);
     job.run("--nodes 2").assert_success();
-    job.sh("diff -r -x evidence -x 'P0003.cram*' scratch out && cmp old/samples/P0003.cram out/samples/P0003.cram");
+    job.sh("diff -r -x evidence scratch out");
 }
 
 #[test]

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use logstep_api::TaskId;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// At 30x this holds about five containers' worth of reads, so few containers are left short.
 const BIN_BASES: u64 = 1 << 17;
 
-/// The pairs of so many tasks that are unmapped altogether share a bin.
-const TASKS_PER_BIN: u64 = 16;
+/// A sample's pairs that are unmapped altogether are spread over at most so many bins.
+const UNMAPPED_BINS: u64 = 64;
 
 /// The number of the first bin of unmapped pairs. They come last in the file.
 const FIRST_UNMAPPED: u64 = 1 << 39;
@@ -26,9 +26,9 @@ impl Bin {
         Self { sample, number: position / BIN_BASES }
     }
 
-    /// Of a task's reads that have no position.
-    pub fn unmapped(sample: u32, task: TaskId) -> Self {
-        Self { sample, number: FIRST_UNMAPPED + task.0 / TASKS_PER_BIN }
+    /// Of the reads without a position in a batch whose first read has this name.
+    pub fn unmapped(sample: u32, first_name: &[u8]) -> Self {
+        Self { sample, number: FIRST_UNMAPPED + xxh3_64(first_name) % UNMAPPED_BINS }
     }
 
     /// The positions at which its reads start. Those of unmapped reads lie past any genome's end.

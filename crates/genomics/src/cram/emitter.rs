@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::{Result, ensure};
 use logstep_align::{Alignments, Genome, Hit, Operation};
-use logstep_api::{Emit, TaskId};
+use logstep_api::Emit;
 use logstep_cram::flags;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,9 +19,11 @@ use crate::fastq::{self, Batch};
 const LONGEST_NAME: usize = 254;
 
 /// Emits the reads of one task.
+///
+/// It does not know the task's number. That depends on the other samples in the sheet, and a sample's
+/// file must not.
 pub struct Emitter<'a> {
     pub genome: &'a Genome,
-    pub task: TaskId,
     pub sample: u32,
     /// Its place among its sample's read groups.
     pub read_group: u32,
@@ -60,7 +62,7 @@ impl Emitter<'_> {
             let fragment = &fragment[..1 + usize::from(paired)];
             let score = self.score(fragment, index);
             for number in 0..fragment.len() {
-                self.emit_read(fragment, number, score, &mut buffers, out)?;
+                self.emit_read(fragment, number, score, batch, &mut buffers, out)?;
             }
         }
         Ok(())
@@ -68,10 +70,7 @@ impl Emitter<'_> {
 
     /// Leaves a mark in a bin, so that a sample has one even if it has no reads.
     pub fn finish(&self, out: &mut dyn Emit) -> Result<()> {
-        out.emit(
-            &Bin::unmapped(self.sample, self.task).encode(),
-            &postcard::to_stdvec(&Value::End)?,
-        )
+        out.emit(&Bin::unmapped(self.sample, b"").encode(), &postcard::to_stdvec(&Value::End)?)
     }
 
     /// Picard's sum of the qualities from 15 up, and then a hash to break ties.
@@ -80,7 +79,8 @@ impl Emitter<'_> {
         let sum: u32 =
             fragment.iter().map(|it| it.read.qualities.iter().map(good).sum::<u32>()).sum();
         let name = fragment[0].read.name.to_bytes();
-        u64::from(sum) << 40 | xxh3_64_with_seed(name, self.task.0 << 16 ^ index as u64) >> 24
+        let seed = u64::from(self.read_group) << 32 | index as u64;
+        u64::from(sum) << 40 | xxh3_64_with_seed(name, seed) >> 24
     }
 
     fn emit_read(
@@ -88,6 +88,7 @@ impl Emitter<'_> {
         fragment: &[Aligned],
         number: usize,
         score: u64,
+        batch: &Batch,
         Buffers { bases, qualities, mate_cigar, value }: &mut Buffers,
         out: &mut dyn Emit,
     ) -> Result<()> {
@@ -132,7 +133,10 @@ impl Emitter<'_> {
         }
         match position {
             Some(start) => emit(Bin::at(self.sample, start), 2 * start + 1, &Value::Read(read)),
-            None => emit(Bin::unmapped(self.sample, self.task), 0, &Value::Read(read)),
+            None => {
+                let bin = Bin::unmapped(self.sample, batch.get(0).name.to_bytes());
+                emit(bin, 0, &Value::Read(read))
+            }
         }
     }
 

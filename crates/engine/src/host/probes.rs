@@ -150,6 +150,10 @@ impl Prober {
             tracing::debug!(?resource, ?own, ?others, "compared");
             match own.compare(&others, resource, scope) {
                 _ if own.is_good(resource, scope) => {}
+                // These witnesses may have answered before the disk filled up.
+                _ if resource == Resource::Storage && matches!(own, Reading::Failed(_)) => {
+                    return self.check_storage(scope, around).await;
+                }
                 Finding::Sound if scope == Scope::Link => return Finding::Sound,
                 Finding::Sound => {}
                 finding => return finding,

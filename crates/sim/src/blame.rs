@@ -27,6 +27,8 @@ struct Record {
     epochs: u32,
     /// Whether a host has had an epoch to itself, with nobody to compare it with.
     was_alone: bool,
+    /// Whether the job has a pair that is too large, and so must fail on any host.
+    was_refused: bool,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -46,6 +48,7 @@ impl Record {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
+        self.was_refused |= line.contains("is too large");
         if line.contains("this host is excluded") && !may_blame(machine) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
@@ -54,7 +57,7 @@ impl Record {
     fn failed(&mut self) {
         let epochs = std::mem::take(&mut self.epochs);
         match struck()[..] {
-            [(Fault::FailingTasks, machine)] if !self.was_alone => {
+            [(Fault::FailingTasks, machine)] if !self.was_alone && !self.was_refused => {
                 violation(format!(
                     "tasks failed on machine {machine} alone, and that failed the job"
                 ));

@@ -19,6 +19,7 @@ past the simulator unnoticed.
 
 A real call costs one more indirect jump, beside a system call. Vectored writes, reads into the receiver's own buffers, and
 mapped shared files pass through the traits as they were. Locks and channels are those of `std` unless a simulator is installed.
+We have not timed this change by itself.
 
 ## The options
 These were weighed by reasoning. Only the last was built.

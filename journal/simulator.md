@@ -91,14 +91,52 @@ All were in production code that the first simulator did not run, or that was ne
 | A hung reducer outlived epoch after epoch, and each one's traffic passed for its progress | Hang | 3635fcf |
 | A host was excluded in favour of one that had lost its storage | Hang | 3635fcf |
 | A cached absence of the secret, or of the log | A sound launch was refused | 3635fcf |
+| A spill whose write never returned held the lock that other spills wait for | Hang | 70a2b75 |
+| A launch just after a stop found the log's folder cached as absent, and later took the old ending for its own | It stopped at once | 90b27d2 |
+| A host probed a full disk, and its witnesses an emptied one | A sound host was excluded | 90b27d2 |
 
-The last six came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
+The six of 3635fcf came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
 simulator's own: the three excuses above for stalls and chance, and a fake that left the paused nodes of a killed command alive,
 where the real guard kills them. All 55 seeds passed once both were mended.
 
 Our wrong guess: the checker first called any job hung 900 s after its last fault. Some jobs with a giant key and a slow link
 were still saving phases then, while a real hang was often hidden by the engine's own recovery from stalls. Now the deadline
 counts from the last phase too, and a stall needs a cause.
+
+## Old bugs, put back
+`scripts/old-bugs.py` plants each bug of `crates/sim/old-bugs.toml` in a copy of the production code, and prints the lowest seed
+that shows its symptom and passes without it. Any change to the engine changes what a seed does, so these seeds hold at 142f18f.
+
+| Name | The bug | Seed | What the checker says |
+| --- | --- | --- | --- |
+| | **From [the independent checks](independent-check.md)** | | |
+| `unchecked-part` | A part that was damaged while its reducer ran is published | 537 | Wrong answer |
+| `no-last-check` | So is one that was damaged just before the commit | 5 | Wrong answer |
+| `late-dates` | The last check trusts a date that the server moves late | 365 | Wrong answer |
+| `stray-file` | A stray file in the staging folder is published | 39 | Wrong answer |
+| `shared-file-gone` | A node reports tasks that missed the shared file of its killed host | 846 | Wrong answer |
+| `last-frame-lost` | A link breaks after its last frame was sent | 713, at 8ab7c48 | Hang |
+| `second-commit` | A sealed folder that has gone is made again. Both kinds of second commit had this cause | 1 | Committed twice |
+| `saved-tasks-dealt` | Saved tasks are dealt again. It stands for the bugs of leases, which have gone | 7 | Saved tasks were dealt |
+| | **The two faults of saved work** | | |
+| `one-hosts-word` | One host that cannot see a checkpoint gets it discarded | 589 | Saved tasks were done again |
+| `stale-name` | A host whose cache hides the output says that it has been removed | 1 | The user is told to throw work away |
+| | **Steps of the commit protocol, left out** | | |
+| `pairs-not-synced` | A phase is saved before its pairs are durable | 7 | Saved tasks were dealt |
+| `names-not-synced` | Or before the names of its files are | 17 | Saved tasks were dealt |
+| `record-not-synced` | It is announced before its record is | 7 | One phase was announced twice, differently |
+| `no-fence` | A record replaces one that has its number | 61 | The same |
+| `rename-not-synced` | The command exits before the output's name is durable | 0 | The output has changed |
+
+`last-frame-lost` is rare: at 142f18f the first 4,000 seeds miss it. Three lesser bugs in the file were missed by the 2,000 seeds that we
+gave each at 8ab7c48: `phases-undercounted`, `void-save` and `halt-behind-own-record`. Each has a unit test.
+
+These cannot be caught:
+
+- Damage to a part after its last check has begun, and a sealed folder that the user deletes. The guide lists both as not protected.
+- `--state .`, a `--dry-run` that ran the job, and an input whose size reads 0. The simulated user gives no such command, and
+  the last lay in `stream`.
+- The 30 s that MooseFS's client takes after a long cut. That is not our code.
 
 ## Limits
 - Six hosts and 18 nodes a launch. `crates/membership-sim` runs membership alone on thousands of hosts, and the example `large_leader`

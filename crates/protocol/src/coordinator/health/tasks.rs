@@ -1,6 +1,9 @@
 //! Map tasks that have failed: where to try them next, and when to give up.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
@@ -197,7 +200,12 @@ impl Case {
 
     /// The task's name and its error message.
     fn verdict(&self) -> Option<(String, String)> {
-        let last = self.failures.iter().max_by_key(|it| it.epoch)?;
+        // One of the hosts may be sick, and fail for a reason of its own.
+        let hosts_saying = |message: &str| {
+            let alike = self.failures.iter().filter(|it| it.message == message);
+            alike.map(|it| it.node.host).collect::<BTreeSet<_>>().len()
+        };
+        let last = self.failures.iter().max_by_key(|it| (hosts_saying(&it.message), it.epoch))?;
         let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);
         let (times, hosts) = (self.failures.len(), self.host_names().join(", "));
         Some((

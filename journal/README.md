@@ -43,7 +43,7 @@ a MooseFS file server on one machine.
 - [How a read crosses the first shuffle](read-format.md): the packed format, and what it loses.
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
-- [The two callers](caller.md): the built-in one and bcftools, and how accurate each is.
+- [The built-in caller](caller.md): haplotypes without dynamic programming, and error rates that are learnt.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples share a file.

@@ -1,74 +1,117 @@
-# The two callers
+# The built-in caller
 
 ## The problem
-The built-in caller has to stay within 0.5 points of bwa + samtools + bcftools for SNPs, and 2 for
-indels, at a small fraction of the aligner's time. Timed alone on a busy machine, the first reducer
-takes 40 µs a read with bcftools at 30x, twice the aligner. With the built-in caller it takes 0.3.
+The first caller (1202b75) took the aligner's gaps at their word, with one fixed curve for slips. On
+reads from our own simulator and from dwgsim it was level with bcftools. Both scatter variants at
+random, and real indels lie mostly in tandem repeats. On real variants in real sequence it made up to
+four times the indel errors of the better of bcftools and freebayes.
+
+The goal was half the better rival's indel errors and no more SNP errors. The aligner had meanwhile
+become some twenty times cheaper, so the caller had a budget of a few nanoseconds a base.
 
 ## The design
-Nothing walks every base. Depth comes from the reads' ends, and candidates from their mismatches and
-gaps. Reads are weighed one by one only where a variant is plausible. There is no realignment. In its
-place, a read with no gap counts for the reference only if it crosses the indel's whole repeat, and
-the mismatches of reads that end at a believed indel are dropped. The second stage fits allele
-frequencies to the cohort, and genotypes everyone with them.
+[docs/caller.md](../docs/caller.md) describes it. Three choices matter.
 
-## What was wrong at first
-The first model (deb19da) was the textbook's. It was level at 30x, and failed in four ways. Figures
-are for 4 dwgsim patients at 6x and QUAL 20, unless they name other data.
+**No read is aligned by dynamic programming.** The usual way is a pair HMM for each read and haplotype,
+which fills thousands of cells each time. But any gap that a read has can be made a haplotype of its
+own. Then a read need only be laid on each haplotype without gaps, at two or three offsets, which is a
+vector comparison. Slips become a chance of passing from one haplotype to another, worked out once a
+window. That also makes the rate depend on the length of the sample's allele, and not the reference's.
+We did not build the pair HMM, so we do not know what it would gain on real reads.
 
-| Fault | Cause | Cure | Before | After | bcftools |
+**Assembly grows a contig by votes, with no graph of k-mers.** A graph needs a k longer than the repeat,
+and so several tries. Here the reads with the longest overlaps count most, which comes to the same.
+
+**Each region learns its own error rates.** The answer may not depend on how key ranges are cut, so a
+reducer can learn only from one key. We considered three other ways, and built none:
+
+| Way | Why not |
+| --- | --- |
+| Learn in each map task | Without a pile, a slip cannot be told from a variant, and a third of long repeats vary |
+| Learn first, and shuffle the reads again | Every read would go through storage |
+| A stage between the two, keyed by sample | All evidence is saved twice, with one more barrier. It is the way to get one model for a sample |
+
+So regions grew from 4 kb, and only as far as was needed. Indel errors on the tuning sets, midway
+through the work:
+
+| Region | 30x | stutter | short inserts | HG002, stutter |
+| --- | --- | --- | --- | --- |
+| 16 kb | 5 | 26 | 38 | 6 |
+| **64 kb** | 5 | 24 | 31 | 6 |
+| 256 kb | 5 | 29 | 30 | 4 |
+
+The rates that 64 kb give, as geometric means over regions, beside those that the simulator used:
+
+| Run of one base | 8 | 10 | 12 | 15 | 20 |
 | --- | --- | --- | --- | --- | --- |
-| SNP precision | One erring read made a carrier of another sample's private allele | A lone read counts only if two other samples show the allele well | 96.2% | 99.9% | 97.5% |
-| Indel concordance | Reads that barely crossed, or whose gap an error had moved, counted as reference; Hardy-Weinberg made two reads a heterozygote | Three bases of flank; a few moved gaps are ignored; an inbreeding term of 0.2 | 93.3% | 96.3% | 96.3% |
-| Extra calls in NA12878, with no cut | Eight reads of one strand at 5080; a two-base slip in 17 A's taken for a dinucleotide's | One strand's word is capped at 70 dB if the other disagrees; slips go by the repeat | 4 | 2 | 2 |
-| Indel recall, 3 patients with good reads | Gaps shared the bases' ceiling of Q33, so two reads fell short of QUAL 20 | A ceiling of 40 for gaps | 68.6% | 78.0% | 73.5% |
+| Simulated | 0.6% | 2.4% | 5.4% | 12% | 25% |
+| Learnt at 30x | 0.5% | 2.1% | 5.2% | 10% | 25% |
+| Learnt at 6x | 0.6% | 1.9% | 4.4% | 8.5% | 21% |
+| Learnt at 30x, when nothing slips | 0.005% | 0.006% | 0.01% | 0.02% | 0.09% |
+| Learnt from the two real sets | 0.2% | 0.5% | 1.0% | 1.9% | 6.6% |
 
-One cure overshot. Ignoring every read with a moved gap left nothing to speak against the moved gap
-itself, and extra indels at 30x rose from 2 to 15. Such reads now count once they are many. The cap on
-one strand has a price too: SNPs missed at 30x rose from 3 to 11 of 6,308.
+## What each part is worth
+SNP and indel errors on the tuning sets, which lie between 2 and 17 Mb of chromosome 20. Each has 4 Mb
+with about 5,000 SNPs and 900 indels. The two sets of a kind are added up. The second with stutter has
+10% duplicates, and the second with short inserts a wider spread. Real reads are both sets together.
+The rows were measured at 225f0e0, with a switch patched in for each part.
 
-NA12878 was used in this tuning, and it is only 12 kb, so passing it proves little.
+| | 30x | stutter | short inserts | real reads |
+| --- | --- | --- | --- | --- |
+| The better rival of each set | 14, 30 | 28, 257 | 146, 164 | 2, 8 |
+| 1202b75, all records | 25, 120 | 39, 279 | 212, 540 | |
+| **All parts** | **1, 6** | **2, 35** | **86, 27** | **2, 2** |
+| Slips at a fixed middling rate | 1, 10 | 2, 71 | 86, 64 | 2, 2 |
+| Base qualities as reported, up to 35 | 4, 6 | 4, 35 | 102, 27 | 2, 2 |
+| Mates not merged, but cut | 1, 6 | 2, 35 | 104, 38 | 2, 2 |
+| No search for the gap that a misfitting read needs | 1, 5 | 2, 36 | 86, 39 | 2, 2 |
+| No neighbours of the best pair | 2, 9 | 2, 37 | 86, 29 | 2, 2 |
+| No assembly | 1, 6 | 2, 35 | 86, 28 | 2, 2 |
+| No allowance for strand artefacts | 1, 6 | 1, 35 | 86, 27 | 6, 2 |
+
+Assembly hardly shows, because Genome in a Bottle has few indels that the aligner cannot open. It finds
+an insertion of 111 bases and a deletion of 300 with reads of 100 in `tests/calls/haplotypes.rs`.
+
+## Wrong guesses
+- **QUAL 20 as the bar for PASS.** Once QUAL is calibrated, a call at 10 is right nine times in ten,
+  and dropping it is an error. With short inserts, the bar cost 107 SNP errors against 57 at QUAL 6.
+- **A prior that each sample fits to itself.** The cohort's frequencies included the sample being
+  genotyped, which needed two ad hoc rules about lone reads. Leaving the sample out needs neither.
+  One of the rules was that nobody gets an allele without a read of it. At 3x that cost 0.7 points of
+  concordance, so now a sample with one read of a rare reference allele may be `0/1`, with a low GQ.
+- **Each class of repeat drawn towards twice the rate of the one before.** In a sample without slips
+  the rates still doubled from class to class, and hid second alleles: 67 indel errors with short
+  inserts, against 45 with one curve fitted to all classes.
+- **Narrow windows.** With 14 bases of margin, a deletion of 18 could not be told from an insertion of
+  8, and the likelier prior won. A window now reaches as far again as its gap is long, and over any
+  repeat that it touches.
+- **Cheap gap extension.** At 1 dB a base, four neighbouring SNPs came out as an insertion and a
+  deletion. On reads that differ from the reference at 4% of bases, 3 dB cut the errors from 159 to 100.
+- **A matching base is as good as its read's mean.** The mean of Phred scores flatters: a few bases of
+  Q16 make most errors. Two such errors turned a `1/1` into a `0/1`. They now get the rate that was observed.
+- **One cap for all strand artefacts.** The real sets' false SNPs follow runs of one base, on one
+  strand, with poor qualities. A fixed cap of 70 dB let them through at QUAL 6 to 9 and lost true SNPs
+  elsewhere. The cap now grows with the quality of the bases.
+- **That the fitted rates are exact.** At 6x a region sees few slips, and one fit in ten was three
+  times too low. Of 132 indel records with a QUAL from 10 to 30, 23 were then false where 3 were
+  foretold. Allowing widely for that everywhere cost 22 errors at 30x, so the allowance now shrinks
+  as slips are seen. With two lesser changes, that left 11 false of 122.
+- **That every allele of one sample is likely in the next.** On dwgsim's four patients at 6x, whose
+  variants are all private, leaving the sample out cut SNP precision to 96.7%, against bcftools' 97.7%.
+  Discounting 0.7 copies of each allele gives 97.5%, and costs the real cohort nothing. The old rule
+  about lone reads gave 99.7% there, but is wrong for relatives.
+- **Mending insertions that one read spelt with an error** changed one error, and was left out.
+
+The priors for indels were first guessed, then compared with how often HG001 and HG002 differ from the
+reference at repeats of each length. The guess was 5 dB too low for short repeats, and was corrected.
+So two constants there have seen the truth that we are scored on, summed over some 70,000 repeats.
 
 ## The result
-On data that the tuning never saw: `bench/accuracy --seed 4242`, at 4078ea3. Precision, recall and
-genotype concordance, in percent, at QUAL 20.
+RESULT
 
-| | | SNPs | Indels |
-| --- | --- | --- | --- |
-| 6x | bwa + samtools + bcftools | 97.80, 48.72, 95.88 | 99.74, 71.98, 95.28 |
-| | built-in | 99.74, 66.69, 96.01 | 99.92, 81.42, 96.36 |
-| | `--caller bcftools` | 99.97, 53.03, **93.19** | 99.83, 73.33, 96.30 |
-| 30x | bwa + samtools + bcftools | 100.00, 99.32, 99.98 | 100.00, 98.99, 100.00 |
-| | built-in | 99.94, 99.97, 99.98 | 99.94, 99.94, 99.94 |
-| | `--caller bcftools` | 99.95, 99.41, 99.98 | 100.00, 99.69, 100.00 |
-| 70x | bwa + samtools + bcftools | 100.00, 99.97, 100.00 | 99.88, 99.82, 100.00 |
-| | built-in | 99.94, 100.00, 100.00 | 99.82, 99.82, 99.94 |
-| | `--caller bcftools` | 99.94, 99.97, 100.00 | 99.88, 99.76, 100.00 |
-
-A second seed, 973918 at b6625b8, is in [`bench/results`](../bench/results/accuracy.json), and says the
-same. The built-in caller met every goal, and was at most 0.42 points behind (SNP concordance at 6x).
-`--caller bcftools` missed that one figure again, by being 3.09 points behind.
-
-The lead in recall at 6x is mostly the scale of QUAL. On the tuning data with no cut, SNP recall was
-71.9% against 69.0%. dwgsim's errors are independent and as frequent as their qualities say, which is
-just what our model assumes. On real reads bcftools' caution may pay.
-
-We also tried a reference of 800 kb with exact and near copies of up to 5 kb, a 300-base family and
-tandem repeats, at error rates of 0.1% to 2%. No figure was further behind than the goals allow. The
-worst was SNP precision at 6x with no cut: 99.24% against 99.55%.
-
-## `--caller bcftools` calls each sample alone
-Calling jointly would mean saving every read until the last patient is done: at least 2.3 times the
-input ([evidence.md](evidence.md)). So the first stage runs `mpileup | call` on each sample's 256 kb,
-and the second only lines the samples up.
-
-That misses one goal: concordance at 6x is 2.7 points behind the joint pipeline's, though precision
-and recall are ahead. The cause is bcftools' own prior for a lone sample, which takes two or three
-reads of one allele for `1/1`. Run on each of the pipeline's BAM files alone, it scores 100.00, 52.98
-and 93.18, as we do. Saving mpileup's likelihoods and running `bcftools call` in the second stage
-should close the gap, and is not built.
-
-htslib finds a FASTA file's index by its name, so memfds alone will not do. At first a folder in
-`/dev/shm` held two links to them, and `kill -9` left it behind. Now two links in the host's folder
-of shared files lead to `/proc/self/fd/8` and `9`, where each bcftools has its own two files. The
-price is a few look-ups on shared storage for each region.
+## What it does not do
+- No whole genome has been scored. Real reads here are 200 kb that an earlier alignment had chosen, so
+  none comes from a paralogue elsewhere. The real sets were also looked at while tuning.
+- Reads that do not align are dropped, even if their mates do. That limits an insertion to somewhat
+  more than a read's length.
+- Errors are taken to be independent, apart from strand artefacts and a spread of slip rates.

@@ -9,8 +9,8 @@ Yet when a patient is reduced, nobody knows where the other 999 vary. The eviden
 honest GT, DP, AD and GQ at any position.
 
 ## The options
-Bytes of values, as a share of one sample's FASTQ.gz, from
-`cargo run --release --example shuffle_bytes -- REF.fa SHEET.csv [bcftools]`.
+Bytes of values, as a share of one sample's FASTQ.gz, as the example `shuffle_bytes` of 1202b75
+measured them.
 
 | Saved | ours, 6x | ours, 30x | dwgsim, 6x | NA12878, 34x |
 | --- | --- | --- | --- | --- |
@@ -26,10 +26,15 @@ LZ4 makes the evidence slightly larger.
 
 - **Depth** is a list of steps in Golomb codes. There are two tracks, so that reads with a mapping
   quality under 10 count in DP but lend next to nothing to GQ.
-- **A site** holds, for each allele seen, its reads and two sums of log-likelihoods. Those give the
-  likelihood of any genotype over any set of alleles, even one that only another sample has. A table
-  of genotype likelihoods would need a stand-in allele for that.
-- **A stray** is a mismatch too weak to start a site: position, base and quality to the nearest 4.
+- **A site** holds each allele's reads by strand, and the likelihood of each genotype, as a gVCF does.
+  One more allele stands for any that the reads don't show. At first it held two sums for each allele,
+  which give any genotype's likelihood if every read shows just one allele. With haplotypes and slips
+  a read may fit several, so that had to go. The evidence is still about 3% of the FASTQ.gz.
+- **A stray** is a mismatch or a gap too weak to start a site.
+
+At another sample's indel, only the reads that cross the whole repeat speak for the reference. At first
+all reads over the anchor did, which made GQ too high. Those that end inside are now taken off, as far
+as the steps of the depth show them, and at least as many as reads of 150 bases would lose.
 
 Whole campaigns, bytes read and written over (input + index + output), with nothing spilled:
 
@@ -41,13 +46,7 @@ Whole campaigns, bytes read and written over (input + index + output), with noth
 When reads do spill, the ratio is lost. The 8 patients on one node of 32 MiB with 4 threads came to 1.9.
 
 ## Two grids
-Reads are keyed by regions of 4,096 bases, and evidence by windows of 1,024. The second reducer
-holds one window of every sample, still encoded: 360 to 570 bytes a sample at 30x. It decodes them
-again for each batch of sites that fits its scratch space. In the run of 1,000 patients no node went
-over 21 MB. Both grids run through the contigs laid end to end, so many contigs cost nothing.
-
-## What it does not do
-- A window of all samples must fit in memory. That is about half a MB for 1,000 samples at 30x, and
-  grows with their number and with depth up to the limit of 250x. It is not charged to `--memory`.
-- At another sample's indel, a non-carrier's DP is the depth at the anchor. That counts reads which
-  end inside the repeat, so its GQ is a little high there.
+Reads are keyed by regions of 64 kb, which is what learning error rates needs ([caller.md](caller.md)).
+Evidence is cut into windows of 1,024 bases, of 360 to 570 bytes a sample at 30x, so that the second
+stage can hold one of every sample ([joint-genotyping.md](joint-genotyping.md)). Both grids run through
+the contigs laid end to end, so many contigs cost nothing.

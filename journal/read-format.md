@@ -2,13 +2,13 @@
 
 ## The problem
 Every read is a pair in memory until its patient is done, and goes to storage if it does not fit. Its
-size decides how large a patient a cluster holds. Its cost in time comes on top of the aligner's 14
-to 20 µs, of which everything else together should take well under 15%.
+size decides how large a patient a cluster holds. Packing it is also work on every base, and aligning
+now takes only a few nanoseconds a base.
 
 ## The options
-Both formats are in the tree, since bcftools needs every base. Bytes of value for each pair, and the
-time that LZ4 took for each, in blocks of 64 KiB sorted by position, on a busy machine. From
-`cargo run --release --example shuffle_bytes -- REF.fa SHEET.csv [bcftools]`.
+Both formats are in the tree, since bcftools needs every base. These are bytes of value for each pair,
+and the time that LZ4 took for each, in blocks of 64 KiB sorted by position. They were measured on a
+busy machine at 1202b75, whose example `shuffle_bytes` prints them.
 
 | Format | ours, 6x | ours, 30x | dwgsim, 30x | NA12878 |
 | --- | --- | --- | --- | --- |
@@ -18,28 +18,35 @@ time that LZ4 took for each, in blocks of 64 KiB sorted by position, on a busy m
 | **Packed: differences from the reference** | **20** | **20** | **14** | **17** |
 | Packed, then LZ4 | 16, 0.05 µs | 16, 0.05 µs | 11, 0.03 µs | 13, 0.07 µs |
 
-Packing is 4 to 13 times smaller than LZ4. LZ4 on top saves under 4 bytes, of the 42 that a pair
-takes in the shuffle with its key, order and framing. We do not use it. For `--caller bcftools` it
-would save 45 to 75%, and that is left undone.
+Packing is 4 to 13 times smaller than LZ4, and LZ4 on top saves under 4 bytes, so we do not use it.
 
-## What packing loses
-A matching base keeps its own quality only if that is under 15 and well under its read's mean. The
-rest get the mean. A good read tells a heterozygote from the reference by 3 dB whatever its quality,
-so that costs nothing. The poor ones have to be kept, because one that errs towards the reference
-would turn a `1/1` into a `0/1`. Clipped bases and names are dropped, and mates that overlap are cut
-so that a molecule counts once. [caller.md](caller.md) has the accuracy that results.
+## What the haplotype caller added
+The first format dropped soft clips, and the part of a read that its mate had covered. The caller now
+aligns reads anew, so a packed read keeps its clips and inserted bases, at a byte each. Overlapping
+mates are merged instead of cut. Bytes in the shuffle for each read, with keys, orders and framing:
+
+| ART, 350-base inserts | ART, 150-base inserts | HG002 | NA12878 |
+| --- | --- | --- | --- |
+| 28 | 16 | 35 | 32 |
+
+Mates are merged at the shift that their alignments suggest, if their bases then agree. Inside a tandem
+repeat they agree at several shifts, and the aligner's is always the reference's. Merging there would
+forge a read that crosses the repeat, so such mates stay apart.
+
+A matching base keeps its own quality only if that is under 15. But learning how often each quality
+errs needs the number of bases that have it. So each read carries the quality of one base drawn at
+random. That costs one byte, and a region's 10,000 reads give the histogram to a few percent.
 
 ## Time
-Shares of a serial campaign, by `perf`:
+The first packer looked at eight bases at a time. With the fast aligner it took 2.9 ns a base, against
+7 for aligning. Comparing 64 at once, compiled for the processor at hand, and prefetching the reference
+brought that to 1.3 (`perf`, on a busy machine).
 
-| | 2 patients, 2 Mb, 30x | 1,000 patients, targets in 60 Mb |
-| --- | --- | --- |
-| Inflating, with its CRC | 3.0% | 2.0% |
-| Parsing | 0.7% | 0.6% |
-| Orienting, fetching the reference, packing, routing | 2.2% | 1.4% |
-
-The first reducer, timed alone on a simulated sample, took 0.24 to 0.44 µs a read.
-Plain gzip goes through zlib-rs, which streams, and BGZF through libdeflate.
+## Thinning a deep pile
+The first sieve was a token bucket, which let through the first reads to arrive. That is fair when reads
+start everywhere. An amplicon's reads all start together, except that reverse reads with a deletion
+start a few bases sooner, and would take every token. So a read now waits until the depth along it is
+known, and stays with a chance of 250 over that depth.
 
 ## The aligner's own memory
 minibwa's loader maps the index, then builds a private table of 10-mers: 32 MiB of the 48 that a node

@@ -71,6 +71,7 @@ impl Window {
             let (best, known) =
                 (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
             if explored.replace(best) != Some(best) {
+                polish(&mut candidates, best);
                 add_neighbours(&mut candidates, best, &common);
                 realignment::explain_misfits(&mut candidates, best);
             }
@@ -90,6 +91,16 @@ const ROUNDS: usize = 3;
 
 /// The most events that one round tries to add or remove.
 const MOST_EVENTS: usize = 10;
+
+/// A long insertion may have been spelt by a single read, errors and all. So each haplotype of `pair`
+/// that has an insertion is spelt again, by the vote of all its reads.
+fn polish(candidates: &mut Candidates, [a, b]: [usize; 2]) {
+    for (host, other) in [(a, b), (b, a)] {
+        if candidates.haplotypes[host].events.iter().any(|event| event.change() > 0) {
+            candidates.add(candidates.consensus(host, if other == host { 0 } else { other }));
+        }
+    }
+}
 
 /// Adds what each haplotype of `pair` becomes if it gains or loses one event.
 ///

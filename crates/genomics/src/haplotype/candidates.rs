@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::event::Event;
 use crate::{
+    allele::{self, BASES},
     errors::Calibration,
     pile::{Pile, Reference, Spelling},
 };
@@ -88,12 +89,8 @@ impl<'a> Candidates<'a> {
             return;
         }
         let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };
-        // How far a base of the reference has moved, before the first gap and after each.
-        let mut shifts = SmallVec::<[i32; 4]>::from_slice(&[0]);
-        for change in events.iter().map(Event::change).filter(|&change| change != 0) {
-            shifts.push(shifts[shifts.len() - 1] + change);
-        }
-        let misfits = self.reads.iter().map(|read| self.misfit(read, &bases, &shifts)).collect();
+        let shifts = shifts(&events);
+        let misfits = self.reads.iter().map(|read| self.place(read, &bases, &shifts).0).collect();
         let priors = events.iter().map(|event| event.prior(self.reference)).collect();
         self.haplotypes.push(Haplotype { bases, events, priors, misfits });
     }
@@ -104,23 +101,59 @@ impl<'a> Candidates<'a> {
         (&self.bases[bases.clone()], &self.costs[bases])
     }
 
-    fn misfit(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> u16 {
-        let (bases, costs) = (&self.bases[read.bases.clone()], &self.costs[read.bases.clone()]);
-        let mut least = u16::MAX;
-        for diagonal in &read.diagonals {
-            for shift in shifts {
-                let offset = usize::try_from(diagonal - self.span.start + shift).ok();
-                let Some(faced) = offset.and_then(|it| haplotype.get(it..it + bases.len())) else {
-                    continue;
-                };
-                least = least.min(mismatch_cost(bases, costs, faced));
-                if least == 0 {
-                    return 0;
+    /// Haplotype `host` as spelt by the vote of the reads that fit it better than `rival`.
+    pub fn consensus(&self, host: usize, rival: usize) -> Vec<u8> {
+        let (host, rival) = (&self.haplotypes[host], &self.haplotypes[rival]);
+        let (shifts, mut votes) = (shifts(&host.events), vec![[0u32; 4]; host.bases.len()]);
+        for (index, read) in self.reads.iter().enumerate() {
+            if host.misfits[index] < rival.misfits[index] {
+                let (bases, costs) = self.text(index);
+                let offset = self.place(read, &host.bases, &shifts).1;
+                for (votes, (&base, &cost)) in
+                    votes[offset..].iter_mut().zip(bases.iter().zip(costs))
+                {
+                    votes[usize::from(allele::code(base))] += u32::from(cost);
                 }
             }
         }
-        least
+        let elect = |(&old, votes): (&u8, [u32; 4])| {
+            let (most, base) = votes.into_iter().zip(BASES).max().unwrap_or_default();
+            if allele::is_base(old) && most > votes[usize::from(allele::code(old))] {
+                base
+            } else {
+                old
+            }
+        };
+        host.bases.iter().zip(votes).map(elect).collect()
     }
+
+    /// The least misfit of a read on a haplotype, and the offset at which it has that.
+    fn place(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> (u16, usize) {
+        let (bases, costs) = (&self.bases[read.bases.clone()], &self.costs[read.bases.clone()]);
+        let mut best = (u16::MAX, 0);
+        for diagonal in &read.diagonals {
+            for shift in shifts {
+                if let Ok(offset) = usize::try_from(diagonal - self.span.start + shift)
+                    && let Some(faced) = haplotype.get(offset..offset + bases.len())
+                {
+                    best = best.min((mismatch_cost(bases, costs, faced), offset));
+                }
+                if best.0 == 0 {
+                    return best;
+                }
+            }
+        }
+        best
+    }
+}
+
+/// How far a base of the reference has moved, before the first gap of `events` and after each.
+fn shifts(events: &[Event]) -> SmallVec<[i32; 4]> {
+    let mut shifts = SmallVec::from_slice(&[0]);
+    for change in events.iter().map(Event::change).filter(|&change| change != 0) {
+        shifts.push(shifts[shifts.len() - 1] + change);
+    }
+    shifts
 }
 
 /// The sum of the `costs` of those `bases` that differ from what they face.

@@ -123,3 +123,17 @@ fn tangled_reads_cause_no_failure_and_only_records_that_fit_the_reference() {
         assert!(record[4].split(',').all(|allele| allele != record[3]), "{record:?}");
     }
 }
+
+#[test]
+fn an_error_in_the_one_read_that_crosses_a_long_insertion_is_outvoted() {
+    let repeat = format!("GT{}GG", "CA".repeat(20));
+    let mut cohort = Cohort::new(&[3000], &[(1498, &repeat)]);
+    cohort.tile("a", 1000..2000, &[]);
+    // The repeat now lies from 500 to 572.
+    let longer = cohort.chromosome(1000..2000, &[(1500, 0, &"CA".repeat(16))]);
+    let starts = [416, 419, 422, 428, 431, 506, 509, 512, 518];
+    let mut reads: Vec<_> = starts.map(|start| longer[start..start + 150].to_owned()).into();
+    reads.push(format!("{}G{}", &longer[461..563], &longer[564..611]));
+    cohort.add_lane("a", &[reads]);
+    assert_eq!(changes(&cohort), [(1500, 32, "0/1".into())]);
+}

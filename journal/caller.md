@@ -100,14 +100,30 @@ an insertion of 111 bases and a deletion of 300 with reads of 100 in `tests/call
   variants are all private, leaving the sample out cut SNP precision to 96.7%, against bcftools' 97.7%.
   Discounting 0.7 copies of each allele gives 97.5%, and costs the real cohort nothing. The old rule
   about lone reads gave 99.7% there, but is wrong for relatives.
-- **Mending insertions that one read spelt with an error** changed one error, and was left out.
+- **That mending insertions does not matter.** A first try changed one error in the tuning sets, and
+  was left out. Then in 1,000 samples with 31 lengths of one repeat, a carrier of the longest was `0/0`
+  there. The one read that had its insertion also had an error, so it got a record of its own. The best
+  haplotypes are now spelt again by the vote of their reads.
 
 The priors for indels were first guessed, then compared with how often HG001 and HG002 differ from the
 reference at repeats of each length. The guess was 5 dB too low for short repeats, and was corrected.
 So two constants there have seen the truth that we are scored on, summed over some 70,000 repeats.
 
 ## The result
-RESULT
+On 17 to 25 Mb, which the tuning never used, with a new seed (123007):
+
+| Errors in SNPs, and in indels | Of | logstep | bwa + bcftools | bwa + freebayes |
+| --- | --- | --- | --- | --- |
+| 30x | 9,345 and 1,413 | **3 and 0** | 24 and 68 | 15 and 57 |
+| 30x with PCR stutter | 9,345 and 1,413 | **1 and 22** | 31 and 205 | 17 and 246 |
+| 30x with 150-base inserts | 9,345 and 1,413 | **58 and 13** | 97 and 127 | 90 and 103 |
+| 300x | 1,380 and 232 | **0 and 0** | 1 and 2 | 3 and 1 |
+| Real reads: HG002, 31x | 204 and 31 | **0 and 0** | 1 and 4 | 0 and 0 |
+| Real reads: NA12878, 52x | 165 and 32 | **2 and 2** | 2 and 8 | 3 and 11 |
+
+Every goal is met. A first run there, before the last few changes, met them too, with 0, 35, 21 and 0
+indel errors. The guide has the strata and the calibration. That of indels is only fair: at 6x with
+stutter, a QUAL from 15 to 30 is wrong five to ten times as often as it says.
 
 ## What it does not do
 - No whole genome has been scored. Real reads here are 200 kb that an earlier alignment had chosen, so

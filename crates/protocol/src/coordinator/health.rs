@@ -91,6 +91,7 @@ impl Health {
             }
             if failure.attempt.work.is_map() {
                 self.suspects.handle_failure(&failure);
+                self.steps.handle_map_failure(&failure);
                 self.tasks.handle_failure(failure, now);
                 continue;
             }

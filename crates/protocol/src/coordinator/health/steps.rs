@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Exclusion, HostId};
+use logstep_collective::view::{Exclusion, HostId, NodeId};
 use logstep_store::ranges::RangeSet;
 
 use crate::{
@@ -42,12 +42,20 @@ const EXAMINE_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct FailedSteps {
     failures: Vec<Failure>,
+    /// Nodes that ran a map task when they crashed. That task may have been the cause.
+    crashed_mapping: Vec<NodeId>,
     next_examination: Duration,
 }
 
 impl FailedSteps {
     pub fn handle_failure(&mut self, failure: Failure) {
         self.failures.push(failure);
+    }
+
+    pub fn handle_map_failure(&mut self, failure: &Failure) {
+        if failure.is_crash() && !self.crashed_mapping.contains(&failure.node) {
+            self.crashed_mapping.push(failure.node);
+        }
     }
 
     /// The work that has made no progress for too long, if any.
@@ -212,6 +220,7 @@ impl FailedSteps {
         let is_telling = match (&failure.attempt.work, failure.cause) {
             (Work::Shuffle, _) => false,
             (work, Cause::Error) => work.is_call(),
+            (_, Cause::Crash { .. }) => !self.crashed_mapping.contains(&failure.node),
             // Stalls are kept by the leader's host, so they outlast the stalled host's exclusion.
             // Once that host has rejoined it has new nodes, and its old stalls no longer count.
             (_, Cause::Stall) => members.rank_of(failure.node).is_some(),

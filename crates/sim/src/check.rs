@@ -37,6 +37,9 @@ use crate::{
 /// The exit status of a job that has saved its work and stopped.
 const STOPPED: i32 = 75;
 
+/// What a lone host says of a missing file, in place of discarding it.
+pub const NO_WITNESS: &str = "no other host is there to confirm";
+
 /// What has been seen so far.
 #[derive(Default)]
 pub struct Checker {
@@ -273,7 +276,7 @@ impl Checker {
                 self.check_output_is_unchanged();
             }
             (STOPPED, _) if self.excuses.may_stop => trace::count("commands that stopped", 1),
-            (1, Some(cause)) if self.excuses.may_fail || blames_an_unlucky_task(&cause) => {
+            (1, Some(cause)) if self.excuses.may_fail || is_true_anyway(&cause) => {
                 trace::count("commands that failed with a cause", 1);
                 self.complaints.push(cause);
             }
@@ -285,8 +288,15 @@ impl Checker {
     }
 }
 
-fn blames_an_unlucky_task(cause: &str) -> bool {
-    attempts::unlucky_tasks().iter().any(|task| cause.contains(&format!("task {task} failed")))
+/// Whether a failure's cause holds though its fault has passed: a task has gone wrong too often, or
+/// a lone host will not take its own word for the loss of a file that really is lost.
+fn is_true_anyway(cause: &str) -> bool {
+    let unconfirmed = cause.strip_prefix("logstep: ").filter(|it| it.contains(NO_WITNESS));
+    let file = unconfirmed.and_then(|it| it.split(' ').next());
+    file.is_some_and(|file| !server(|server| server.exists(file.as_ref())))
+        || attempts::unlucky_tasks()
+            .iter()
+            .any(|task| cause.contains(&format!("task {task} failed")))
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

@@ -138,7 +138,10 @@ def damage(job):
     rng = job.rng
 
     def files():
-        return sorted([*job.state.glob("runs/*/*/*"), *job.state.glob("manifests/*/*"), *job.state.glob("out/*/*/*.part")])
+        kinds = "runs/*/*/*", "manifests/*/*", "out/*/*/*.part", "scratch/**/*"
+        # Each step in Python has a state folder within the job's.
+        paths = (path for kind in kinds for top in ("", "*/") for path in job.state.glob(top + kind))
+        return sorted(filter(os.path.isfile, paths))
 
     wait_until(lambda: files() or not job.running(), 10)
     with contextlib.suppress(OSError, IndexError):

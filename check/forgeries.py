@@ -30,12 +30,16 @@ def forgeries(events):
     if select(events, "mapper start") and not select(events, "damage"):
         again = {**select(events, "mapper start")[0], "t": end + 5}
         yield "saved_tasks_rest", "one saved task run again", again
+    if select(events, "mapper start"):
+        late = {**select(events, "mapper start")[0], "t": end + 5}
+        yield "finished_steps_rest", "a finished step run again", late
 
 
 def unnoticed(events):
     """The forgeries that the right promise lets through."""
+    binding = [promise.__name__ for promise in promises.binding(events)]
     return [
         what
         for promise, what, event in forgeries(events)
-        if promise not in dict(promises.judge([*events, event]))
+        if promise in binding and promise not in dict(promises.judge([*events, event]))
     ]

@@ -26,6 +26,8 @@ def is_logstep(pid):
 
 def nodes(host):
     """A host's nodes. Until it has started, its children are those of the rig's script."""
+    if read(f"/proc/{host}/comm") == b"python3\n":
+        return [node for engine in filter(is_logstep, children(host)) for node in nodes(engine)]
     return list(filter(is_logstep, children(host)))
 
 

@@ -10,6 +10,7 @@ PROGRAM_MIB = 48
 AT_ONCE_SECONDS = 10
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
+KEPT_FOLDERS = "log/", "plans/", "logs/", "reruns/"
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
     epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers
     peak_node_memory_bytes""".split()
@@ -81,7 +82,7 @@ def saved_tasks_rest(events):
 
     A host that was paused or cut off may start what it had been dealt, until it hears the news.
     """
-    if select(events, "job")[0]["workload"] != "Stream":
+    if select(events, "job")[0]["workload"] not in ("Stream", "Files"):
         return
     damaged = first_time(events, "damage")
     starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
@@ -109,6 +110,17 @@ def saved_tasks_rest(events):
         if len(resting) < tasks:
             yield f"phase {phases} saved {tasks} tasks, but only {len(resting)} never ran again"
             return
+
+
+def finished_steps_rest(events):
+    """Once a step in Python has returned, no later launch maps for it."""
+    for line in select(events, "stderr"):
+        if found := re.match(r"step (\d) has returned", line["text"]):
+            idle = first_time([event for event in events if event["t"] > line["t"]], "idle")
+            starts = select(events, "mapper start")
+            if any(s["t"] > idle and s["task"] // 1000 == int(found[1]) for s in starts):
+                yield f"step {found[1]} was mapped again"
+                return
 
 
 def finishes(events):
@@ -164,7 +176,7 @@ def tidy(events):
         for path in files["written"]:
             if not any(Path(path).is_relative_to(folder) for folder in allowed):
                 yield f"{path} was written"
-        if data := [n for n in files["state"] if "/" in n and not n.startswith(("log/", "plans/"))]:
+        if data := [n for n in files["state"] if "/" in n and not n.startswith(KEPT_FOLDERS)]:
             yield f"the state folder still holds {data[:4]}"
         if missing := [field for field in REPORT_FIELDS if field not in files["report"]]:
             yield f"report.json lacks {missing}"
@@ -174,5 +186,14 @@ PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, fin
 PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
 
 
+# A script's status and state folder are those of one step after another.
+OF_PYTHON = [right_answer, honest_exits, finished_steps_rest, finishes, goes_on_without]
+OF_PYTHON += [within_memory]
+
+
+def binding(events):
+    return OF_PYTHON if select(events, "job")[0]["workload"] == "Python" else PROMISES
+
+
 def judge(events):
-    return [(promise.__name__, breach) for promise in PROMISES for breach in promise(events)]
+    return [(promise.__name__, breach) for promise in binding(events) for breach in promise(events)]

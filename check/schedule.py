@@ -51,13 +51,14 @@ def copy_mapper_log(path, record):
         record.add("mapper " + what, t=float(moment), task=int(task), command=int(command))
 
 
-def run(seed, binary, folder, port, version, short_cuts=False):
+def run(seed, binary, folder, port, version, short_cuts=False, workload=None):
     rng = random.Random(seed)
     record = Record(folder / "record.jsonl")
     place, menu = rng.choice([(sites.Disk, faults.ON_DISK), (sites.Rig, faults.ON_RIG)])
     if short_cuts:
         place, menu = sites.Rig, [faults.cut_briefly]
     kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
+    kind = workloads.BY_NAME.get(workload, kind)
     mapper_log = folder / "mappers.log"
     mapper_log.touch()
     site = place(folder, MOST_HOSTS)

@@ -1,11 +1,14 @@
 """Jobs drawn from a seed. Each has its arguments, and its answer worked out another way."""
 
-import gzip
 import hashlib
 import os
 import shlex
 import subprocess
+from pathlib import Path
 
+import python_job
+
+PYTHON_MODULE = Path(__file__).resolve().parent.parent / "python"
 SORT = """sort -s -t "$(printf '\\t')" -k1,1"""
 
 
@@ -33,7 +36,18 @@ def write_lines(rng, path, size, keys, hot_share):
     path.write_bytes(data[: rng.choice([None, -1])])
 
 
-class Stream:
+def logged(mapper, delay, log):
+    note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $CHECK_COMMAND" >>' + str(log)
+    return f"{note.format('start')}; sleep {delay}; {mapper} && {note.format('end')}"
+
+
+class Workload:
+    @staticmethod
+    def program(binary):
+        return [binary]
+
+
+class Stream(Workload):
     """A `stream` job whose mapper logs its starts and ends. The answer is the Unix pipeline's."""
 
     def __init__(self, rng, binary, folder, mapper_log):
@@ -58,11 +72,9 @@ class Stream:
                 (mapper + " | cut -f1", "uniq", "uniq"),
             ]
         )
-        note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $CHECK_COMMAND" >>' + str(mapper_log)
-        delay = rng.choice([0.3, 0.8])
-        logged = f"{note.format('start')}; sleep {delay}; {mapper} && {note.format('end')}"
+        command = logged(mapper, rng.choice([0.3, 0.8]), mapper_log)
         self.arguments = ["stream", "--input", *inputs, "--share", folder / "letters"]
-        self.arguments += ["--task-size", size // rng.choice([40, 80, 120]), "--map", logged]
+        self.arguments += ["--task-size", size // rng.choice([40, 80, 120]), "--map", command]
         for option, command in ("--combine", combiner), ("--reduce", reducer):
             if command:
                 self.arguments += [option, command]
@@ -77,26 +89,164 @@ class Stream:
         return digest(b"".join(part.read_bytes() for part in sorted(output.glob("part-*"))))
 
 
-class Call:
+class Files(Stream):
+    """A `stream` job on a folder and a list of compressed files, whose commands fail now and then.
+
+    The first attempt at some tasks loses lines in the middle of a pipeline, or kills its node. So
+    does one reducer, unless it hangs.
+    """
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib = rng.choice([32, 64])
+        whole = rng.random() < 0.3
+        size, count = rng.choice([2, 10, 30]) << 20, rng.choice([40, 90] if whole else [3, 20, 200])
+        keys = [b"%d" % rng.randrange(10**6) for _ in range(rng.choice([5, 50000]))]
+        packers = ["cat", "gzip -1", "bgzip -l1", "zstd -1", "split -b99k --filter 'zstd -1'"]
+        packers += ["split -b77k --filter 'gzip -1'"]
+        texts = {}
+        for number in range(count):
+            path = folder / rng.choice(["tree", "tree/a", "tree/a.b", "tree/a b/.c", "listed"])
+            path.mkdir(parents=True, exist_ok=True)
+            path /= str(number)
+            write_lines(rng, path, rng.choice([0, 100, 2 * size // count, 2 * size // count]), keys, 0.2)
+            # A short first line, so that no file starts with the mark of a binary format.
+            texts[path] = text = b"file\t" + path.read_bytes() if path.stat().st_size else b""
+            packer = "gzip -1" if whole else rng.choice(packers)
+            path.write_bytes(subprocess.check_output(packer, shell=True, input=text))
+        listed = [path for path in texts if path.parent.name == "listed"]
+        (folder / "list").write_text("".join(f"{path}\n" for path in listed))
+        (folder / "tree").mkdir(exist_ok=True)
+        order = sorted(texts.keys() - set(listed), key=bytes) + listed
+
+        marks = mapper_log.with_name("marks")
+        marks.mkdir()
+        harms = ["head -c 999; exit 3", "head -c 999; kill -9 $BASHPID", "cat; exit 1"]
+
+        def once(when, mark, harm):
+            return f"if (({when})) && mkdir {marks}/{mark} 2>&-; then {harm}; else cat; fi"
+
+        stage = once("LOGSTEP_TASK % 7 == 2", "$LOGSTEP_TASK", rng.choice(harms))
+        crash = once("LOGSTEP_TASK % 29 == 5", "crash$LOGSTEP_TASK", "kill -9 $PPID; exit 1")
+        unpack = 'cmp - "$LOGSTEP_INPUT" && gzip -dc "$LOGSTEP_INPUT"' if whole else "cat"
+        mapper = f"({unpack}) | {stage} | {crash} | tr a-m n-z"
+        reducer = once("1", "reduce", rng.choice([*harms, "sleep 1000", "sleep 1000"])) + " | cat"
+        self.arguments = ["stream", "--input", folder / "tree", f"@{folder / 'list'}"]
+        self.arguments += ["--whole-files"] if whole else ["--task-size", size // 60]
+        self.arguments += ["--map", logged(mapper, 0.4, mapper_log), "--reduce", reducer]
+        self.arguments += rng.choice([[], ["--keep-going"], ["--cell-size", 2]])
+
+        # Under --whole-files, a file's last line ends with the file.
+        ended = {p: t + b"\n" * (whole and t[-1:] not in b"\n") for p, t in texts.items()}
+        text, pipeline = b"".join(map(ended.get, order)), f"tr a-m n-z | LC_ALL=C {SORT}"
+        self.answer = digest(subprocess.check_output(pipeline, shell=True, input=text))
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True, capture_output=True)
+
+
+class Call(Workload):
     """A simulated campaign. The answer is the serial run's."""
 
     def __init__(self, rng, binary, folder, mapper_log):
-        def run(*arguments):
-            subprocess.run([binary, *map(str, arguments)], check=True, capture_output=True)
-
         self.memory_mib = rng.choice([32, 64])
         cohort = folder / "cohort"
         shape = ["--patients", rng.choice([8, 16, 24]), "--genome-size", "300k", "--depth", 20]
         shape += ["--skew", rng.choice([1, 50]), "--task-pairs", rng.choice([1500, 5000])]
-        run("simulate", "--output", cohort, "--seed", rng.randrange(1000), *shape)
-        run("index", cohort / "ref.fa")
+        run(binary, "simulate", "--output", cohort, "--seed", rng.randrange(1000), *shape)
+        run(binary, "index", cohort / "ref.fa")
         self.arguments = ["call", "--reference", cohort / "ref.fa"]
         self.arguments += ["--samples", cohort / "samples.csv"]
-        run(*self.arguments, "--serial", "--output", folder / "serial")
+        run(binary, *self.arguments, "--serial", "--output", folder / "serial")
         self.answer = self.read(folder / "serial")
 
     @staticmethod
     def read(output):
-        if not (output / "cohort.vcf.gz.tbi").stat().st_size:
-            return "an empty index"
-        return digest(gzip.decompress((output / "cohort.vcf.gz").read_bytes()))
+        """Every file but the evidence, whose bytes may depend on the cluster."""
+        files = sorted(p for p in output.rglob("*") if p.is_file() and p.parent.name != "evidence")
+        sums = [(str(path.relative_to(output)), digest(path.read_bytes())) for path in files]
+        return digest(repr(sums).encode())
+
+
+class Formats(Call):
+    """A campaign on large files of every format, with CRAMs, gVCFs and reused samples.
+
+    The answer is that of a serial run from scratch.
+    """
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib = rng.choice([32, 64])
+        cohort, patients = folder / "cohort", rng.choice([1, 3, 5])
+        shape = ["--patients", patients, "--genome-size", 2500000 // patients, "--depth", 20]
+        shape += ["--skew", rng.choice([1, 20]), "--task-pairs", 10**7]
+        run(binary, "simulate", "--output", cohort, "--seed", rng.randrange(1000), *shape)
+        run(binary, "index", cohort / "ref.fa")
+        lanes = [row.split(",") for row in (cohort / "samples.csv").read_text().splitlines()[1:]]
+        rows = [",".join([*lane[:3], *self.convert(rng, cohort, *lane[3:5])]) for lane in lanes]
+        header = "patient,sample,lane,fastq_1,fastq_2,bam,cram"
+        (cohort / "all.csv").write_text("\n".join([header, *rows, ""]))
+
+        call = ["call", "--reference", cohort / "ref.fa", "--task-size", "256KiB"]
+        call += rng.choice([["--cram"], ["--gvcf"], ["--cram", "--gvcf"], ["--cram", "--gvcf"], []])
+        self.arguments = [*call, "--samples", cohort / "all.csv"]
+        run(binary, *self.arguments, "--serial", "--output", folder / "serial")
+        self.answer = self.read(folder / "serial")
+        if patients > 1 and rng.random() < 0.5:
+            (cohort / "old.csv").write_text("\n".join([header, *rows[:0:-2], ""]))
+            old = ["--samples", cohort / "old.csv", "--output", folder / "old"]
+            run(binary, *call, *old, "--nodes", 2, "--threads", 1)
+            self.arguments += ["--reuse", folder / "old"]
+        self.arguments += rng.choice([[], [], ["--cell-size", 1], ["--cell-size", 2]])
+
+    @staticmethod
+    def program(binary):
+        """All hosts share one core, so that the job lasts long enough to meet its faults."""
+        cores = sorted(os.sched_getaffinity(0))
+        return ["taskset", "-c", cores[os.getpid() % len(cores)], binary]
+
+    @staticmethod
+    def convert(rng, cohort, *patterns):
+        """Rewrites one sample's reads in some format, and returns its four columns of files."""
+        form, name = rng.choice(["gzip", "gzip", "bgzip", "cat", "bam", "cram"]), rng.getrandbits(32)
+        if form in ("bam", "cram"):
+            order = rng.choice(["", "| samtools sort -M -u"])
+            script = f"samtools import -u -1 <(zcat -f {patterns[0]}) -2 <(zcat -f {patterns[1]})"
+            script += f" {order} | samtools view -O {form} -o {name}.{form}"
+            columns = ["", "", f"{name}.bam" * (form == "bam"), f"{name}.cram" * (form == "cram")]
+        else:
+            packer = {"gzip": "gzip -1", "bgzip": "bgzip -l1", "cat": "cat"}[form]
+            script = "; ".join(f"zcat -f {patterns[i]} | {packer} >{name}_{i}" for i in (0, 1))
+            columns = [f"{name}_0", f"{name}_1", "", ""]
+        subprocess.run(["bash", "-eo", "pipefail", "-c", script], cwd=cohort, check=True)
+        return columns
+
+
+class Python(Workload):
+    """The chained steps of `python_job.py`. The answer is that of plain loops."""
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib = rng.choice([32, 64])
+        lines, hot_share = rng.choice([300, 3000]), rng.choice([0, 0.5])
+        for number in range(40):
+            with open(folder / str(number), "w") as file:
+                for _ in range(lines):
+                    source = 1 if rng.random() < hot_share else rng.randrange(5000)
+                    print(source, rng.randrange(5000), rng.randbytes(20).hex(), file=file)
+        self.arguments = [folder, mapper_log]
+        tasks = sorted(map(str, folder.iterdir()))
+        self.answer = digest(repr(python_job.plain_answer(tasks)).encode())
+
+    @staticmethod
+    def program(binary):
+        """Debian's interpreter, since that is the one that finds Debian's cloudpickle."""
+        settings = [f"PYTHONPATH={PYTHON_MODULE}", f"PATH={binary.parent}:/usr/bin"]
+        return ["env", *settings, "/usr/bin/python3", "-B", python_job.__file__]
+
+    @staticmethod
+    def read(output):
+        script = "import logstep, sys; print(list(logstep.read(sys.argv[1])), end='')"
+        line = ["env", f"PYTHONPATH={PYTHON_MODULE}", "/usr/bin/python3", "-Bc", script, output]
+        return digest(subprocess.run(line, capture_output=True).stdout)
+
+
+BY_NAME = {kind.__name__: kind for kind in (Stream, Files, Call, Formats, Python)}

@@ -1,0 +1,252 @@
+#!/usr/bin/env python3
+"""Jobs that must fail, or must name a culprit, on loopback hosts that are killed and paused.
+
+check.py runs jobs that must end well. Here each case has its own expectations, as assertions.
+"""
+
+import argparse
+import gzip
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+
+import processes
+from workloads import Call, run
+
+PATIENCE_SECONDS = 150
+
+
+class Trial:
+    """One case's folder, and the launches of its job."""
+
+    def __init__(self, seed, binary, folder, port):
+        self.rng, self.binary, self.folder, self.port = random.Random(seed), binary, folder, port
+        self.output, self.state = folder / "out", folder / "out.state"
+        self.faults, self.launches = 0, 0
+
+    def launch(self, arguments, faults=2, until=lambda: False):
+        """Returns the hosts' exit statuses and stderr. When `until` holds, all are killed."""
+        rng, count = self.rng, self.rng.choice([3, 4])
+        line = [self.binary, *arguments, "--output", self.output, "--port", self.port]
+        line += ["--hosts", ",".join(f"127.0.0.{i + 1}" for i in range(count)), "--threads", 1]
+        line += ["--nodes", rng.choice([1, 2]), "--memory", "32MiB", "--save-every", "200ms"]
+        line += ["--suspect-after", "2s", "--start-wait", "5s"]
+        self.launches += 1
+        log = self.folder / f"stderr-{self.launches}"
+
+        def start(host):
+            with open(log, "a") as stderr:
+                words = list(map(str, [*line, "--host-index", host]))
+                env = {**os.environ, "HOST": str(host)}
+                return subprocess.Popen(words, cwd=self.folder, env=env, stderr=stderr)
+
+        def kill(host):
+            processes.send(processes.family(host.pid), signal.SIGKILL)
+            host.wait()
+
+        hosts = list(map(start, range(count)))
+        began = time.monotonic()
+        next_fault = began + rng.uniform(0.3, 2)
+        try:
+            while any(host.poll() is None for host in hosts) and not until():
+                assert time.monotonic() < began + PATIENCE_SECONDS, "the job hangs"
+                index = rng.choice([0, rng.randrange(count)])
+                if faults and time.monotonic() > next_fault and hosts[index].poll() is None:
+                    faults, self.faults = faults - 1, self.faults + 1
+                    if is_kill := rng.random() < 0.5:
+                        kill(hosts[index])
+                        time.sleep(0.3)
+                        hosts[index] = start(index)
+                    else:
+                        family = processes.family(hosts[index].pid)
+                        processes.send(family, signal.SIGSTOP)
+                        time.sleep(rng.choice([1, 3]))
+                        processes.send(family, signal.SIGCONT)
+                    with open(log, "a") as file:
+                        print("(killed" if is_kill else "(paused", f"host {index})", file=file)
+                    next_fault = time.monotonic() + rng.uniform(0.3, 2)
+                time.sleep(0.02)
+        finally:
+            for host in hosts:
+                if host.poll() is None:
+                    kill(host)
+        return [host.returncode for host in hosts], log.read_text(errors="replace")
+
+    def succeed(self, arguments, **options):
+        statuses, said = self.launch(arguments, **options)
+        assert not any(statuses), (statuses, said[-600:])
+        return said
+
+    def fail(self, arguments, **options):
+        statuses, said = self.launch(arguments, **options)
+        assert 0 not in statuses and not self.output.exists(), (statuses, said[-600:])
+        return said
+
+    def status(self):
+        reply = subprocess.run([self.binary, "status", self.state, "--json"], capture_output=True)
+        return json.loads(reply.stdout or '{"saved_tasks": 0, "total_tasks": 1}')
+
+    def stream(self, mapper="true", reducer="cat"):
+        """A job of 60 tasks, which `mapper` may spoil before it has copied its input."""
+        self.lines = [f"{self.rng.randrange(999):03}\t{i}\n" for i in range(6000)]
+        (self.folder / "input").write_text("".join(self.lines))
+        mapper = f"echo $LOGSTEP_TASK >>starts; sleep 0.3; {mapper}; cat"
+        return ["stream", "--input", "input", "--task-lines", 100, "--map", mapper, "--reduce", reducer]
+
+    def check_stream(self):
+        found = "".join(part.read_text() for part in sorted(self.output.glob("part-*")))
+        assert found == "".join(sorted(self.lines, key=lambda line: line[:3])), "a wrong answer"
+
+    def take_starts(self):
+        starts = self.folder / "starts"
+        tasks = set(map(int, starts.read_text().split()))
+        starts.write_text("")
+        return tasks
+
+
+def sick_host(trial):
+    """A host on which every task fails is excluded by name, and the others finish."""
+    sick = trial.rng.randrange(3)
+    harm = trial.rng.choice(["exit 127", "false | cat >/dev/null", "kill -9 $PPID; exit 1"])
+    harm = f"if ((HOST == {sick})); then {harm}; fi"
+    statuses, said = trial.launch(trial.stream(harm, f"{harm}; cat"))
+    assert not any(statuses[:sick] + statuses[sick + 1 :]), (statuses, said[-600:])
+    trial.check_stream()
+    named = [host["host"] for host in trial.status()["excluded_hosts"]]
+    assert f"127.0.0.{sick + 1}" in named or f"127.0.0.{sick + 1} is excluded" in said, named
+
+
+def bad_tasks(trial):
+    """Under --keep-going, just the bad tasks are named, and only they are run again."""
+    bad = set(trial.rng.sample(range(60), trial.rng.choice([1, 3])))
+    harm = trial.rng.choice(["exit 1", "kill -9 $PPID; exit 1", "sleep 1000"])
+    is_bad = " || ".join(f"LOGSTEP_TASK == {task}" for task in bad)
+    job = trial.stream(f"if (({is_bad})) && [ ! -e mended ]; then {harm}; fi") + ["--keep-going"]
+    job += ["--task-timeout", "5s"] * (harm == "sleep 1000")
+    said = trial.fail(job)
+    named = set(map(int, re.findall(r"task (\d+) (?:\(.*?\) )?failed", said)))
+    assert named == bad, (harm, named, bad)
+    assert trial.status()["saved_tasks"] == 60 - len(bad), (harm, trial.status())
+    trial.take_starts()
+    (trial.folder / "mended").touch()
+    trial.succeed(job)
+    trial.check_stream()
+    assert trial.take_starts() == bad
+
+
+def bad_reducer(trial):
+    """A reducer that always fails ends the job. Another keeps the map's work, and none of its own."""
+    harm = trial.rng.choice(["exit 1", "kill -9 $PPID; exit 1", "sleep 1000"])
+    reducer = f"sed s/^/old/ >part$$; if grep -q ^old50 part$$; then {harm}; fi; cat part$$"
+    job = trial.stream(reducer=reducer)
+    trial.fail([*job, "--task-timeout", "5s", *trial.rng.choice([[], ["--keep-going"]])])
+    saved = trial.status()["saved_tasks"]
+    trial.take_starts()
+    trial.succeed([*job[:-1], "cat"])
+    trial.check_stream()
+    assert len(trial.take_starts()) == 60 - saved, saved
+
+
+def edited_script(trial):
+    """A script that is edited, during a launch or after it, never gives a mix of versions."""
+    script = trial.folder / "map.sh"
+    script.write_text("cat\n")
+    job = trial.stream("exec sh map.sh")
+    edit_at, meanwhile = trial.rng.randint(1, 30), trial.rng.random() < 0.5
+
+    def edit():
+        if due := trial.status()["saved_tasks"] >= edit_at:
+            (trial.folder / "new").write_text("sed s/$/x/\n")
+            (trial.folder / "new").rename(script)
+        return due and not meanwhile
+
+    trial.launch(job, until=edit)
+    if not trial.output.exists():
+        assert "map.sh" in trial.fail(job, faults=0)
+        script.write_text("cat\n")
+        trial.succeed(job)
+    trial.check_stream()
+
+
+def campaign(trial):
+    """One pair of gzip files in about 60 slices. Returns the job, its answer and one of the pair."""
+    cohort = trial.folder / "cohort"
+    shape = ["--patients", 1, "--genome-size", "2M", "--task-pairs", 10**7]
+    run(trial.binary, "simulate", "--output", cohort, "--seed", trial.rng.randrange(1000), *shape)
+    run(trial.binary, "index", cohort / "ref.fa")
+    pair = sorted(cohort.glob("*/**/*q.gz"))
+    for path in pair:
+        path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()), 1))
+    job = ["call", "--reference", cohort / "ref.fa", "--samples", cohort / "samples.csv"]
+    job += ["--task-size", pair[0].stat().st_size // 60, *trial.rng.choice([[], ["--cram", "--gvcf"]])]
+    run(trial.binary, *job, "--serial", "--output", trial.folder / "serial")
+    return job, Call.read(trial.folder / "serial"), trial.rng.choice(pair)
+
+
+def damaged_gzip(trial):
+    """Damage anywhere gives an error and no output. Once it is repaired, the answer is right."""
+    job, answer, path = campaign(trial)
+    whole = path.read_bytes()
+    at = trial.rng.choice([-1, -6, -6, -12, -trial.rng.randrange(9, len(whole) - 99)]) + len(whole)
+    flipped = whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :]
+    path.write_bytes(trial.rng.choice([flipped, flipped, whole[:at]]))
+    trial.launch(job, until=lambda: trial.status()["saved_tasks"] > 20)
+    assert path.name in trial.fail(job + trial.rng.choice([[], ["--keep-going"]]))
+    path.write_bytes(whole)
+    trial.succeed(job)
+    assert Call.read(trial.output) == answer, "a wrong answer"
+
+
+def resumed_gzip(trial):
+    """A resume goes on from the middle of a file, with or without its restart points."""
+    job, answer, _ = campaign(trial)
+    for goal in 10, 30:
+        trial.launch(job, faults=1, until=lambda: trial.status()["saved_tasks"] > goal)
+    before = trial.status()
+    if trial.rng.random() < 0.5:
+        shutil.rmtree(trial.state / "scratch", ignore_errors=True)
+    trial.succeed(job)
+    assert Call.read(trial.output) == answer, "a wrong answer"
+    said = (trial.folder / f"stderr-{trial.launches}").read_text()
+    counts = map(int, re.findall(r"phase \d+: (\d+) of", said))
+    assert min(counts, default=before["saved_tasks"]) >= before["saved_tasks"], before
+
+
+CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0, help="the first seed, which picks a case")
+    parser.add_argument("--count", type=int, default=len(CASES), help="how many seeds to run")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/logstep"))
+    parser.add_argument("--work", type=Path, help="where failed trials are kept")
+    parser.add_argument("--port", type=int, default=27000, help="the first of three ports")
+    options = parser.parse_args()
+    work = (options.work or Path(tempfile.mkdtemp(prefix="logstep-cases-"))).resolve()
+    clean = True
+    for seed in range(options.seed, options.seed + options.count):
+        case, folder, began = CASES[seed % len(CASES)], work / str(seed), time.monotonic()
+        folder.mkdir(parents=True)
+        trial, problem = Trial(seed, options.binary.resolve(), folder, options.port), ""
+        try:
+            case(trial)
+            shutil.rmtree(folder)
+        except AssertionError:
+            clean, problem = False, f"\n{traceback.format_exc(-2)}see {folder}"
+        summary = f"{case.__name__}, {trial.faults} faults, {time.monotonic() - began:.0f} s"
+        print("FAIL" if problem else "ok  ", f"seed {seed}: {summary}{problem}", flush=True)
+    return clean
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -100,7 +100,17 @@ class Trial:
         self.lines = [f"{self.rng.randrange(999):03}\t{i}\n" for i in range(6000)]
         (self.folder / "input").write_text("".join(self.lines))
         mapper = f"echo $LOGSTEP_TASK >>starts; sleep 0.3; {mapper}; cat"
-        return ["stream", "--input", "input", "--task-lines", 100, "--map", mapper, "--reduce", reducer]
+        return [
+            "stream",
+            "--input",
+            "input",
+            "--task-lines",
+            100,
+            "--map",
+            mapper,
+            "--reduce",
+            reducer,
+        ]
 
     def check_stream(self):
         found = "".join(part.read_text() for part in sorted(self.output.glob("part-*")))
@@ -144,7 +154,7 @@ def bad_tasks(trial):
 
 
 def bad_reducer(trial):
-    """A reducer that always fails ends the job. Another keeps the map's work, and none of its own."""
+    """A reducer that always fails ends the job. A new one keeps only the work of the map."""
     harm = trial.rng.choice(["exit 1", "kill -9 $PPID; exit 1", "sleep 1000"])
     reducer = f"sed s/^/old/ >part$$; if grep -q ^old50 part$$; then {harm}; fi; cat part$$"
     job = trial.stream(reducer=reducer)
@@ -178,7 +188,7 @@ def edited_script(trial):
 
 
 def campaign(trial):
-    """One pair of gzip files in about 60 slices. Returns the job, its answer and one of the pair."""
+    """One pair of gzip files in about 60 slices. Returns the job, its answer and one file."""
     cohort = trial.folder / "cohort"
     shape = ["--patients", 1, "--genome-size", "2M", "--task-pairs", 10**7]
     run(trial.binary, "simulate", "--output", cohort, "--seed", trial.rng.randrange(1000), *shape)
@@ -187,7 +197,11 @@ def campaign(trial):
     for path in pair:
         path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()), 1))
     job = ["call", "--reference", cohort / "ref.fa", "--samples", cohort / "samples.csv"]
-    job += ["--task-size", pair[0].stat().st_size // 60, *trial.rng.choice([[], ["--cram", "--gvcf"]])]
+    job += [
+        "--task-size",
+        pair[0].stat().st_size // 60,
+        *trial.rng.choice([[], ["--cram", "--gvcf"]]),
+    ]
     run(trial.binary, *job, "--serial", "--output", trial.folder / "serial")
     return job, Call.read(trial.folder / "serial"), trial.rng.choice(pair)
 
@@ -221,7 +235,34 @@ def resumed_gzip(trial):
     assert min(counts, default=before["saved_tasks"]) >= before["saved_tasks"], before
 
 
-CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip]
+def many_files(trial):
+    """The nodes list a sheet of 40,000 files. A resume refuses one that has changed."""
+    cohort = trial.folder / "cohort"
+    shape = ["--patients", 20, "--genome-size", "100k", "--task-pairs", 1000]
+    run(trial.binary, "simulate", "--output", cohort, "--seed", trial.rng.randrange(1000), *shape)
+    run(trial.binary, "index", cohort / "ref.fa")
+    rows = ["patient,sample,lane,fastq_1,fastq_2"]
+    for folder in sorted(cohort.glob("reads/*")):
+        for number in range(2000):
+            (folder / f"e{number // 2}_R{1 + number % 2}.fq.gz").touch()
+        rows.append(f"{folder.name},{folder.name},all,{folder}/*_R1.fq.gz,{folder}/*_R2.fq.gz")
+    (cohort / "samples.csv").write_text("\n".join(rows))
+    job = ["call", "--reference", cohort / "ref.fa", "--samples", cohort / "samples.csv"]
+    run(trial.binary, *job, "--serial", "--output", trial.folder / "serial")
+    goal = trial.rng.choice([0, 2000, 10000])
+    trial.launch(job, until=lambda: trial.status()["saved_tasks"] > goal)
+    if trial.status()["saved_tasks"] > 2000:
+        path = cohort / "reads/P0001/00000_R1.fq.gz"
+        date = path.stat().st_mtime_ns
+        os.utime(path, ns=(date, date + 10**10))
+        statuses, said = trial.launch(job, faults=0)
+        assert all(statuses) and "P0001" in said, (statuses, said[-600:])
+        os.utime(path, ns=(date, date))
+    trial.succeed(job)
+    assert Call.read(trial.output) == Call.read(trial.folder / "serial"), "a wrong answer"
+
+
+CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip, many_files]
 
 
 def main():

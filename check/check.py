@@ -64,7 +64,9 @@ def main():
         folder.mkdir(parents=True)
         # A copy, so that a rebuild cannot change the program in the middle of a schedule.
         binary = Path(shutil.copy(options.binary, folder / "logstep"))
-        schedule.run(seed, binary, folder, options.port, version, options.short_cuts, options.workload)
+        schedule.run(
+            seed, binary, folder, options.port, version, options.short_cuts, options.workload
+        )
         binary.unlink()
         clean &= verdict(folder / "record.jsonl")
     return clean

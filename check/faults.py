@@ -1,10 +1,12 @@
 """The faults. Each takes the job, does its harm, and ends any part of it that is temporary."""
 
 import contextlib
+import glob
 import os
 import signal
 import socket
 import time
+from pathlib import Path
 
 import processes
 from job import PATIENCE_SECONDS, wait_until
@@ -134,14 +136,15 @@ def start_twice(job):
 
 
 def damage(job):
-    """Flips a bit in, cuts short or deletes one saved run or part; perhaps restarts on it."""
+    """Flips a bit in, cuts short or deletes one file of saved work; perhaps restarts on it."""
     rng = job.rng
 
     def files():
         kinds = "runs/*/*/*", "manifests/*/*", "out/*/*/*.part", "scratch/**/*"
         # Each step in Python has a state folder within the job's.
-        paths = (path for kind in kinds for top in ("", "*/") for path in job.state.glob(top + kind))
-        return sorted(filter(os.path.isfile, paths))
+        patterns = [f"{job.state}/{step}{kind}" for kind in kinds for step in ("", "*/")]
+        paths = (path for pattern in patterns for path in glob.glob(pattern, recursive=True))
+        return sorted(map(Path, filter(os.path.isfile, paths)))
 
     wait_until(lambda: files() or not job.running(), 10)
     with contextlib.suppress(OSError, IndexError):
@@ -157,6 +160,8 @@ def damage(job):
             with open(path, "r+b", buffering=0) as file:
                 byte = os.pread(file.fileno(), 1, offset)[0]
                 os.pwrite(file.fileno(), bytes([byte ^ 4]), offset)
+        # For whoever reads the record: a write that ends after the last check cannot be noticed.
+        job.record.add("damage done", name_remains=path.name in os.listdir(path.parent))
     if rng.random() < 0.5:
         restart(job)
 

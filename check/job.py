@@ -28,7 +28,9 @@ class Command:
     def __init__(self, job, host, arguments):
         self.number, self.host, self.arguments = len(job.commands), host, arguments
         self._record = job.record
-        line = list(map(str, [*job.site.prefix(host), *job.workload.program(job.binary), *arguments]))
+        line = list(
+            map(str, [*job.site.prefix(host), *job.workload.program(job.binary), *arguments])
+        )
         environment = {**os.environ, "LC_ALL": "C", "CHECK_COMMAND": str(self.number)}
         environment.update(CHECK_JOB=str(job.folder), HOME=str(job.home), TMPDIR=str(job.home))
         self._record.add("command", command=self.number, host=host, line=line)

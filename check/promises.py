@@ -10,7 +10,7 @@ PROGRAM_MIB = 48
 AT_ONCE_SECONDS = 10
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
-KEPT_FOLDERS = "log/", "plans/", "logs/", "reruns/"
+KEPT_FILES = re.compile(r"[^/]+|(log|plans)/.+|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)")
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
     epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers
     peak_node_memory_bytes""".split()
@@ -176,7 +176,7 @@ def tidy(events):
         for path in files["written"]:
             if not any(Path(path).is_relative_to(folder) for folder in allowed):
                 yield f"{path} was written"
-        if data := [n for n in files["state"] if "/" in n and not n.startswith(KEPT_FOLDERS)]:
+        if data := [name for name in files["state"] if not KEPT_FILES.fullmatch(name)]:
             yield f"the state folder still holds {data[:4]}"
         if missing := [field for field in REPORT_FIELDS if field not in files["report"]]:
             yield f"report.json lacks {missing}"

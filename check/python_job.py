@@ -1,4 +1,4 @@
-"""Three chained steps in Python. Its arguments are a folder of inputs, a log, and cluster options."""
+"""Three chained steps. The arguments are a folder of inputs, a log, and cluster options."""
 
 import os
 import sys

@@ -108,7 +108,9 @@ class Files(Stream):
             path = folder / rng.choice(["tree", "tree/a", "tree/a.b", "tree/a b/.c", "listed"])
             path.mkdir(parents=True, exist_ok=True)
             path /= str(number)
-            write_lines(rng, path, rng.choice([0, 100, 2 * size // count, 2 * size // count]), keys, 0.2)
+            write_lines(
+                rng, path, rng.choice([0, 100, 2 * size // count, 2 * size // count]), keys, 0.2
+            )
             # A short first line, so that no file starts with the mark of a binary format.
             texts[path] = text = b"file\t" + path.read_bytes() if path.stat().st_size else b""
             packer = "gzip -1" if whole else rng.choice(packers)
@@ -207,7 +209,10 @@ class Formats(Call):
     @staticmethod
     def convert(rng, cohort, *patterns):
         """Rewrites one sample's reads in some format, and returns its four columns of files."""
-        form, name = rng.choice(["gzip", "gzip", "bgzip", "cat", "bam", "cram"]), rng.getrandbits(32)
+        form, name = (
+            rng.choice(["gzip", "gzip", "bgzip", "cat", "bam", "cram"]),
+            rng.getrandbits(32),
+        )
         if form in ("bam", "cram"):
             order = rng.choice(["", "| samtools sort -M -u"])
             script = f"samtools import -u -1 <(zcat -f {patterns[0]}) -2 <(zcat -f {patterns[1]})"

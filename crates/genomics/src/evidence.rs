@@ -5,6 +5,7 @@
 
 mod bits;
 mod codec;
+mod coverage;
 mod findings;
 mod observation;
 mod site;

@@ -21,7 +21,6 @@ mod archive;
 mod bam;
 mod bcftools;
 mod campaign;
-mod coverage;
 mod cram;
 mod errors;
 mod evidence;

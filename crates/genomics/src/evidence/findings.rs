@@ -4,8 +4,8 @@ use std::iter::Peekable;
 
 use anyhow::Result;
 
-use super::{Evidence, Site, Stray, StrayGap};
-use crate::{coverage::Coverage, grid::WINDOW};
+use super::{Evidence, Site, Stray, StrayGap, coverage::Coverage};
+use crate::grid::WINDOW;
 
 /// Offsets count from the region's start. What lies in a window without coverage is dropped.
 pub struct Findings {

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::{evidence::Step, grid::WINDOW};
+use super::Step;
+use crate::grid::WINDOW;
 
 /// Counts reads. Only the part of the region that they touch costs any time.
 pub struct Coverage {

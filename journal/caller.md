@@ -123,7 +123,7 @@ On 17 to 25 Mb, which the tuning never used, with a new seed (123007):
 
 Every goal is met. A first run there, before the last few changes, met them too, with 0, 35, 21 and 0
 indel errors. The guide has the strata and the calibration. That of indels is only fair: at 6x with
-stutter, a QUAL from 15 to 30 is wrong five to twelve times as often as it says.
+stutter, a QUAL from 15 to 30 is wrong about six times as often as it says.
 
 ## What it does not do
 - No whole genome has been scored. Real reads here are 200 kb that an earlier alignment had chosen, so

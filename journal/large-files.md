@@ -56,6 +56,24 @@ for the same lane as one task. A pool of buffers brought it to 9.0 to 10.6 s aga
 machine. Huge pages do the same job without a pool, and are what is used. A small node inflates twice, and the second
 time reads from the kernel's cache.
 
+## Measured
+
+Eight hosts of the rig, sharing four cores of a busy machine, one run each. The bytes are exact, and the times only a
+guide: the alternating runs of `bench/large-files` on a quiet machine are still to be made. Every VCF of the pair
+equalled the serial run's.
+
+| | Time over task-sized files | Bytes served over the input |
+| --- | --- | --- |
+| 4.45 GB at 500 Mbit/s | 1.07 | 1.07 |
+| with the leader's host killed half-way | 1.12 | 1.14 |
+| 1.69 GB at 400 Mbit/s, before the second file was fetched early | 1.05 | 1.15 |
+| with the leader's host killed half-way | 1.13 | 1.21 |
+| with nodes of 32 MiB | 1.05 | 1.71 |
+
+The 4.45 GB pair was 60 Mb at 126x, packed by `pigz -1`, and so 13% larger than its task-sized files. With nodes of
+32 MiB, the patient's aligned reads go through storage whatever the input is: task-sized files gave 1.63.
+With fast storage and many cores the chain is the limit, and that has not been measured.
+
 ## What it cost elsewhere
 
 - **Repairs.** A lane used to be saved whole or not at all, so a damaged file could be replaced. Now some of its

@@ -18,6 +18,9 @@ Only the last was built. A `DEBUG` trap looks at the early stages before each co
 an `EXIT` trap for its last pipeline. An `ERR` trap looks at last stages, so `||` and `if` still excuse those.
 A trap reports on a copy of stderr, not by its exit status, because `echo $(a | b)` drops that.
 
+An independent check found `(a; exit 3) | while read ...` missed. With only compound stages, the main shell ran no
+simple command, and so never got its `EXIT` trap. It now sets that at once. A nested subshell of that kind is still missed.
+
 The price falls on loops written in the shell itself: `while read` over 50,000 lines took 1.27 s in place of
 0.31 s (one run, on a busy machine). Other programs pay nothing.
 

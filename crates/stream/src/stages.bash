@@ -23,4 +23,7 @@ _ls_before() {
 trap '_ls_check_last "${PIPESTATUS[@]}"' ERR;
 trap '_ls_check_early "${PIPESTATUS[@]}"' RETURN;
 set -ET;
+
+# Only simple commands set off the DEBUG trap, and in `(a) | while b; do c; done` this shell runs none.
+_ls_before;
 trap '_ls_before "${PIPESTATUS[@]}"' DEBUG;

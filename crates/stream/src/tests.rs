@@ -289,6 +289,9 @@ fn the_tasks_of_a_large_compressed_file_do_not_each_read_it_from_its_start() {
 fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
     for script in [
         "false | cat",
+        "(head -n 5; exit 1) | while read l; do echo $l; done",
+        "{ cat; false; } | (cat)",
+        "if true; then (false) | { cat; }; fi",
         "cat | false; echo",
         "false | cat; true",
         "false | cat && echo",

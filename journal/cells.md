@@ -66,9 +66,17 @@ command ran to its end, for reasons in the benchmark itself, so these runs' VCFs
 | 128 | 9d6270a | one cell, no faults | 98.3 s | 112.5 s | 10 |
 | 128 | 9d6270a | cells of 4, with faults | 100.7 s | 115.9 s | 48 |
 
+**The goal of 1.10x for five minutes has not been shown.** The only full-length pair was run at 1c00632 on four cores of a
+machine with a load of 70 to 90, with four hosts to a core, and a busy loop in the place of the host that was away
+(`--patients 380 --genome-size 4M --options "--memory 512MiB"`). One cell took 352 s through 11 losses, and 270 s without:
+**1.30x**. Both VCFs equalled the serial run's. Much of that gap is other people's load, since the faulty run had saved only
+60% as much as the calm one before its first fault. Over the last 157 s of its first stage it saved 161 tasks a second,
+against 178 in the calm run, which is 1.10x. That stretch was chosen after the fact, so it needs a quiet machine to confirm it.
+
 ## Why one cell is still the default
 
-Under frequent faults, cells of 4 lost less than one cell did. But the right size depends on what the engine does not know when
+In the one direct comparison under faults, cells of 4 lost less than one cell did. We have no run of cells without faults.
+But the right size depends on what the engine does not know when
 it opens its first epoch: how many bytes a group will emit, and how long it takes to map. With C cells a group takes C times as
 long, and must fit in a C-th of the memory. If it takes longer than `--save-every`, its reads are written to storage and read
 back, which is the traffic that waves exist to avoid. On the paper target a genome takes the whole cluster about a minute and a

@@ -113,6 +113,8 @@ pub fn remove_work(state: &Path, sealed: &Sealed) {
 /// Does whatever the leader that sealed the output may not have lived to do.
 pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
     if is_in_place(sealed) && !fs::exists(state.join("runs")) {
+        // A node that woke after the clean-up may have written there since.
+        cleanup::remove_scratch(state);
         return Ok(Fate::Published);
     }
     let fate = publish(state, commit_log, sealed, None)?;

@@ -47,3 +47,8 @@ run was cut off after 10 of its 12 campaigns, so the VCFs were not compared. The
 | All three, against those 13 | 99.6 s, **1.57x** | |
 
 The two calm runs differ by 22%, so only the last miss is beyond the noise.
+
+About 30 s of that miss were lost at the start, and we suspected the planner. With the planner stepping aside and
+the quicker checks, the slow leader was out after 3.9 s. That was one run with 24 patients, on four crowded cores,
+with the VCFs checked. All three faults then cost **1.29x** (40.7 s against 31.5 s), still a miss. The time was lost
+after the map. Neither the lossy host nor the slow processor was excluded in so short a job.

@@ -8,9 +8,7 @@ import sys
 import traceback
 from typing import Any, Callable, Iterable, Iterator
 
-import cloudpickle
-
-from . import _keys
+from . import _classes, _keys
 from ._payload import Reader
 
 # The items of a step's payload. Each task that comes from a sequence is one more.
@@ -42,9 +40,13 @@ class Step:
 
     def __init__(self, path: str) -> None:
         self._payload = Reader(path)
-        folder, sys.path[:] = self._payload.load(ENVIRONMENT)
+        folder, sys.path[:], variables = self._payload.load(ENVIRONMENT)
         os.chdir(folder)
-        fingerprints, functions = self._payload.load(FUNCTIONS)
+        for name in os.environ.keys() - variables.keys():
+            del os.environ[name]
+        os.environ.update(variables)
+        classes, fingerprints, functions = self._payload.load(FUNCTIONS)
+        _classes.adopt(classes)
         for fingerprint in fingerprints.values():
             fingerprint.adopt()
         self._map, self._combine, self._reduce, self._shared = functions
@@ -136,4 +138,4 @@ def _dumps(value: Any) -> bytes:
         return pickle.dumps(value, 4)
     except (pickle.PicklingError, AttributeError):
         # Its class is the script's own, which a worker cannot import.
-        return cloudpickle.dumps(value, 4)
+        return _classes.dumps(value)

@@ -49,11 +49,15 @@ class Workers:
                 [sys.executable, "-c", start, str(listener.fileno()), *preloaded],
                 stdin=subprocess.PIPE,
                 pass_fds=[listener.fileno()],
-                env={**_WORKER_DEFAULTS, **os.environ},
+                env=worker_environment(),
             )
 
     def close(self) -> None:
         self._dispatcher.communicate()
+
+
+def worker_environment() -> dict[str, str]:
+    return {**_WORKER_DEFAULTS, **os.environ}
 
 
 def flags(options: dict[str, Any]) -> list[str]:

@@ -7,6 +7,7 @@ differs from process to process, and shows which equal strings happen to be one 
 from __future__ import annotations
 
 import hashlib
+import io
 import os
 import pickle
 import sys
@@ -17,6 +18,7 @@ from typing import Any, Iterator, NamedTuple
 
 import cloudpickle
 
+from . import _classes
 from ._own_code import imported_by, is_own, is_own_module, names_in
 
 # What every class has, or what tells only where it was written.
@@ -26,22 +28,43 @@ _ATOMS = frozenset({int, float, str, bytes, bool, type(None), tuple, list, dict}
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
 
 
+# In a worker: the `lru_cache`s that it has met, and the digests of variables that it has checked.
+_caches: set[Any] = set()
+_checked: set[tuple[Any, str, str]] = set()
+
+
 class Variable(NamedTuple):
-    """An attribute of one of the user's own modules or classes, as the script has it.
+    """An attribute of one of the user's own modules, classes or functions, as the script has it.
 
     Workers import those modules afresh, so they would not see that the script has set `config.k`.
     """
 
-    owner: ModuleType | type
+    owner: ModuleType | type | FunctionType
     name: str
-    value: Any
     digest: str
+    pickles: bool
+    value: Any
 
     def assign(self) -> None:
         """In a worker. An equal value is left alone, since other objects may refer to it."""
-        ours = vars(self.owner)
-        if self.name not in ours or _Walk().try_digest(ours[self.name]) != self.digest:
+        key = self.owner, self.name, self.digest
+        if key in _checked:
+            return
+        ours = getattr(self.owner, self.name, self)
+        if hasattr(ours, "cache_clear"):
+            _caches.add(ours)
+        if ours is not self and _Walk().variable(self.owner, self.name).digest == self.digest:
+            if not self.pickles:
+                _checked.add(key)
+        elif self.pickles:
             setattr(self.owner, self.name, self.value)
+            for cache in _caches:
+                cache.cache_clear()
+        else:
+            raise pickle.PicklingError(
+                f"{self.owner.__name__}.{self.name} has changed since it was imported, and cannot "
+                "be pickled for the workers: pass what they need of it as `shared`"
+            )
 
 
 class Definition(NamedTuple):
@@ -71,6 +94,8 @@ class Fingerprint:
         self._definitions = list(walk.definitions.values())
         named = sorted((it.owner.__name__, it.name, it.digest) for it in self._variables)
         self.digest = _Walk().digest((digest, named))
+        for cls in walk.classes:
+            _classes.name(cls, _Walk().digest(cls))
 
     def adopt(self) -> None:
         """Makes a worker's copies of the user's own modules agree with the script's."""
@@ -100,6 +125,9 @@ class _Walk:
         self._owners: dict[ModuleType | type, None] = {}
         self._names: set[str] = set()
         self.definitions: dict[FunctionType, Definition] = {}
+        self.classes: dict[type, None] = {}
+        # Such as locks and open files. They do not pickle, and count by their type alone.
+        self.opaque_objects = 0
 
     def digest(self, thing: Any, enclosing: tuple[int, ...] = ()) -> str:
         try:
@@ -108,24 +136,24 @@ class _Walk:
             # It contains itself.
             return _Hasher(self, enclosing, shares=True).digest(thing)
 
-    def try_digest(self, thing: Any) -> str | None:
-        """Gives nothing for what cannot be pickled, such as a lock or an open file."""
-        try:
-            return self.digest(thing)
-        except (TypeError, pickle.PicklingError):
-            return None
+    def variable(self, owner: ModuleType | type | FunctionType, name: str) -> Variable:
+        value, opaque_before = getattr(owner, name), self.opaque_objects
+        digest = self.digest(value)
+        pickles = self.opaque_objects == opaque_before
+        return Variable(owner, name, digest, pickles, value if pickles else None)
 
     def variables(self) -> Iterator[Variable]:
         """Each may lead to more code, which may name more variables."""
-        seen: set[tuple[ModuleType | type, str]] = set()
+        seen: set[tuple[Any, str]] = set()
         while fresh := [place for place in self._named_places() if place not in seen]:
             seen.update(fresh)
-            for owner, name in fresh:
-                value = vars(owner)[name]
-                if digest := self.try_digest(value):
-                    yield Variable(owner, name, value, digest)
+            yield from (self.variable(*place) for place in fresh)
 
-    def _named_places(self) -> Iterator[tuple[ModuleType | type, str]]:
+    def _named_places(self) -> Iterator[tuple[Any, str]]:
+        for function in self.definitions:
+            for name in "__defaults__", "__kwdefaults__":
+                if getattr(function, name):
+                    yield function, name
         takes_all = not self._names.isdisjoint(_REFLECTION)
         for owner in self._owners:
             for name, value in vars(owner).items():
@@ -143,7 +171,9 @@ class _Walk:
         if isinstance(thing, FunctionType) and is_own(thing.__module__):
             return self._function(thing)
         if isinstance(thing, type) and is_own(thing.__module__):
-            if thing.__module__ != "__main__" and not isinstance(thing, EnumMeta):
+            if thing.__module__ == "__main__" or "<locals>" in thing.__qualname__:
+                self.classes[thing] = None
+            elif not isinstance(thing, EnumMeta):
                 self._owners[thing] = None
             members = {name: it for name, it in vars(thing).items() if name not in _CLASS_TRIVIA}
             members.pop("_abc_impl", None)
@@ -188,6 +218,16 @@ class _Hasher(cloudpickle.CloudPickler):
 
     def write(self, data: Any) -> None:
         self._hash.update(pickle.PickleBuffer(data).raw())
+
+    def reducer_override(self, thing: Any) -> Any:
+        is_special = isinstance(thing, (type, FunctionType)) or type(thing) in self.dispatch_table
+        if is_special and not isinstance(thing, io.IOBase):
+            return super().reducer_override(thing)
+        try:
+            return thing.__reduce_ex__(5)
+        except (TypeError, RuntimeError, pickle.PicklingError):
+            self._walk.opaque_objects += 1
+            return str, (type(thing).__qualname__,)
 
     def persistent_id(self, thing: Any) -> str | None:
         """Stands a digest in for whatever would not pickle alike each time."""

@@ -9,7 +9,7 @@ import sys
 from contextlib import closing
 from typing import Any, Callable, Iterable
 
-from . import _engine, _payload
+from . import _classes, _engine, _payload
 from ._errors import JobFailed
 from ._fingerprint import Fingerprint, file_stamp
 from ._keys import Key
@@ -100,9 +100,9 @@ class Job:
 
         if not os.path.exists(folder):
             source, batches = (items, []) if isinstance(items, Result) else (None, _batches(items))
-            functions = (map, combine, reduce, extra)
-            environment = os.getcwd(), sys.path
-            payload = _payload.Writer([environment, (fingerprints, functions), source, *batches])
+            code = _classes.BY_NAME, fingerprints, (map, combine, reduce, extra)
+            environment = os.getcwd(), sys.path, _engine.worker_environment()
+            payload = _payload.Writer([environment, code, source, *batches])
             with closing(payload):
                 _engine.run_step(
                     [

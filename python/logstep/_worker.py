@@ -74,6 +74,9 @@ def _fork(inherited: list[socket.socket]) -> socket.socket:
 def _work(dispatcher: socket.socket) -> NoReturn:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    if numpy_random := sys.modules.get("numpy.random"):
+        # Or every fork would draw the same numbers.
+        numpy_random.seed()
     while True:
         _, ((_, _, rights),), _, _ = dispatcher.recvmsg(1, socket.CMSG_SPACE(4))
         with socket.socket(fileno=array.array("i", rights)[0]) as node:

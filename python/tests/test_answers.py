@@ -2,6 +2,7 @@
 
 import os
 import random
+import time
 from collections import defaultdict
 from pathlib import Path
 
@@ -115,3 +116,52 @@ def test_workers_see_what_the_script_has_set_in_its_own_modules(run):
                 print([value for f in functions for _, value in job.run([3], map=f)])
     """)
     assert said.splitlines()[:2] == ["[30, 300, 30]", "[3, 3, 3]"]
+
+
+def test_the_scripts_classes_keep_their_identity_and_their_present_state_across_launches(run):
+    script = """
+        import enum
+        class Kind(enum.Enum): A = 1
+        class Hit:
+            def weight(self): return WEIGHT
+        WEIGHT = 1
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            first = job.run([1, 2], map=lambda x: [(x, (Kind.A, Hit()))])
+            if os.path.exists("stop"): sys.exit(3)
+            assert [kind for _, (kind, _) in first] == [Kind.A, Kind.A]
+            WEIGHT = 7
+            weigh = lambda _, pairs: [hit.weight() for kind, hit in pairs if kind is Kind.A]
+            print(list(job.run(first, reduce=weigh)))
+    """
+    Path("stop").touch()
+    run(script, status=3)
+    Path("stop").unlink()
+    assert "[(1, [7]), (2, [7])]" in run(script)
+    assert "Kind.A" in run("print(list(logstep.read('out.state/step-1')))")
+
+
+def test_workers_follow_defaults_caches_and_the_environment_and_refuse_what_they_cannot(run):
+    Path("helpers.py").write_text(
+        "import functools, os, threading\n"
+        "D, K, LOCKED = {'k': 1}, 1, {'k': 1, 'lock': threading.Lock()}\n"
+        "@functools.lru_cache\n"
+        "def cached(): return K\n"
+        "def f(_, d=D): yield d['k'], (cached(), os.environ['K'], LOCKED['k'])\n"
+    )
+    script = """
+        import helpers
+        with logstep.Job("out", nodes=1, threads=1) as job:
+            for k in 5, 6:
+                helpers.D["k"] = helpers.K = k
+                os.environ["K"] = str(k)
+                assert list(job.run([0], map=helpers.f)) == [(k, (k, str(k), 1))]
+            helpers.LOCKED["k"] = 2
+            job.run([0], map=helpers.f)
+    """
+    assert "helpers.LOCKED has changed" in run(script, status=1)
+
+
+def test_workers_draw_random_numbers_of_their_own():
+    with logstep.Job("out", nodes=4, threads=1) as job:
+        draws = job.run(range(16), map=lambda _: [(time.sleep(0.1) or 0, np.random.rand())])
+        assert len({value for _, value in draws}) == 16

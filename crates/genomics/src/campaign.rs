@@ -159,9 +159,7 @@ impl Job for Campaign {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, self.options.task_size, cx)? {
             Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
-            Work::Archived { sample, archived } => {
-                relay::reload(sample, &archived, self.options.cram, out, cx)
-            }
+            Work::Archived { sample, archived } => relay::reload(sample, &archived, out, cx),
         }
     }
 

@@ -12,6 +12,7 @@ mod bin;
 mod duplicates;
 mod emitter;
 mod encode;
+mod files;
 mod header;
 mod read;
 
@@ -22,8 +23,12 @@ use logstep_api::{Context, Emit, Setting, Values};
 use logstep_cram::Joiner;
 use xxhash_rust::xxh3::Xxh3;
 
-use self::header::Header;
-pub use self::{bin::Bin, emitter::Emitter};
+pub use self::{
+    bin::Bin,
+    emitter::Emitter,
+    files::{ArchivedCram, Checksums},
+};
+use self::{files::SummedFile, header::Header};
 use crate::{
     Options,
     grid::{EvidenceKey, FileKey, FileKind},
@@ -93,10 +98,10 @@ impl<'a> Cram<'a> {
     }
 
     /// Writes the file and its index, from the containers in order.
-    pub fn join(&self, containers: &mut Values, cx: &Context) -> Result<()> {
-        let name = format!("samples/{}.cram", self.header.sample.name);
-        let mut file = cx.create_output(&name)?;
-        let index = cx.create_output(&format!("{name}.crai"))?;
+    pub fn join(&self, containers: &mut Values, cx: &Context) -> Result<Checksums> {
+        let [name, index_name] = files::names(&self.header.sample.name);
+        let (mut file, index) =
+            (SummedFile::create(&name, cx)?, SummedFile::create(&index_name, cx)?);
         let mut index = GzEncoder::new(index, Compression::default());
         let mut joiner = Joiner::new(&self.header.text(), &mut file, &mut index)?;
         while let Some(container) = containers.next_value()? {
@@ -105,7 +110,6 @@ impl<'a> Cram<'a> {
             }
         }
         joiner.finish()?;
-        file.finish()?;
-        index.finish()?.finish()
+        Ok([file.finish()?, index.finish()?.finish()?])
     }
 }

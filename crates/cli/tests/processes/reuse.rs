@@ -68,6 +68,10 @@ fn a_sample_whose_files_have_changed_is_aligned_again() {
     let job = job.args(["--reuse", "old", "--cram"]);
     job.run("--nodes 2").assert_success();
     job.sh("diff -r -x evidence scratch out");
+
+    job.reset();
+    job.sh("printf damage | dd of=old/samples/P0003.cram bs=1 seek=9000 conv=notrunc");
+    job.run("--nodes 2").assert_refused(&["old/samples/P0003.cram is damaged"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FOLDER, Manifest, Receipt, manifest::Entry};
 use crate::{
+    cram::Checksums,
     sheet::{Paths, Stamps},
     study::{Provenance, Sample},
 };
@@ -26,6 +27,8 @@ pub struct Catalogue<'a> {
 pub struct Archived {
     pub output: PathBuf,
     pub receipt: Receipt,
+    /// Those of its CRAM file, if that is to be copied.
+    pub cram: Option<Checksums>,
     likeness: Likeness,
 }
 
@@ -55,17 +58,20 @@ impl<'a> Catalogue<'a> {
         Ok(Self { entries, by_paths, by_name })
     }
 
-    /// What may be the evidence of `sample`. With `needs_cram`, its CRAM file must be there too.
+    /// What may be the evidence of `sample`. With `needs_cram`, its CRAM file must be there too,
+    /// with the same names inside.
     pub fn find(&self, sample: &Sample, needs_cram: bool) -> Option<Archived> {
         let index = self.by_paths.get(&sample.paths.absolute).or(self.by_name.get(&sample.name))?;
-        let (output, Entry { sample: name, paths, has_cram, receipt }) = &self.entries[*index];
+        let (output, Entry { sample: name, paths, cram, receipt }) = &self.entries[*index];
         let likeness = match sample.paths {
             Paths { absolute, .. } if absolute == paths.absolute => Likeness::Paths,
             Paths { as_written, .. } if as_written == paths.as_written => Likeness::Rows,
             _ => Likeness::Name,
         };
-        let archived = Archived { output: output.into(), receipt: receipt.clone(), likeness };
-        (!needs_cram || (*has_cram && *name == sample.name)).then_some(archived)
+        let cram =
+            cram.as_ref().filter(|it| *name == sample.name && it.read_groups == sample.lanes);
+        let cram = if needs_cram { Some(cram?.checksums) } else { None };
+        Some(Archived { output: output.into(), receipt: receipt.clone(), cram, likeness })
     }
 }
 

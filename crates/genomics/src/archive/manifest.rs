@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FOLDER, Receipt};
 use crate::{
+    cram::Checksums,
     sheet::Paths,
     study::{Provenance, Study},
 };
@@ -21,9 +22,15 @@ pub struct Manifest {
 pub(super) struct Entry {
     pub sample: String,
     pub paths: Paths,
-    pub has_cram: bool,
+    pub cram: Option<CramEntry>,
     #[serde(flatten)]
     pub receipt: Receipt,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct CramEntry {
+    pub read_groups: Vec<String>,
+    pub checksums: Checksums,
 }
 
 const NAME: &str = "manifest.json";
@@ -33,7 +40,7 @@ impl Manifest {
     pub fn write(
         study: &Study,
         mut receipts: BTreeMap<u32, Receipt>,
-        has_cram: bool,
+        crams: &BTreeMap<u32, Checksums>,
     ) -> Result<(String, Vec<u8>)> {
         let mut samples = Vec::new();
         for (number, sample) in (0..).zip(&study.samples) {
@@ -42,7 +49,9 @@ impl Manifest {
             samples.push(Entry {
                 sample: sample.name.clone(),
                 paths: sample.paths,
-                has_cram,
+                cram: crams
+                    .get(&number)
+                    .map(|&checksums| CramEntry { read_groups: sample.lanes.clone(), checksums }),
                 receipt,
             });
         }

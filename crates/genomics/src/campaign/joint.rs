@@ -13,6 +13,7 @@ use crate::{
     annotation::Filter,
     archive::{Manifest, Packer, Receipt},
     bcftools,
+    cram::Checksums,
     genotype::{self, Genotyper, Model, Sink, Variant},
     grid::{EvidenceKey, FileKey, FileKind},
     qc::Summary,
@@ -32,6 +33,7 @@ struct Note {
     tiles: Tiles,
     summary: Summary,
     receipts: BTreeMap<u32, Receipt>,
+    crams: BTreeMap<u32, Checksums>,
 }
 
 impl Joint<'_> {
@@ -44,7 +46,7 @@ impl Joint<'_> {
         &self,
         pairs: &mut Pairs,
         out: &mut Part,
-        write_cram: impl Fn(u32, &mut Values) -> Result<()>,
+        write_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
         cx: &Context,
     ) -> Result<()> {
         let model: Model = match self.options.caller {
@@ -63,7 +65,7 @@ impl Joint<'_> {
                     output.records.end_block()?;
                 }
                 EvidenceKey::File(FileKey { kind: FileKind::Cram, sample, .. }) => {
-                    write_cram(sample, &mut values)?;
+                    output.note.crams.insert(sample, write_cram(sample, &mut values)?);
                 }
                 EvidenceKey::File(FileKey { kind: FileKind::Evidence, sample, .. }) => {
                     self.write_sample(sample, &mut values, &mut packer, &mut output.note, cx)?;
@@ -79,10 +81,11 @@ impl Joint<'_> {
     pub fn finish(&self, parts: &[WrittenPart]) -> Result<Finish> {
         let mut all = Note::default();
         for part in parts {
-            let Note { tiles, summary, receipts } = postcard::from_bytes(&part.note)?;
+            let Note { tiles, summary, receipts, crams } = postcard::from_bytes(&part.note)?;
             all.tiles.append(tiles, part.offset);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
+            all.crams.extend(crams);
         }
         let report = all.summary.report(self.study, self.genome);
         Ok(Finish {
@@ -90,7 +93,7 @@ impl Joint<'_> {
             files: vec![
                 all.tiles.index(Campaign::VCF, self.genome)?,
                 ("qc.tsv".into(), report.tsv.into_bytes()),
-                Manifest::write(self.study, all.receipts, self.options.cram)?,
+                Manifest::write(self.study, all.receipts, &all.crams)?,
             ],
             tables: report.tables,
             warnings: report.warnings,
@@ -108,10 +111,11 @@ impl Joint<'_> {
         let column = self.study.samples.get(sample as usize).context("a key names no sample")?;
         let gvcf = self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, cx));
         let section = packer.start(sample, cx)?;
-        let (profile, receipt) =
+        let (profile, receipt, cram) =
             relay::receive(&column.name, values, section, gvcf.transpose()?, cx)?;
         note.summary.add_profile(sample, profile);
         note.receipts.insert(sample, receipt);
+        note.crams.extend(cram.map(|checksums| (sample, checksums)));
         Ok(())
     }
 

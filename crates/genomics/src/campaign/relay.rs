@@ -4,14 +4,12 @@
 //! in a chunk under the sample's key, to be written to the sample's own files. Under
 //! `--reuse`, the chunks of an earlier output cross the first shuffle in place of the reads.
 
-use std::{fs::File, io, path::Path};
-
-use anyhow::Context as _;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
 
 use crate::{
     archive::{self, Archived, Chunk, Receipt, Section},
+    cram::{ArchivedCram, Checksums},
     evidence::Evidence,
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey},
     qc::{Profile, Tally},
@@ -36,23 +34,15 @@ const PROFILE: u64 = 1 << 32;
 const CRAM: u64 = PROFILE + 1;
 
 /// The map task of a sample that is reused.
-pub fn reload(
-    sample: u32,
-    archived: &Archived,
-    with_cram: bool,
-    out: &mut dyn Emit,
-    cx: &Context,
-) -> Result<()> {
+pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context) -> Result<()> {
     let mut chunk = 0;
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |bytes| {
         chunk += 1;
         out.emit(&ReadKey::Archived { sample, chunk }.encode(), bytes)
     })?;
-    if with_cram {
-        out.emit(
-            &ReadKey::ArchivedCram { sample }.encode(),
-            &postcard::to_stdvec(&archived.output)?,
-        )?;
+    if let Some(checksums) = archived.cram {
+        let cram = ArchivedCram { output: archived.output.clone(), checksums };
+        out.emit(&ReadKey::ArchivedCram { sample }.encode(), &postcard::to_stdvec(&cram)?)?;
     }
     out.emit(&ReadKey::Tally { sample }.encode(), &tally.encode()?)
 }
@@ -112,18 +102,24 @@ impl<'a> Sender<'a> {
 }
 
 /// Writes a sample's section of evidence, and its gVCF if given one, from all that its senders emitted.
+/// If it has copied an earlier output's CRAM file, it also gives the checksums of that.
 pub fn receive(
     name: &str,
     values: &mut Values,
     mut section: Section,
     mut gvcf: Option<Gvcf>,
     cx: &Context,
-) -> Result<(Profile, Receipt)> {
+) -> Result<(Profile, Receipt, Option<Checksums>)> {
     let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
+    let mut copied = None;
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
-            CRAM => copy_cram(postcard::from_bytes(pair.value)?, name, cx)?,
+            CRAM => {
+                let cram: ArchivedCram = postcard::from_bytes(pair.value)?;
+                cram.copy(name, cx)?;
+                copied = Some(cram.checksums);
+            }
             _ => {
                 section.push(pair.value)?;
                 let Some(gvcf) = &mut gvcf else { continue };
@@ -137,17 +133,5 @@ pub fn receive(
     }
     gvcf.map_or(Ok(()), |gvcf| gvcf.finish(cx))?;
     let receipt = section.finish(&profile.tally)?;
-    Ok((profile, receipt))
-}
-
-fn copy_cram(output: &Path, sample: &str, cx: &Context) -> Result<()> {
-    ["cram", "cram.crai"].iter().try_for_each(|suffix| {
-        let name = format!("samples/{sample}.{suffix}");
-        let (path, mut copy) = (output.join(&name), cx.create_output(&name)?);
-        let copied = File::open(&path).and_then(|file| {
-            io::copy(&mut io::BufReader::with_capacity(256 << 10, file), &mut copy)
-        });
-        cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
-        copy.finish()
-    })
+    Ok((profile, receipt, copied))
 }

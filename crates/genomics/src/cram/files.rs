@@ -1,0 +1,75 @@
+//! A sample's CRAM file and its index in the output, with checksums for `--reuse`.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use logstep_api::{Context, OutputFile};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+/// Those of the CRAM file and of its index.
+pub type Checksums = [u64; 2];
+
+/// A sample's files in an earlier output.
+#[derive(Serialize, Deserialize)]
+pub struct ArchivedCram {
+    pub output: PathBuf,
+    pub checksums: Checksums,
+}
+
+/// An output file that keeps a checksum of what is written to it.
+pub struct SummedFile {
+    file: OutputFile,
+    sum: Xxh3,
+}
+
+/// The names of the CRAM file and of its index, within an output.
+pub fn names(sample: &str) -> [String; 2] {
+    ["cram", "cram.crai"].map(|suffix| format!("samples/{sample}.{suffix}"))
+}
+
+impl ArchivedCram {
+    /// Copies the files into this job's output, unless they are damaged.
+    pub fn copy(&self, sample: &str, cx: &Context) -> Result<()> {
+        let mut files = names(sample).into_iter().zip(self.checksums);
+        files.try_for_each(|(name, checksum)| copy(&self.output.join(&name), &name, checksum, cx))
+    }
+}
+
+fn copy(path: &Path, name: &str, checksum: u64, cx: &Context) -> Result<()> {
+    let mut copy = SummedFile::create(name, cx)?;
+    let copied = File::open(path)
+        .and_then(|file| io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut copy));
+    cx.count_read(copied.with_context(|| format!("cannot copy {}", path.display()))?);
+    ensure!(
+        copy.finish()? == checksum,
+        "{} is damaged: restore it, or call this sample from its reads",
+        path.display()
+    );
+    Ok(())
+}
+
+impl SummedFile {
+    pub fn create(name: &str, cx: &Context) -> Result<Self> {
+        Ok(Self { file: cx.create_output(name)?, sum: Xxh3::new() })
+    }
+
+    /// Gives the checksum.
+    pub fn finish(self) -> Result<u64> {
+        self.file.finish().map(|()| self.sum.digest())
+    }
+}
+
+impl Write for SummedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&written| self.sum.update(&bytes[..written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}

@@ -43,3 +43,9 @@ the serial run's. SNP precision and recall were 100.00% and 99.93%, and for inde
 A wrong guess: the benchmark first split the gain by wall time, taking the CPU time saved in bwa as
 spread over 32 cores. That gave the aligner only 1.2x. It credited the engine with every second that
 the pipeline had spent waiting for a core. It now splits by CPU time.
+
+## Against it now
+
+On the real reads and chr20, with [the fast path](fast-path.md), logstep does 40 million bases a CPU second against this commit's 2.3. That is **17.1 times**
+(14.6 to 18.5), with 12 errors against 19. These are three alternating rounds on a crowded machine:
+`bench/campaign --data DIR --seed 1 --samples 12 --nodes 4 --workloads real --baseline 196fb43`. The figures above came from an earlier `bench/campaign`, on a random genome.

@@ -73,9 +73,12 @@ machine with a load of 70 to 90, with four hosts to a core, and a busy loop in t
 60% as much as the calm one before its first fault. Over the last 157 s of its first stage it saved 161 tasks a second,
 against 178 in the calm run, which is 1.10x. That stretch was chosen after the fact, so it needs a quiet machine to confirm it.
 
+With cells of 4, the same job took 289 s through 9 losses, and its VCF was right too. That is **1.07x** the calm run of one cell,
+though the load on the machine may have differed between the two.
+
 ## Why one cell is still the default
 
-In the one direct comparison under faults, cells of 4 lost less than one cell did. We have no run of cells without faults.
+In both comparisons under faults, cells of 4 lost less than one cell did. We have no run of cells without faults.
 But the right size depends on what the engine does not know when
 it opens its first epoch: how many bytes a group will emit, and how long it takes to map. With C cells a group takes C times as
 long, and must fit in a C-th of the memory. If it takes longer than `--save-every`, its reads are written to storage and read

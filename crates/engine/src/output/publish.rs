@@ -98,8 +98,7 @@ pub fn publish_if(
             return Err(error);
         }
     }
-    sync_dir(parent(output))
-        .with_context(|| format!("cannot sync {}", parent(output).display()))?;
+    sync_name(output)?;
     cleanup::remove_scratch(state);
     Ok(Fate::Published)
 }
@@ -113,6 +112,8 @@ pub fn remove_work(state: &Path, sealed: &Sealed) {
 /// Does whatever the leader that sealed the output may not have lived to do.
 pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
     if is_in_place(sealed) && !fs::exists(state.join("runs")) {
+        // An error or a cache may be hiding `runs`, so the rename may not be durable yet.
+        sync_name(&sealed.output)?;
         // A node that woke after the clean-up may have written there since.
         cleanup::remove_scratch(state);
         return Ok(Fate::Published);
@@ -208,6 +209,10 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
         );
     }
     Ok(true)
+}
+
+fn sync_name(output: &Path) -> Result<()> {
+    sync_dir(parent(output)).with_context(|| format!("cannot sync {}", parent(output).display()))
 }
 
 fn unreadable(folder: &Path) -> String {

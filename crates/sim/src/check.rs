@@ -16,9 +16,13 @@ use std::{
 
 use logstep_engine::status::{State, Status};
 use logstep_io::traits::Exit;
+use logstep_protocol::message::{
+    entry::Entry,
+    record::{Record, SavedPhase},
+};
 
 use crate::{
-    cluster::OUTPUT,
+    cluster::{OUTPUT, STATE},
     executor::{self, Pid},
     fake::{
         event::{Call, Event},
@@ -60,6 +64,10 @@ pub struct Checker {
     /// When each phase was first announced, and the tasks that were saved with it.
     phases: BTreeMap<u64, (Duration, u64)>,
     last_lines: BTreeMap<Pid, String>,
+    /// The files that faults have damaged.
+    damaged: Vec<PathBuf>,
+    /// Whether a sealed folder has been withdrawn.
+    has_withdrawn: bool,
     /// The machines that have been blind to the files of others.
     blind: BTreeSet<MachineId>,
     /// Those that have had an epoch to themselves.
@@ -103,8 +111,16 @@ impl Checker {
         self.committed.is_some()
     }
 
+    /// Takes in that a file is damaged. That excuses no saved work that was done again before.
+    pub fn note_damage(&mut self, file: &Path) {
+        self.check_saved_work();
+        self.damaged.extend(server(|server| server.hard_links(file, STATE.as_ref())));
+        self.excuses.may_lose_saved_work = true;
+    }
+
     /// Takes in that a machine sees the folder of saved runs wrongly.
     pub fn note_bad_mount(&mut self, machine: MachineId, kind: BadMount) {
+        self.check_saved_work();
         self.blind.insert(machine);
         // What it saves elsewhere is lost, and two blind hosts confirm each other's word.
         self.excuses.may_lose_saved_work |= kind == BadMount::Elsewhere || self.blind.len() > 1;
@@ -120,6 +136,25 @@ impl Checker {
         let announced = self.phases.last_key_value().map_or(0, |(&phase, _)| phase);
         if status.state != State::Complete || status.saved_phases < announced {
             violation(format!("after {announced} phases and the commit, the status is {status:?}"));
+        }
+    }
+
+    /// Judges a record of the finished job's log. Damage to one file excuses the loss of no other.
+    pub fn check_record(&self, record: Record) {
+        let Record::Phase(SavedPhase { entry: Entry::Discarded(loss), .. }) = record else {
+            return;
+        };
+        trace::count("repairs", 1);
+        // A sealed folder holds the only names of the parts, so all go when it is withdrawn.
+        let was_sealed = |file: &str| file.ends_with(".staging") || file.ends_with(".part");
+        let is_sound = |file: &&String| {
+            !self
+                .damaged
+                .iter()
+                .any(|it| it.ends_with(file) || self.has_withdrawn && was_sealed(file))
+        };
+        if let Some(file) = loss.files.iter().find(is_sound).filter(|_| self.blind.is_empty()) {
+            violation(format!("{file} was given up, though no fault had damaged it"));
         }
     }
 
@@ -144,17 +179,21 @@ impl Checker {
         self.check_output_is_unchanged();
     }
 
-    /// Holds each announcement against all that has happened since.
+    /// Judges a run that has ended.
     pub fn conclude(&self) {
         self.check_output_is_unchanged();
-        let attempts = attempts::all();
-        trace::count("attempts at tasks", attempts.len() as u64);
+        trace::count("attempts at tasks", attempts::all().len() as u64);
         trace::count("phases announced", self.phases.len() as u64);
+        self.check_saved_work();
+    }
+
+    /// Holds each announcement against all that has happened since.
+    fn check_saved_work(&self) {
         // A blind host that is alone has nobody to ask for a second opinion.
         if self.excuses.may_lose_saved_work || !self.blind.is_disjoint(&self.lone) {
             return;
         }
-        let mut most_saved = 0;
+        let (attempts, mut most_saved) = (attempts::all(), 0);
         for (phase, &(when, saved)) in &self.phases {
             if saved < most_saved {
                 violation(format!(
@@ -188,6 +227,7 @@ impl Checker {
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
             trace::count("seals withdrawn", 1);
+            self.has_withdrawn = true;
         }
         if call == Call::Rename && path == OUTPUT {
             if self.committed.is_some() {

@@ -5,6 +5,8 @@
 
 use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
+use logstep_engine::internals::CommitLog;
+
 use crate::{
     blame, chance,
     check::{Checker, NO_WITNESS, checker},
@@ -157,11 +159,17 @@ fn ask_for_status() {
     let program = || match logstep_engine::status::read(STATE.as_ref()) {
         Ok(status) => {
             checker(|checker| checker.check_status(&status));
+            check_log().unwrap_or_else(|error| violation(format!("there is no log: {error:#}")));
             ExitCode::SUCCESS
         }
         Err(error) => violation(format!("there is no status: {error:#}")),
     };
     processes::start(0, Rc::new(program));
+}
+
+fn check_log() -> anyhow::Result<()> {
+    let log = CommitLog::open(STATE.as_ref(), "checker")?;
+    log.replay(0..log.count()?, |record| checker(|checker| checker.check_record(record)))
 }
 
 fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {

@@ -21,6 +21,7 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
         "spill files",
         "large files",
         "files damaged",
+        "repairs",
         "seals withdrawn",
         "hosts excluded",
         "stale absences",

@@ -17,6 +17,32 @@ const REDUCE: &str = "until [ -e end ]; do sleep 0.1; done; cat";
 
 #[test]
 fn a_host_is_dropped_long_before_suspect_after() {
+    drop_a_host(Waking::DuringTheJob);
+}
+
+#[test]
+fn the_job_finishes_while_a_dropped_host_sleeps_and_its_node_runs() {
+    drop_a_host(Waking::AfterTheCommit);
+}
+
+#[test]
+fn a_whole_launch_wakes_after_another_has_taken_over() {
+    take_over(Waking::DuringTheJob);
+}
+
+#[test]
+fn the_job_finishes_while_a_replaced_launch_has_only_its_nodes_awake() {
+    take_over(Waking::AfterTheCommit);
+}
+
+/// When the strays' host wakes, and so learns that they have been left out.
+#[derive(Clone, Copy, PartialEq)]
+enum Waking {
+    DuringTheJob,
+    AfterTheCommit,
+}
+
+fn drop_a_host(waking: Waking) {
     let job = job();
     let options = "--nodes 1 --threads 1 --save-every 10ms --suspect-after 60s";
     let addresses = Job::loopback_hosts(7);
@@ -30,11 +56,10 @@ fn a_host_is_dropped_long_before_suspect_after() {
     hosts[2].signal(Signal::STOP);
     [3, 1].into_iter().for_each(|neighbour| hosts.remove(neighbour).kill());
     save_every_task(&job);
-    expect_no_saved_task_dealt(&job, hosts);
+    expect_no_saved_task_dealt(&job, hosts, waking);
 }
 
-#[test]
-fn a_whole_launch_wakes_after_another_has_taken_over() {
+fn take_over(waking: Waking) {
     let job = job();
     let options = "--nodes 2 --threads 1 --save-every 10ms --suspect-after 2s";
     let stray = job.start_under(&["env", "STRAY=1"], options);
@@ -45,7 +70,7 @@ fn a_whole_launch_wakes_after_another_has_taken_over() {
     // Their host stays asleep, as if it were slow to read the log.
     let woken = stray.processes().into_iter().filter(|it| it.parent != std::process::id());
     woken.for_each(|process| process.signal(Signal::CONT));
-    expect_no_saved_task_dealt(&job, vec![stray, second]);
+    expect_no_saved_task_dealt(&job, vec![stray, second], waking);
 }
 
 fn job() -> Job {
@@ -65,15 +90,20 @@ fn save_every_task(job: &Job) {
 
 /// Lets the strays go on by themselves, and then wakes their host.
 #[track_caller]
-fn expect_no_saved_task_dealt(job: &Job, hosts: Vec<Host>) {
+fn expect_no_saved_task_dealt(job: &Job, hosts: Vec<Host>, waking: Waking) {
     let by_members = job.sh("cat ran").len();
     job.write("stray", "");
     sleep(ms(2000));
     let by_strays = attempts(job);
-    hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
-    sleep(ms(2000));
+    let wake = || hosts.iter().for_each(|host| host.signal_all(Signal::CONT));
+    if waking == Waking::DuringTheJob {
+        wake();
+        sleep(ms(2000));
+    }
     assert_eq!(job.count("saved_tasks"), TASKS);
     job.write("end", "");
+    wait_until("the output appears", || job.output().exists());
+    wake();
     job.finish(hosts);
     assert_eq!((job.sh("cat ran").len(), attempts(job)), (by_members, by_strays));
 }

@@ -96,9 +96,12 @@ fn variants_on_a_border_are_called_exactly_once() {
     ];
     for caller in callers() {
         // mpileup trusts no base beside the deletion, so for bcftools that sample has no reads.
-        let calls = cohort.genotypes(caller).join("\n");
-        let calls = if caller == Bcftools { calls.replace("./.", "0/0") } else { calls };
-        assert_eq!(calls, expected.join("\n"), "{caller}");
+        let mut expected = expected;
+        if caller == Bcftools {
+            expected[2] = "c0 262145 A T 0/0 1/1 ./. 0/0";
+            expected[3] = "c0 262145 A ACT 0/0 0/0 ./. 1/1";
+        }
+        assert_eq!(cohort.genotypes(caller), expected, "{caller}");
     }
 }
 

@@ -68,6 +68,13 @@ impl Server {
         self.tree.files(path).into_iter().map(|(path, _)| path).collect()
     }
 
+    /// Every name that a file has under a folder.
+    pub fn hard_links(&self, file: &Path, folder: &Path) -> Vec<PathBuf> {
+        let inode = self.tree.find(file);
+        let names = self.tree.files(folder).into_iter();
+        names.filter(|&(_, it)| Some(it) == inode).map(|(name, _)| name).collect()
+    }
+
     /// The bytes of every file at or below a path.
     pub fn read_all(&mut self, path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         let files = self.tree.files(path).into_iter();

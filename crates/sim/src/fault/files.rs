@@ -55,7 +55,7 @@ pub fn damage() {
         chance::among([Damage::FlippedBit, Damage::FlippedBit, Damage::CutShort, Damage::Deleted]);
     note!(Events, "{damage:?}: {}", file.display());
     trace::count("files damaged", 1);
-    checker(|checker| checker.excuses.may_lose_saved_work = true);
+    checker(|checker| checker.note_damage(file));
     server(|server| server.damage(file, damage));
 }
 
@@ -78,7 +78,8 @@ pub fn take_output() {
         trace::count("outputs taken", 1);
         server(|server| server.rename(OUTPUT.as_ref(), "/shared/taken".as_ref()));
         checker(|Checker { excuses, .. }| {
-            (excuses.output_is_taken, excuses.may_fail, excuses.may_stall) = (true, true, true)
+            (excuses.output_is_taken, excuses.may_fail) = (true, true);
+            excuses.commit_may_stall = true;
         });
     }
 }

@@ -50,4 +50,46 @@ fails must be as strict as before.
 - bf6ee29 also dropped a check that no node died from a stranger's bytes. The test still ends by checking that the
   epoch is unchanged, which a death would fail.
 
+**A second look at every change since 1202b75,** again by someone who wrote none of it. It compared the names of all tests, the
+text of the process tests and of `check/`, the numbers and assertions in the engine's unit tests, and the simulator's old and new
+rules. No commit changes a process test's limits, timing or seed to get past a failure. When a test of slow storage failed under load,
+the engine was mended (0596988). The first versions of new tests were never committed, so only what landed could be judged.
+
+*As strict.*
+
+- The tests of membership and their checker, which moved to `crates/membership-sim` with the same seeds.
+- The tests that were renamed with their code: the ledger's, the aggregator's, the splitters' and the fuzzers.
+- `work_lost_to_damage_does_not_come_back_under_another_numbering`. It used to demand that a changed input be refused. Now the ledger
+  must hold none of the lost work, so there is nothing to refuse, and a second test says so.
+- `call`'s answer is stricter: the checksums of the VCF, its index and `qc.tsv` are compared too.
+
+*Weaker, as a new requirement demands.*
+
+- [Leases](leases.md) are gone, and their unit tests with them. A node that is out of touch may now start what it was dealt. In
+  `faults.rs` and `strays.rs` its attempts now emit pairs, which must not count. `check/promises.py` excuses such a start until the host
+  says that it was left out, for at most 10 s after the fault.
+- A folder is now a valid input, and a finished state folder may keep logs and the verdicts of reruns.
+- A sample with one read of a rare reference allele may be `0/1`, which a unit test used to forbid. [The caller's page](caller.md) has the figures.
+- The simulator excuses a stalled commit after storage errors, since seed 9 failed. That rule was itself new, the log is meant to
+  retry for that long, and a job that never ends is still caught.
+
+*Weaker without good cause, and mended.*
+
+- In the simulator, one damaged file switched off every rule about saved work for the whole run. The first simulator let only the
+  damaged files be given up. Now the rules hold up to the damage, and the finished log may give up no sound file.
+- Once the output had been taken, any stall was excused. Now only a stalled commit is.
+- `strays.rs` no longer required the job to finish while the strays' host was still paused. It now tries both orders.
+- `variants_on_a_border_are_called_exactly_once` took `./.` from bcftools for `0/0` anywhere. It now names the two genotypes.
+
+*Weaker without good cause, and not mended.*
+
+- `make test` used to plant eight bugs in a simulated job, besides two about leases, and demand that each be caught. Now only
+  `scripts/old-bugs.py` plants any there, and no target runs it. Four have no successor in it: a dropped block, a task accepted twice, a task
+  sent twice, and a sweep of live spills.
+- Two tests that a node's peers, messages and control state grow no faster than log n went with the first simulator. What is left
+  is a bound on sockets and peers in `scale.rs`, and a unit test of the splitters.
+- The first simulator checked each record as it became durable: that every saved pair was on disk, and that no file was deleted while the
+  log named it. The new one sees such a bug only if the file is then needed, or the power is cut. It also counts the saved tasks that
+  are dealt again, where the old one knew which they were.
+
 **Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.

@@ -55,13 +55,15 @@ They excuse the following. We met most of these as failing seeds, while writing 
 
 | Excused | Why |
 | --- | --- |
-| Saved work is done again after damage, or after a host saved into the wrong folder | It is gone. |
+| Saved work is done again after damage, or after a host saved into the wrong folder | It is gone. But the log may give up no file that is sound, unless a host has had a bad mount. |
+| Every part is given up once a sealed folder is withdrawn | That folder held their only names. |
 | So it may be if a host that cannot see the saved files has an epoch to itself, or if two such hosts agree | **A gap in the engine:** it has no sound witness. The answer is still right. |
 | An excluded host runs saved tasks | Those are its trials, and do not count. |
 | A job whose only thread hangs, with no `--task-timeout`, needs its node killed | The engine has no other thread to try. |
 | A stalled commit, once storage has returned errors | The log retries, for longer than a stall takes. |
-| Any stall, once the output has been taken | A host waits 65 s for it to show. |
+| A stalled commit, once the output has been taken | A host waits 65 s for it to show. |
 | A failure, once one task has gone wrong four times by chance | That is what makes a task bad. |
+| A lone host refuses to go on over a file that really is lost | It has no witness, and says so. |
 | A command that slept through one launch may pass that launch's failure on to the next | It ends with the launch that it belongs to. |
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work

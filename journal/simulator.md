@@ -63,15 +63,29 @@ They excuse the following. We met most of these as failing seeds, while writing 
 | A stalled commit, once storage has returned errors | The log retries, for longer than a stall takes. |
 | A stalled commit, once the output has been taken | A host waits 65 s for it to show. |
 | A failure, once one task has gone wrong four times by chance | That is what makes a task bad. |
-| A lone host refuses to go on over a file that really is lost | It has no witness, and says so. |
+| A failure that a sick host seems to have caused, if the job has a pair that is too large | The job must fail on any host. |
+| A lone host's refusal to go on, if the file that it misses really is lost | It waits for a witness, by design. The user then brings another host back. |
 | A command that slept through one launch may pass that launch's failure on to the next | It ends with the launch that it belongs to. |
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
 protected. And a stray file is never hidden by a cached listing, which would come to the same.
 
+## 100,000 seeds
+**They do not all pass yet.** `logstep-sim seeds 100000` at 90b27d2 took 17 minutes on eight shared cores, with 378,810 faults and
+233,581 epochs. 99,976 seeds passed, and none gave a wrong answer or a second commit. Of the 24 that failed, 19 pass once the last
+four fixes below, and the excuses for large pairs and for lone hosts, are applied to that commit. The whole run has not been repeated with those. Five remain:
+
+| Seeds at 90b27d2 | What happens |
+| --- | --- |
+| 31193, 91936, 99470 | While storage fails at random for all, tasks fail on one host several times in a row, and it is excluded. |
+| 97514 | A sound host is excluded for a task's crash, among bad tasks and storage errors. |
+| 84778 | A hang. Of three hosts, one has lost its storage, one has its only thread hung, and the third has lately failed tasks. We guess that the third is given no work. |
+
+`seeds 2000 --twice` at 90b27d2: every seed had the same fingerprint both times.
+
 ## Bugs found
-All were in production code that the first simulator did not run, or that was new. None gave a wrong answer.
+All were in production code that the first simulator did not run, or that was new. None gave a wrong answer, but one broke the promise of status 0.
 
 | Bug | Effect | Fix |
 | --- | --- | --- |
@@ -96,9 +110,13 @@ All were in production code that the first simulator did not run, or that was ne
 | A spill whose write never returned held the lock that other spills wait for | Hang | 70a2b75 |
 | A launch just after a stop found the log's folder cached as absent, and later took the old ending for its own | It stopped at once | 90b27d2 |
 | A host probed a full disk, and its witnesses an emptied one | A sound host was excluded | 90b27d2 |
+| A failed write was compared with what witnesses had seen earlier | A sound host was excluded | 0abeee4 |
+| A bad task's error was the one that a sick host had given | The wrong cause was shown | e7d8f49 |
+| A map task's crash was held against the host of a reducer beside it | A sound host was excluded | bcf3764 |
+| An I/O error made a host take the work for deleted, so it did not sync the output's name | **Status 0, and no output after a power cut** (seed 60797) | a47d285 |
 
 The six of 3635fcf came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
-simulator's own: the three excuses above for stalls and chance, and a fake that left the paused nodes of a killed command alive,
+simulator's own: the excuses above for stalls and for chance, and a fake that left the paused nodes of a killed command alive,
 where the real guard kills them. All 55 seeds passed once both were mended.
 
 Our wrong guess: the checker first called any job hung 900 s after its last fault. Some jobs with a giant key and a slow link

@@ -52,3 +52,9 @@ About 30 s of that miss were lost at the start, and we suspected the planner. Wi
 the quicker checks, the slow leader was out after 3.9 s. That was one run with 24 patients, on four crowded cores,
 with the VCFs checked. All three faults then cost **1.29x** (40.7 s against 31.5 s), still a miss. The time was lost
 after the map. Neither the lossy host nor the slow processor was excluded in so short a job.
+
+That run flattered us. On the 32-core machine, with `--patients 120 --limit 90`, **neither run with all three faults
+finished in 90 s**, where 13 sound hosts took 56.0, 41.3 and 40.1 s. That is over 1.6x and over 2.1x. A third run was cut
+off, and no VCFs were compared. With faults from the start, hosts were excluded only after 64, 78 and 86 s. With faults
+after 10 s, one went at 15 s and the next at 68 s. So the planner was not the whole cause, and we have not found the rest.
+One guess: a witness may be sick too, or a host is examined only while few hold the others up.

@@ -58,3 +58,9 @@ The order within a batch is an input of its own, or swapping two lines of a list
 100,000 files of five lines, with `cat` as mapper and reducer, took 1.2 to 1.8 s, and
 `find | sort | xargs cat | sort` 2.1 to 2.4 s. Those are three alternating runs on four cores of a busy machine,
 with the files in memory, so they show only that no file costs a process.
+
+## The traps' blind spots
+Three forms still lost lines with status 0: a pipeline that ends an `eval`, one in the background, and `( (a) | (b) )`.
+In each, no simple command runs in the shell that waits for the pipeline, so no trap does. We first only documented them.
+Wrapping `eval` in a function breaks `eval set --`, and `pipefail` turns `if a | grep -q b` false. So `blind_spots.rs`
+parses the command with tree-sitter, and inserts a command that does nothing.

@@ -7,6 +7,7 @@
 //! for any bytes, as long as the mapper treats each line, and the reducer each key, on its own.
 //! The crate uses only the API that any other job would use.
 
+mod blind_spots;
 mod inputs;
 mod lines;
 mod memory;

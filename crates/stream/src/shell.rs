@@ -20,9 +20,9 @@ use rustix::{
     pipe::fcntl_setpipe_size,
 };
 
-use crate::memory::Sampler;
 use crate::{
-    Sink, buffer_bytes,
+    Sink, blind_spots, buffer_bytes,
+    memory::Sampler,
     stages::{self, Stages},
 };
 
@@ -89,7 +89,7 @@ impl<'a> Shell<'a> {
         let mut command = Command::new("bash");
         command
             .arg("-c")
-            .arg([&stages::PROLOGUE, self.script].concat())
+            .arg(stages::PROLOGUE.clone() + &blind_spots::expose(self.script))
             .env("LOGSTEP_SHARED", self.cx.shared_dir());
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),

@@ -20,6 +20,9 @@ _ls_before() {
   [[ ${_ls_pid-} == "$BASHPID" ]] || { _ls_pid=$BASHPID; trap '_ls_check_early "${PIPESTATUS[@]}"' EXIT; };
 };
 
+# A simple command that keeps `$?`. See blind_spots.rs.
+_ls_nothing() { return $?; };
+
 trap '_ls_check_last "${PIPESTATUS[@]}"' ERR;
 trap '_ls_check_early "${PIPESTATUS[@]}"' RETURN;
 set -ET;

@@ -291,6 +291,13 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "false | cat",
         "(head -n 5; exit 1) | while read l; do echo $l; done",
         "{ cat; false; } | (cat)",
+        "( (false) | (cat) ); echo",
+        "echo $( (false) | (cat) )",
+        "cat <( (false) | while read l; do :; done)",
+        "eval 'false | cat'",
+        "c='false | cat'; eval $c >/dev/null; echo",
+        "false | cat & wait",
+        "(false) | cat >/dev/null & wait; echo",
         "if true; then (false) | { cat; }; fi",
         "cat | false; echo",
         "false | cat; true",
@@ -323,6 +330,12 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "cat | grep absent || echo y",
         "{ grep absent || test $? = 1; } | cat; echo y",
         "false; test $? = 1 && echo y",
+        "false; (test $? = 1 && echo y | cat)",
+        "eval 'yes | head -n 1 # comment'",
+        "eval false || eval set -- y; echo $1",
+        "yes | head -n 1 & wait",
+        "(yes | eval head -n 1 & wait)",
+        "echo $(( 1 | 2 )) '( (a) | b ) &' | grep -q '^3 ( (a) | b ) &$' && echo y",
     ] {
         let mapped = Fixture::one_task(b"line\n", Some(script)).map(0);
         assert_eq!(mapped.expect(script), pairs(&[("y", "")]));

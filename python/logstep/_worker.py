@@ -6,7 +6,8 @@ worker, or forks a new one, so there are as many workers as the nodes have busy 
 A frame is two lengths of four bytes, a key, and a value. A node first sends a frame with the path of
 the step's payload. Then, for each call, it sends a task's number in eight bytes, or all ones and then
 frames to reduce, up to an empty one. The worker answers with frames. The last has no key, and its
-value is empty or says what went wrong.
+value is empty or says what went wrong. Before it may come one with no key, whose value is a zero byte
+and the end of what the call wrote to `sys.stderr`.
 """
 
 from __future__ import annotations
@@ -22,7 +23,7 @@ import struct
 import sys
 import threading
 from contextlib import suppress
-from typing import BinaryIO, NoReturn
+from typing import Any, BinaryIO, NoReturn, TextIO
 
 from ._calls import Failure, Frames, Step
 
@@ -30,6 +31,25 @@ _LENGTHS = struct.Struct("<II")
 _REDUCE = b"\xff" * 8
 _BUFFER_BYTES = 1 << 16
 _PR_SET_PDEATHSIG = 1
+_STDERR_LETTERS = 16 << 10
+
+
+class _Stderr:
+    """Stands in for `sys.stderr`, and keeps the end of what passes for `logstep logs`."""
+
+    def __init__(self, stream: TextIO) -> None:
+        self._stream, self._tail = stream, ""
+
+    def write(self, text: str) -> int:
+        self._tail = (self._tail + text)[-_STDERR_LETTERS:]
+        return self._stream.write(text)
+
+    def take_tail(self) -> bytes:
+        tail, self._tail = self._tail, ""
+        return tail.encode(errors="replace")
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
 
 
 def dispatch(listener: socket.socket) -> None:
@@ -77,6 +97,7 @@ def _work(dispatcher: socket.socket) -> NoReturn:
     if numpy_random := sys.modules.get("numpy.random"):
         # Or every fork would draw the same numbers.
         numpy_random.seed()
+    sys.stderr = stderr = _Stderr(sys.stderr)
     while True:
         _, ((_, _, rights),), _, _ = dispatcher.recvmsg(1, socket.CMSG_SPACE(4))
         with socket.socket(fileno=array.array("i", rights)[0]) as node:
@@ -84,11 +105,11 @@ def _work(dispatcher: socket.socket) -> NoReturn:
             with suppress(OSError):
                 os.sched_setaffinity(0, os.sched_getaffinity(_peer(node)[0]))
             with suppress(OSError, struct.error):
-                _serve(node)
+                _serve(node, stderr)
         dispatcher.send(b"i")
 
 
-def _serve(node: socket.socket) -> None:
+def _serve(node: socket.socket, stderr: _Stderr) -> None:
     in_call, step = threading.Event(), None
     watch = threading.Thread(target=_exit_if_abandoned, args=(node, in_call), daemon=True)
     watch.start()
@@ -109,6 +130,8 @@ def _serve(node: socket.socket) -> None:
                     problem = str(failure).encode(errors="replace")
                 sys.stdout.flush()
                 in_call.clear()
+                if tail := stderr.take_tail():
+                    out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
                 out.write(_LENGTHS.pack(0, len(problem)) + problem)
                 out.flush()
                 if problem:

@@ -195,3 +195,12 @@ def test_a_module_that_is_edited_before_a_worker_imports_it_fails_the_step(run):
             job.run([1], map=helpers.f)
     """
     assert "helpers.py was edited while the script ran" in run(script, status=1)
+
+
+def test_what_a_function_writes_to_stderr_is_in_the_logs(run):
+    said = run("""
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            job.run(range(4), map=lambda n: print("seen", n, file=sys.stderr) or [])
+    """)
+    assert "seen" in said
+    assert "task 3: seen 3" in os.popen("logstep logs out.state --task 3").read()

@@ -7,6 +7,7 @@ mod huge_pages;
 mod orphans;
 mod processes;
 pub mod procfs;
+mod stderr_relay;
 mod threads;
 mod transport;
 

@@ -12,7 +12,9 @@ pub use clock::Clock;
 pub use files::{
     Advice, FileKind, FileSystem, Mapping, Metadata, Names, OpenFile, OpenFlags, Volume,
 };
-pub use processes::{Channel, ChannelWriter, Children, Exit, Processes, Signal, Signals, Vitals};
+pub use processes::{
+    Channel, ChannelWriter, Children, Exit, LineSink, Processes, Signal, Signals, Vitals,
+};
 pub use threads::{Routine, Threads};
 pub use transport::{
     Connection, Inlet, Listener, Outlet, ReadHalf, SocketOptions, Transport, WriteHalf,

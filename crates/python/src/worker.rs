@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, Pairs};
+use logstep_api::{Context, Pairs, TaskId};
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -39,7 +39,8 @@ pub struct Requests<'a>(BufWriter<&'a UnixStream>);
 /// The receiving half of a call.
 pub struct Replies<'a> {
     stream: BufReader<Patient<'a>>,
-    max_bytes: usize,
+    request: Request,
+    cx: &'a Context,
 }
 
 /// Reads for as long as the call is wanted.
@@ -70,7 +71,7 @@ impl Workers {
         let replies = BufReader::with_capacity(BUFFER_BYTES, Patient(&stream, cx));
         converse(
             Requests(BufWriter::with_capacity(BUFFER_BYTES, &stream)),
-            Replies { stream: replies, max_bytes: cx.max_pair_bytes() },
+            Replies { stream: replies, request, cx },
         )?;
         self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(stream);
         Ok(())
@@ -127,7 +128,7 @@ impl Replies<'_> {
             let mut lengths = [[0; 4]; 2];
             self.stream.read_exact(lengths.as_flattened_mut()).context(DIED)?;
             let [key_bytes, value_bytes] = lengths.map(|bytes| u32::from_le_bytes(bytes) as usize);
-            let (bytes, limit) = (key_bytes + value_bytes, self.max_bytes);
+            let (bytes, limit) = (key_bytes + value_bytes, self.cx.max_pair_bytes());
             ensure!(
                 bytes <= limit,
                 "a value pickles to {bytes} bytes, and the limit is {limit}: raise `memory`"
@@ -136,6 +137,11 @@ impl Replies<'_> {
             self.stream.read_exact(&mut frame).context(DIED)?;
             match frame.split_at(key_bytes) {
                 ([], []) => return Ok(()),
+                ([], [0, stderr @ ..]) => {
+                    let task =
+                        if let Request::Map { task } = self.request { Some(task) } else { None };
+                    self.cx.log(task.map(TaskId), &String::from_utf8_lossy(stderr));
+                }
                 ([], traceback) => return Err(anyhow!("{}", String::from_utf8_lossy(traceback))),
                 (key, value) => take(key, value)?,
             }

@@ -31,6 +31,7 @@ impl Job for Panicking {
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
         out.emit(&[task as u8], &[])?;
         if task == 7 {
+            eprintln!("this is task 7");
             panic_if_asked("map");
             thread::scope(|scope| _ = scope.spawn(|| panic_if_asked("thread")));
         }

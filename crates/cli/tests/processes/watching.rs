@@ -29,6 +29,13 @@ fn logs_have_the_stderr_of_every_attempt_even_of_those_that_succeed() {
 }
 
 #[test]
+fn logs_have_what_a_node_prints() {
+    let job = Job::new().args(["panicking"]);
+    job.run("--nodes 2").assert_success();
+    assert!(job.sh("logstep logs out.state").contains("this is task 7"));
+}
+
+#[test]
 fn a_running_job_has_a_live_view_and_a_report_and_so_has_a_failed_one() {
     let job = job(
         "sleep 0.3; while [ $LOGSTEP_TASK = 19 ] && [ ! -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 19 ] && cat",

@@ -106,7 +106,7 @@ impl EventLoop {
         let (sender, events) = unbounded_channel();
         let recorder = Recorder::start(workload.state(), id, &node_config.host_name)?;
         let console = Console::start(workload.options().quiet, recorder.clone())?;
-        let supervisor = Supervisor::start(sender.clone(), reap_lock)?;
+        let supervisor = Supervisor::start(sender.clone(), reap_lock, recorder.clone())?;
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
         let prober = Prober::start(endpoint.clone(), id, address, workload.state());

@@ -13,7 +13,10 @@ use logstep_io::{
 };
 use tokio::sync::oneshot;
 
-use super::event::{Event, Events, NodeEvent};
+use super::{
+    event::{Event, Events, NodeEvent},
+    recorder::Recorder,
+};
 use crate::panics;
 
 /// How long an exiting host waits for its nodes to die.
@@ -48,9 +51,10 @@ struct NodeProcesses {
 }
 
 impl Supervisor {
-    pub fn start(events: Events, reap_lock: ReapLock) -> io::Result<Self> {
+    pub fn start(events: Events, reap_lock: ReapLock, recorder: Recorder) -> io::Result<Self> {
         let (commands, queue) = mpsc::channel();
-        let (children, serials) = (process::children()?, BTreeMap::new());
+        let (mut children, serials) = (process::children()?, BTreeMap::new());
+        children.overhear(Box::new(move |lines| recorder.log(None, lines)))?;
         let nodes = NodeProcesses { children, serials, reap_lock, events };
         panics::spawn("supervisor", move || nodes.serve(&queue))?;
         Ok(Self(commands))

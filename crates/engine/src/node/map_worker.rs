@@ -127,7 +127,11 @@ impl<'a> Worker<'a> {
             match run_task(task, &mut out, combine_sorter, runtime, cx) {
                 Ok(()) => count += 1,
                 Err(error) if count == 0 => return Err(error),
-                Err(_) => break,
+                Err(_) if cx.is_cancelled() => break,
+                Err(error) => {
+                    cx.log(Some(TaskId(task)), &format!("the attempt failed: {error:#}"));
+                    break;
+                }
             }
             add_counters(&mut counters, cx.take_counters());
             if cx.is_cancelled() || Instant::now() > deadline {

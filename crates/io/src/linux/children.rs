@@ -21,8 +21,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
 
-use super::procfs;
-use crate::traits::{Channel, Children, Exit};
+use super::{procfs, stderr_relay::StderrRelay};
+use crate::traits::{Channel, Children, Exit, LineSink};
 
 /// An environment variable with the inode number of a child's channel. Checking it against stdin
 /// keeps a `logstep` that a user's command runs from taking itself for a node. The child's commands
@@ -38,13 +38,14 @@ pub struct Family {
     marks: HashMap<Pid, String>,
     /// Children that are not ours, such as the `tee` of a shell's `2> >(tee log)`.
     inherited: HashSet<u32>,
+    stderr: Option<StderrRelay>,
 }
 
 impl Family {
     pub fn adopt() -> io::Result<Self> {
         // The commands of a child that dies become our children, instead of running on unseen.
         rustix::process::set_child_subreaper(Some(getpid()))?;
-        Ok(Self { marks: HashMap::new(), inherited: procfs::children() })
+        Ok(Self { marks: HashMap::new(), inherited: procfs::children(), stderr: None })
     }
 
     /// Kills the orphans of the dead children with these marks, and no others. A living child may
@@ -65,15 +66,22 @@ impl Children for Family {
         let (ours, theirs) = UnixStream::pair()?;
         let mark = rustix::fs::fstat(&theirs)?.st_ino.to_string();
         let mut arguments = env::args_os();
+        let stderr = self.stderr.as_ref().map(StderrRelay::pipe).transpose()?;
         // This is the same program even if its file has been replaced since.
         let child = Command::new("/proc/self/exe")
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
             .env(NODE_VARIABLE, &mark)
             .stdin(Stdio::from(OwnedFd::from(theirs)))
+            .stderr(stderr.map_or_else(Stdio::inherit, Stdio::from))
             .spawn()?;
         self.marks.insert(Pid::from_child(&child), mark);
         Ok((child.id(), channel(ours)))
+    }
+
+    fn overhear(&mut self, sink: LineSink) -> io::Result<()> {
+        self.stderr = Some(StderrRelay::start(sink)?);
+        Ok(())
     }
 
     fn kill(&mut self, pid: u32) {
@@ -110,7 +118,7 @@ impl Children for Family {
                 self.marks.remove(&dead);
             }
             if self.marks.is_empty() && !procfs::kill_children_but(&self.inherited) {
-                return;
+                return self.stderr.take().map_or((), StderrRelay::finish);
             }
             thread::sleep(Duration::from_millis(1));
         }

@@ -64,11 +64,19 @@ pub trait Processes: Sync {
     fn fill_random(&self, buffer: &mut [u8]) -> io::Result<()>;
 }
 
+/// Takes some whole lines of text.
+pub type LineSink = Box<dyn Fn(String) + Send>;
+
 /// The one owner of a process's children, so that none is signalled after it has been reaped.
 /// Every call may block.
 pub trait Children: Send {
     /// Starts this program again with the same arguments. Gives the child's id and its channel.
     fn start(&mut self) -> io::Result<(u32, Channel)>;
+
+    /// Also gives `sink` what the children that are started from now on write to standard error.
+    fn overhear(&mut self, _sink: LineSink) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Kills a child, unless it has been reaped.
     fn kill(&mut self, pid: u32);

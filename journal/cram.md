@@ -1,6 +1,6 @@
 # A CRAM for each sample, written by many nodes
 
-Code: `crates/cram`, `crates/genomics/src/cram`, and `Context::create_output` in `crates/api`.
+Code: `crates/jobs/cram`, `crates/jobs/genomics/src/cram`, and `Context::create_output` in `crates/api`.
 
 ## The problem
 A sample's reads are sorted by thousands of reducers, and must end up as one indexed file whose bytes

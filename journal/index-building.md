@@ -7,7 +7,7 @@ took 19 minutes and 56 GiB, and said nothing meanwhile.
 | --- | --- |
 | libsais with OpenMP | A flag of `minibwa-sys`. It still holds 8 bytes for each of 6.2 billion suffixes, so it cannot meet 32 GiB. Not tried. |
 | bwa's incremental builder, which minibwa can include | Little memory, but one core, and under the GPL. Not tried. |
-| **Sort bucket by bucket, with a difference cover** | Chosen: `crates/align/src/builder`. |
+| **Sort bucket by bucket, with a difference cover** | Chosen: `crates/jobs/align/src/builder`. |
 
 Each pass scans the text for the suffixes whose first eight bases lie in one range. Each bucket is sorted on one core, 32
 bases at a time, and its symbols are written out at once. Comparing alone would take quadratic time in a duplication or
@@ -42,4 +42,4 @@ GCC 12.2 deletes calls to a function that only prefetches. The instructions left
 | `-fno-ipa-modref`, which only GCC 11 and later know | 12 |
 | **a macro that puts an empty `asm` beside each**, in `.cargo/config.toml` | 12 |
 
-A test in `crates/align` counts them in the linked program.
+A test in `crates/jobs/align` counts them in the linked program.

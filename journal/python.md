@@ -1,6 +1,6 @@
 # Jobs in Python
 
-Code: `python/logstep` and `crates/python`. The guide is [docs/python.md](../docs/python.md).
+Code: `python/logstep` and `crates/jobs/python`. The guide is [docs/python.md](../docs/python.md).
 
 ## The problem
 Through `stream`, a Python job paid for an interpreter in every task and for base64 in every array. Ten rounds

@@ -17,8 +17,8 @@ use logstep_launcher::{
 };
 use logstep_protocol::{
     budget::Budget,
-    ledger::Ledger,
-    message::{progress::Progress, record::Record},
+    message::record::Record,
+    saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::storage::sync_dir;
 

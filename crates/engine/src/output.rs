@@ -23,9 +23,9 @@ use anyhow::{Context as _, Result};
 use inspection::Dates;
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
-use logstep_protocol::message::{
-    orders::AssemblyOp,
-    saved::{Content, SavedPart},
+use logstep_protocol::{
+    message::orders::AssemblyOp,
+    saved::files::{Content, SavedPart},
 };
 use logstep_store::{
     run::{Appender, Folder},

@@ -9,11 +9,12 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 use anyhow::{Context, Result};
 use logstep_api::{Counters, Input, Setting, Table};
 use logstep_io::process;
-use logstep_protocol::message::{
-    entry::Entry,
-    progress::Progress,
-    record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
-    usage::{Usage, add_classes, add_counters},
+use logstep_protocol::{
+    message::{
+        record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
+        usage::{Usage, add_classes, add_counters},
+    },
+    saved::{entry::Entry, progress::Progress},
 };
 use logstep_store::storage;
 use serde::Serialize;

@@ -13,11 +13,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use logstep_io::fs;
-use logstep_protocol::message::{
-    heartbeat::Heartbeat,
-    local::Ending,
-    progress::{LongestRunning, Progress},
-    record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
+use logstep_protocol::{
+    message::{
+        heartbeat::Heartbeat,
+        local::Ending,
+        record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
+    },
+    saved::progress::{LongestRunning, Progress},
 };
 use logstep_store::{
     log::{Log, Protocol},

@@ -11,12 +11,16 @@ use std::{
 };
 
 use logstep_collective::view::{Host, NodeId};
-use logstep_protocol::message::{
-    entry::{Entry, Loss},
-    local::{Ending, ToHost, ToNode},
-    progress::Progress,
-    record::{EpochRecord, Halt, Launch, Record, SavedPhase, Sealed},
-    usage::Usage,
+use logstep_protocol::{
+    message::{
+        local::{Ending, ToHost, ToNode},
+        record::{EpochRecord, Halt, Launch, Record, SavedPhase, Sealed},
+        usage::Usage,
+    },
+    saved::{
+        entry::{Entry, Loss},
+        progress::Progress,
+    },
 };
 use logstep_store::log::{Appended, Protocol};
 

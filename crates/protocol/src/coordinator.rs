@@ -55,15 +55,12 @@ use wave::Wave;
 
 use crate::{
     cells::Cells,
-    ledger::Ledger,
-    manifest::ManifestId,
     message::{
         orders::{Command, Orders, Step, WriteId},
-        progress::Progress,
         record::Halt,
         report::{Answer, Demand, Report, Resumable, add_resumable},
-        saved::Change,
     },
+    saved::{files::Change, ledger::Ledger, manifest::ManifestId, progress::Progress},
 };
 
 /// The job fails once damaged files have been reported more often than this in one epoch.

@@ -1,6 +1,6 @@
 //! The engine's messages and records, and the state machines that decide what happens next.
 //!
-//! The [`coordinator`] runs on the leader, and schedules tasks, saves and waves. The [`ledger`] is
+//! The [`coordinator`] runs on the leader, and schedules tasks, saves and waves. The [`ledger`](saved::ledger) is
 //! what the commit log adds up to. The [`aggregator`] merges reports on their way up the tree, and
 //! splits orders on their way down. The state machines do no I/O, and are told the time.
 
@@ -17,9 +17,8 @@ pub mod cells;
 pub mod coordinator;
 pub mod file_names;
 pub mod health_check;
-pub mod ledger;
-pub mod manifest;
 pub mod message;
 pub mod run_set;
+pub mod saved;
 pub mod shape;
 pub mod snapshot;

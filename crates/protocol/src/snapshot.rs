@@ -10,14 +10,11 @@
 //! launch, and are numbered by the same plan.
 
 use crate::{
-    ledger::Ledger,
-    manifest::Manifest,
     message::{
-        entry::Entry,
-        progress::Progress,
         record::{Record, SavedPhase},
         usage::Usage,
     },
+    saved::{entry::Entry, ledger::Ledger, manifest::Manifest, progress::Progress},
 };
 
 /// The most phases that a new leader applies on top of a snapshot.
@@ -110,8 +107,8 @@ mod tests {
 
     use super::*;
     use crate::{
-        ledger::fixtures::{discarded, mapped, reduced, shape},
         message::record::Halt,
+        saved::ledger::fixtures::{discarded, mapped, reduced, shape},
     };
 
     /// Gives the ledger, and how many records were read for it.

@@ -16,9 +16,9 @@ use std::{
 
 use logstep_engine::status::{State, Status};
 use logstep_io::traits::Exit;
-use logstep_protocol::message::{
-    entry::Entry,
-    record::{Record, SavedPhase},
+use logstep_protocol::{
+    message::record::{Record, SavedPhase},
+    saved::entry::Entry,
 };
 
 use crate::{

@@ -10,7 +10,7 @@ use logstep_io::{
     sync::mpsc,
     time::{self, Instant},
 };
-use logstep_protocol::message::progress::Progress;
+use logstep_protocol::saved::progress::Progress;
 use tokio::sync::oneshot;
 
 use super::{detached::LAST_WAIT, recorder::Recorder};

@@ -7,8 +7,9 @@ use std::{
 
 use logstep_collective::membership::Waiting;
 use logstep_io::time::Instant;
-use logstep_protocol::message::{
-    heartbeat::Heartbeat, progress::Progress, record::ExcludedHost, waiting,
+use logstep_protocol::{
+    message::{heartbeat::Heartbeat, record::ExcludedHost, waiting},
+    saved::progress::Progress,
 };
 
 use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames};

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{Input, Setting, Stage};
-use logstep_protocol::{ledger::Ledger, message::record::Record};
+use logstep_protocol::{message::record::Record, saved::ledger::Ledger};
 use logstep_store::ranges::RangeSet;
 
 use crate::state::{

@@ -4,7 +4,10 @@ use std::{ops::Range, path::Path, vec};
 
 use anyhow::Result;
 use logstep_api::{Item, Job, Source, parallel};
-use logstep_protocol::{ledger::Ledger, message::listing::Expected, shape::reserved_for};
+use logstep_protocol::{
+    saved::{ledger::Ledger, listing::Expected},
+    shape::reserved_for,
+};
 use logstep_store::{
     ranges::RangeSet,
     run::{Extent, Folder},

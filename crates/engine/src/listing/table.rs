@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Item, Items, TaskId};
 use logstep_io::sync::{Condvar, Mutex};
-use logstep_protocol::message::listing::{BatchId, Listing};
+use logstep_protocol::saved::listing::{BatchId, Listing};
 use logstep_store::run::{Extent, Folder};
 
 use super::pages::{self, Page, Stored};

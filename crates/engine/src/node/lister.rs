@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use logstep_io::sync::mpsc;
-use logstep_protocol::message::listing::{Batch, BatchResult, Listing};
+use logstep_protocol::saved::listing::{Batch, BatchResult, Listing};
 
 use super::{
     blocking::blocking,

@@ -3,10 +3,10 @@
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
-    manifest::ManifestId,
-    message::{
-        orders::WriteId,
-        saved::{SavedPiece, SavedRuns},
+    message::orders::WriteId,
+    saved::{
+        files::{SavedPiece, SavedRuns},
+        manifest::ManifestId,
     },
 };
 use logstep_store::run::{Error, KeyRange, Merge, Piece, Run};

@@ -7,10 +7,7 @@ use logstep_io::{
     sync::{Condvar, Mutex},
     time::Instant,
 };
-use logstep_protocol::{
-    message::{saved::SavedPiece, usage::add_counters},
-    run_set::RunSet,
-};
+use logstep_protocol::{message::usage::add_counters, run_set::RunSet, saved::files::SavedPiece};
 use logstep_store::{
     ranges::RangeSet,
     run::{Error, OwnedFile, Piece, Pool, Reservation, Run, StoredRun},

@@ -12,7 +12,6 @@ use logstep_net::{Endpoint, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     cells::{Cell, Cells},
-    manifest::ManifestId,
     message::{
         health::{HealthOrders, Work},
         local::ToHost,
@@ -21,6 +20,7 @@ use logstep_protocol::{
         report::{Answer, CellReport, Report, Resumable},
         usage::{Usage, add_counters},
     },
+    saved::manifest::ManifestId,
 };
 use logstep_store::ranges::RangeSet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};

@@ -6,7 +6,8 @@ use logstep_collective::view::Epoch;
 use logstep_io::time::Instant;
 use logstep_protocol::{
     file_names::Own,
-    message::{health::Work, orders::WriteId, report::Answer, saved::SavedPart, usage::Usage},
+    message::{health::Work, orders::WriteId, report::Answer, usage::Usage},
+    saved::files::SavedPart,
 };
 use logstep_store::{
     ranges::RangeSet,

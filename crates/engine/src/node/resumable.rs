@@ -11,11 +11,11 @@ use logstep_api::{Context, Stage};
 use logstep_collective::view::{NodeId, View};
 use logstep_io::sync::Mutex;
 use logstep_protocol::{
-    manifest::ManifestId,
     message::{
         record::EpochRecord,
         report::{Answer, Resumable},
     },
+    saved::manifest::ManifestId,
 };
 use logstep_store::{ranges::RangeSet, run::Piece};
 use tokio::sync::SetOnce;

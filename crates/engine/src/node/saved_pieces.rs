@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use logstep_collective::view::NodeId;
 use logstep_io::sync::Mutex;
-use logstep_protocol::{
+use logstep_protocol::saved::{
+    files::SavedPiece,
     manifest::{Manifest, ManifestId, Scan},
-    message::saved::SavedPiece,
 };
 use logstep_store::run::Error;
 

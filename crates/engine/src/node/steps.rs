@@ -7,7 +7,6 @@ use logstep_api::{Context, Stage, parallel};
 use logstep_collective::view::{NodeId, Rank};
 use logstep_net::BrokenLink;
 use logstep_protocol::{
-    manifest::{Manifest, ManifestId, Scan},
     message::{
         health::Work,
         orders::{AssemblyOp, PublishOp, Step, WriteId},
@@ -15,6 +14,7 @@ use logstep_protocol::{
         report::{Answer, Damage, Resumable},
         splitters::Splitters,
     },
+    saved::manifest::{Manifest, ManifestId, Scan},
 };
 use logstep_store::{
     ranges::RangeSet,

@@ -7,7 +7,7 @@ use std::{collections::HashMap, io::ErrorKind, ops::Range, time::SystemTime};
 
 use logstep_api::parallel;
 use logstep_io::{fs, sync::Mutex};
-use logstep_protocol::message::{orders::AssemblyOp, saved::Content};
+use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
 use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
 
 use super::writer::ContentWriter;

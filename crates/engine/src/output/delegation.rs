@@ -11,10 +11,12 @@
 use std::collections::HashSet;
 
 use logstep_io::fs;
-use logstep_protocol::message::{
-    orders::{PublishOp, SealedFile},
-    record::Sealed,
-    saved::Content,
+use logstep_protocol::{
+    message::{
+        orders::{PublishOp, SealedFile},
+        record::Sealed,
+    },
+    saved::files::Content,
 };
 use logstep_store::run::{Error, Folder};
 

@@ -14,7 +14,7 @@ use std::{
 
 use logstep_api::parallel;
 use logstep_io::{fs, thread};
-use logstep_protocol::message::{orders::SealedFile, saved::Content};
+use logstep_protocol::{message::orders::SealedFile, saved::files::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::is_local,

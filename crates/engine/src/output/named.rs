@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, ensure};
 use logstep_api::{FileSink, NamedOutputs};
 use logstep_io::sync::mpsc;
-use logstep_protocol::message::saved::{Content, SavedPart};
+use logstep_protocol::saved::files::{Content, SavedPart};
 use logstep_store::run::{Appender, Error, OwnedFile};
 
 use super::writer::ContentWriter;

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
-use logstep_protocol::message::{record::Sealed, saved::Content};
+use logstep_protocol::{message::record::Sealed, saved::files::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::{is_local, refresh, sync_dir},

@@ -5,7 +5,7 @@ use std::{
     ops::Deref,
 };
 
-use logstep_protocol::message::saved::Content;
+use logstep_protocol::saved::files::Content;
 use logstep_store::run::{Appender, Error, Extent};
 
 /// Extents this large start to be written back while the next is made. Smaller ones are left for

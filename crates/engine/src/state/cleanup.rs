@@ -8,7 +8,10 @@ use std::{
 use logstep_api::parallel;
 use logstep_collective::view::View;
 use logstep_io::fs;
-use logstep_protocol::{file_names::writer_of, ledger::Ledger, manifest::Manifest};
+use logstep_protocol::{
+    file_names::writer_of,
+    saved::{ledger::Ledger, manifest::Manifest},
+};
 
 use super::{
     files::{Folders, SCRATCH, WITHDRAWN, delete_all, epoch_of, is_host, list},

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_io::thread;
 use logstep_protocol::{
-    ledger::Ledger,
     message::record::{Halt, Record},
+    saved::ledger::Ledger,
     snapshot::Recovery,
 };
 use logstep_store::{
@@ -121,9 +121,9 @@ impl CommitLog {
 
 #[cfg(test)]
 mod tests {
-    use logstep_protocol::message::{
-        entry::Entry,
-        record::{Halt, SavedPhase},
+    use logstep_protocol::{
+        message::record::{Halt, SavedPhase},
+        saved::entry::Entry,
     };
 
     use super::*;

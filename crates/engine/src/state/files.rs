@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
 use logstep_io::fs;
-use logstep_protocol::{file_names::WriteId, manifest::ManifestId};
+use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     log::Log,
     run::{Folder, Traffic},

@@ -5,13 +5,11 @@ use std::ops::Range;
 use anyhow::Result;
 use logstep_api::parallel;
 use logstep_collective::view::Epoch;
-use logstep_protocol::{
+use logstep_protocol::saved::{
+    entry::{Entry, Loss},
+    files::{Change, SavedPart, SavedPiece},
     ledger::Ledger,
     manifest::{Directory, Manifest, PAGE_PIECES},
-    message::{
-        entry::{Entry, Loss},
-        saved::{Change, SavedPart, SavedPiece},
-    },
 };
 use logstep_store::{
     ranges::RangeSet,

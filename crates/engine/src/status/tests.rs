@@ -2,10 +2,12 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_net::Endpoint;
-use logstep_protocol::message::{
-    entry::Entry,
-    record::{Launch, SavedPhase},
-    usage::Usage,
+use logstep_protocol::{
+    message::{
+        record::{Launch, SavedPhase},
+        usage::Usage,
+    },
+    saved::entry::Entry,
 };
 use tempfile::TempDir;
 

@@ -11,11 +11,13 @@ use logstep_engine::internals::{
 };
 use logstep_io::fs;
 use logstep_protocol::{
-    ledger::{Ledger, fixtures},
     message::{
         orders::WriteId,
         record::{EpochRecord, Launch, Record, Sealed},
-        saved::Content,
+    },
+    saved::{
+        files::Content,
+        ledger::{Ledger, fixtures},
     },
     snapshot::PhaseWriter,
 };

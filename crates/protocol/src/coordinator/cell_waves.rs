@@ -16,11 +16,11 @@ use super::{
 };
 use crate::{
     cells::{Cell, Cells},
-    ledger::Ledger,
     message::{
         orders::{CellShare, Command, Step, WriteId},
         report::{Answer, CellReport, Demand},
     },
+    saved::ledger::Ledger,
     shape::Shape,
 };
 

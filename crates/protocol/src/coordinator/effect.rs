@@ -1,13 +1,15 @@
 //! What the coordinator asks of shared storage, and what it hears back.
 
 use crate::{
-    ledger::Ledger,
     message::{
         orders::{AssemblyOp, PublishOp, WriteId},
-        progress::Progress,
         record::Halt,
         report::Damage,
-        saved::{Change, Content},
+    },
+    saved::{
+        files::{Change, Content},
+        ledger::Ledger,
+        progress::Progress,
     },
 };
 

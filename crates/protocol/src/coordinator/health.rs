@@ -21,11 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Members, scheduler::Scheduler};
 use crate::{
-    ledger::Ledger,
-    message::{
-        health::{Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
-        progress::LongestRunning,
-    },
+    message::health::{Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
+    saved::{ledger::Ledger, progress::LongestRunning},
 };
 
 /// How long a lone host waits for another to confirm that a file is missing.

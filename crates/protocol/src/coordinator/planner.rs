@@ -14,8 +14,10 @@ use logstep_store::ranges::RangeSet;
 
 use super::Members;
 use crate::{
-    ledger::Ledger,
-    message::listing::{Batch, BatchId, BatchResult, Listing},
+    saved::{
+        ledger::Ledger,
+        listing::{Batch, BatchId, BatchResult, Listing},
+    },
     shape::reserved_for,
 };
 

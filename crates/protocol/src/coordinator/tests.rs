@@ -8,12 +8,14 @@ use logstep_collective::{
 use super::*;
 use crate::{
     file_names::{Own, own_name},
-    ledger::fixtures::{entry_for, saved_runs, shape},
     message::{
         health::{Attempt, Cause, Failure, HealthReport, Milestone, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Damage, Demand},
-        saved::Content,
+    },
+    saved::{
+        files::Content,
+        ledger::fixtures::{entry_for, saved_runs, shape},
     },
 };
 

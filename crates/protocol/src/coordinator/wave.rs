@@ -10,13 +10,15 @@ use logstep_store::{
 
 use super::{Members, pacing::Limit, splitters};
 use crate::{
-    ledger::Ledger,
-    manifest::{Manifest, ManifestId, Scan},
     message::{
         orders::{Scope, Step, WriteId},
         report::{Answer, Resumable},
-        saved::{Reduced, WaveMeasures},
         splitters::Splitters,
+    },
+    saved::{
+        files::{Reduced, WaveMeasures},
+        ledger::Ledger,
+        manifest::{Manifest, ManifestId, Scan},
     },
     shape::Shape,
 };

@@ -17,7 +17,7 @@ use logstep_io::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::progress::Progress;
+use crate::saved::progress::Progress;
 
 /// A sign of life from the leader's host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

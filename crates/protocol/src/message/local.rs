@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     health::{Attempt, Failure},
-    progress::Progress,
     record::{EpochRecord, Halt},
 };
+use crate::saved::progress::Progress;
 
 /// The first message to a node: what its command line cannot tell it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,16 +17,16 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    health::HealthOrders,
-    listing::{Batch, Listing},
-    report::Damage,
-    saved::Content,
-    splitters::Splitters,
-};
-use crate::cells::Cell;
+use super::{health::HealthOrders, report::Damage, splitters::Splitters};
 pub use crate::file_names::WriteId;
-use crate::manifest::{Manifest, ManifestId, Scan};
+use crate::{
+    cells::Cell,
+    saved::{
+        files::Content,
+        listing::{Batch, Listing},
+        manifest::{Manifest, ManifestId, Scan},
+    },
+};
 
 /// What a node sends to a child.
 #[derive(Clone, Debug, Serialize, Deserialize)]

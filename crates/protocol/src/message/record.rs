@@ -7,9 +7,11 @@ use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{entry::Entry, progress::Progress, saved::Content, usage::Usage};
-use crate::cells::Cell;
-use crate::ledger::Ledger;
+use super::usage::Usage;
+use crate::{
+    cells::Cell,
+    saved::{entry::Entry, files::Content, ledger::Ledger, progress::Progress},
+};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.

@@ -12,13 +12,16 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    health::HealthReport,
-    listing::BatchResult,
-    saved::{Content, SavedPart, SavedRuns},
-    usage::Usage,
+use super::{health::HealthReport, usage::Usage};
+use crate::{
+    cells::Cell,
+    file_names::WriteId,
+    saved::{
+        files::{Content, SavedPart, SavedRuns},
+        listing::BatchResult,
+        manifest::ManifestId,
+    },
 };
-use crate::{cells::Cell, file_names::WriteId, manifest::ManifestId};
 
 /// What some nodes have to say since their last report.
 ///

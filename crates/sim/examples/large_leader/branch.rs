@@ -8,10 +8,12 @@ use logstep_engine::internals::pack_name;
 use logstep_protocol::{
     file_names::WriteId,
     message::{
-        listing::{Batch, BatchResult, Listing},
         orders::{Command, Orders, Scope, Step},
         report::{Answer, Demand, Report},
-        saved::{Content, SavedPart, SavedPiece},
+    },
+    saved::{
+        files::{Content, SavedPart, SavedPiece},
+        listing::{Batch, BatchResult, Listing},
     },
 };
 use logstep_store::{

@@ -29,11 +29,11 @@ use logstep_engine::internals::{CommitLog, Folders, cleanup, manifests};
 use logstep_protocol::{
     aggregator::Aggregator,
     coordinator::{Coordinator, Effect, Members, Outcome},
-    ledger::Ledger,
     message::{
         orders::ToChild,
         record::{EpochRecord, Launch, Record},
     },
+    saved::ledger::Ledger,
     shape::{Shape, reserved_for},
     snapshot::{PhaseWriter, SNAPSHOT_EVERY},
 };

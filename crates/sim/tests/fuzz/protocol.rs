@@ -11,14 +11,14 @@ use logstep_protocol::{
         Coordinator, Effect, Members, Outcome,
         task_queue::{Batch, TaskQueue},
     },
-    ledger::{
-        Ledger,
-        fixtures::{entry_for, saved_runs},
-    },
     message::{
         orders::{Command, Orders, Step, ToChild},
         record::Record,
         report::{Answer, Report},
+    },
+    saved::ledger::{
+        Ledger,
+        fixtures::{entry_for, saved_runs},
     },
     shape::Shape,
     snapshot::{PhaseWriter, Recovery},

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, ops::Range};
 
 use logstep_api::Input;
-use logstep_protocol::ledger::Ledger;
+use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
 use crate::state::plans::Dependencies;

@@ -1,7 +1,9 @@
 use logstep_api::Plan;
 use logstep_protocol::{
-    ledger::fixtures::{discarded, ledger, mapped, reduced},
-    message::entry::Entry,
+    saved::{
+        entry::Entry,
+        ledger::fixtures::{discarded, ledger, mapped, reduced},
+    },
     shape::Shape,
 };
 

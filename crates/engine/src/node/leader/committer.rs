@@ -7,14 +7,16 @@ use logstep_collective::view::View;
 use logstep_io::process;
 use logstep_protocol::{
     coordinator::{Effect, Outcome},
-    ledger::Ledger,
     message::{
         local::{Ending, ToHost},
         orders::WriteId,
-        progress::Progress,
         record::{EpochRecord, Halt, Record, Sealed},
-        saved::{Change, Content},
         usage::Usage,
+    },
+    saved::{
+        files::{Change, Content},
+        ledger::Ledger,
+        progress::Progress,
     },
     snapshot::PhaseWriter,
 };

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use crate::coordinator::{Activity, Coordinator, MAX_REPAIRS, damage};
-use crate::message::{
-    orders::{Command, Step},
-    record::Halt,
-    report::{Answer, Damage},
-    saved::Change,
+use crate::{
+    coordinator::{Activity, Coordinator, MAX_REPAIRS, damage},
+    message::{
+        orders::{Command, Step},
+        record::Halt,
+        report::{Answer, Damage},
+    },
+    saved::files::Change,
 };
 
 impl Coordinator {

@@ -4,15 +4,17 @@ use std::{mem, time::Duration};
 
 use logstep_api::Stage;
 
-use crate::coordinator::{
-    Activity, Coordinator, audit_failed,
-    save::{Save, Saved},
-};
-use crate::message::{
-    orders::Command,
-    record::Halt,
-    report::{Answer, Report},
-    saved::Change,
+use crate::{
+    coordinator::{
+        Activity, Coordinator, audit_failed,
+        save::{Save, Saved},
+    },
+    message::{
+        orders::Command,
+        record::Halt,
+        report::{Answer, Report},
+    },
+    saved::files::Change,
 };
 
 impl Coordinator {

@@ -5,18 +5,18 @@ use std::{mem, time::Duration};
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
-use crate::coordinator::{
-    Activity, Coordinator, Effect, audit_failed,
-    wave::{Next, Wave},
-};
 use crate::{
     cells::Cell,
+    coordinator::{
+        Activity, Coordinator, Effect, audit_failed,
+        wave::{Next, Wave},
+    },
     message::{
         orders::{Command, Step},
         record::Halt,
         report::Answer,
-        saved::Change,
     },
+    saved::files::Change,
 };
 
 impl Coordinator {

@@ -3,7 +3,10 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_store::run::Extent;
 
 use super::*;
-use crate::{ledger::fixtures::reduced, message::entry::Entry, shape::Shape};
+use crate::{
+    saved::{entry::Entry, ledger::fixtures::reduced},
+    shape::Shape,
+};
 
 /// The planner of ten sources, each a group, on three hosts of one node.
 struct Bench {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     file_names::{WriteId, is_pack},
-    message::saved::{SavedPart, SavedRuns},
+    saved::files::{SavedPart, SavedRuns},
 };
 
 /// The pieces in one page.
@@ -164,7 +164,7 @@ fn append(file: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) -> Extent {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::fixtures::manifest;
+    use crate::saved::ledger::fixtures::manifest;
 
     #[test]
     fn shares_are_even_and_take_each_piece_once() {

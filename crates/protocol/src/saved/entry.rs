@@ -7,11 +7,11 @@ use logstep_collective::view::Epoch;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::saved::{
+    files::{Change, WaveMeasures},
     listing::Listing,
-    saved::{Change, WaveMeasures},
+    manifest::{Manifest, ManifestId},
 };
-use crate::manifest::{Manifest, ManifestId};
 
 /// One change to the ledger. Its size does not depend on the number of nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,10 +17,10 @@ use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    manifest::{Manifest, ManifestId},
-    message::{
+    saved::{
         entry::{Entry, Loss, SavedWave},
         listing::{Expected, Listing},
+        manifest::{Manifest, ManifestId},
         progress::Progress,
     },
     shape::{Shape, reserved_for},

@@ -9,10 +9,10 @@ use logstep_store::run::{Extent, StoredRun};
 
 use super::*;
 use crate::{
-    manifest::ManifestId,
-    message::{
-        orders::WriteId,
-        saved::{Change, SavedPiece, SavedRuns},
+    message::orders::WriteId,
+    saved::{
+        files::{Change, SavedPiece, SavedRuns},
+        manifest::ManifestId,
     },
 };
 

@@ -10,13 +10,15 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::listing::Listing;
-use crate::file_names::WriteId;
-use crate::run_set::{HasUnits, RunSet};
+use crate::{
+    file_names::WriteId,
+    run_set::{HasUnits, RunSet},
+    saved::listing::Listing,
+};
 
 /// What one phase is to do to the saved work. The log records it as an [`Entry`].
 ///
-/// [`Entry`]: super::entry::Entry
+/// [`Entry`]: crate::saved::entry::Entry
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// The pairs of these tasks are on storage.

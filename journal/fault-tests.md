@@ -62,11 +62,14 @@ the engine was mended (0596988). The first versions of new tests were never comm
 - `work_lost_to_damage_does_not_come_back_under_another_numbering`. It used to demand that a changed input be refused. Now the ledger
   must hold none of the lost work, so there is nothing to refuse, and a second test says so.
 - `call`'s answer is stricter: the checksums of the VCF, its index and `qc.tsv` are compared too.
+- The simulator kills the paused nodes of a killed command, since a seed failed without that (bbd0fd7). So does the real
+  `OrphanKiller`, and nodes that can run must still end by themselves.
 
 *Weaker, as a new requirement demands.*
 
 - [Leases](leases.md) are gone, and their unit tests with them. A node that is out of touch may now start what it was dealt. In
-  `faults.rs` and `strays.rs` its attempts now emit pairs, which must not count. `check/promises.py` excuses such a start until the host
+  `faults.rs` and `strays.rs` its attempts now emit pairs, which must not count, and the number of attempts is no longer limited.
+  `check/promises.py` excuses such a start until the host
   says that it was left out, for at most 10 s after the fault.
 - A folder is now a valid input, and a finished state folder may keep logs and the verdicts of reruns.
 - A sample with one read of a rare reference allele may be `0/1`, which a unit test used to forbid. [The caller's page](caller.md) has the figures.
@@ -77,9 +80,12 @@ the engine was mended (0596988). The first versions of new tests were never comm
 
 - In the simulator, one damaged file switched off every rule about saved work for the whole run. The first simulator let only the
   damaged files be given up. Now the rules hold up to the damage, and the finished log may give up no sound file.
+  Our first versions of that rule were wrong three times: they overlooked a part's second name, that a withdrawn seal takes
+  every part with it, and that a crash of the file server damages spills (seed 12240 at 2f17390).
 - Once the output had been taken, any stall was excused. Now only a stalled commit is.
 - `strays.rs` no longer required the job to finish while the strays' host was still paused. It now tries both orders.
 - `variants_on_a_border_are_called_exactly_once` took `./.` from bcftools for `0/0` anywhere. It now names the two genotypes.
+- The aligner's test of foreign reads let 100 in 1,000 reach minibwa, from 4cb748c on. The limit is 10 again.
 
 *Weaker without good cause, and not mended.*
 

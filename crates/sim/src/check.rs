@@ -65,7 +65,7 @@ pub struct Checker {
     phases: BTreeMap<u64, (Duration, u64)>,
     last_lines: BTreeMap<Pid, String>,
     /// The files that faults have damaged.
-    damaged: Vec<PathBuf>,
+    pub damaged: Vec<PathBuf>,
     /// Whether a sealed folder has been withdrawn.
     has_withdrawn: bool,
     /// The machines that have been blind to the files of others.

@@ -175,7 +175,7 @@ impl Fault {
                 excuse_failure(term, || ());
             }
             Self::ServerCrash => {
-                server(Server::crash);
+                files::crash_server();
                 excuse_failure(Term::For(Duration::ZERO), || ());
             }
             Self::BadMount(kind) => {

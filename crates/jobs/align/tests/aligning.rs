@@ -240,7 +240,7 @@ fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_i
     let foreign: Vec<_> = (0..1000).map(|_| random(rng, 150)).collect();
     let hits = align(fast(), foreign.iter(), Some(INSERT));
     assert!((0..1000).all(|read| hits.get(read).is_none()));
-    assert!((0..1000).filter(|&read| hits.method(read) == Method::Minibwa).count() < 100);
+    assert!((0..1000).filter(|&read| hits.method(read) == Method::Minibwa).count() < 10);
 }
 
 #[test]

@@ -59,6 +59,18 @@ pub fn damage() {
     server(|server| server.damage(file, damage));
 }
 
+/// Spills are not synced, so a crash of the file server may damage them. Saved files must survive it.
+pub fn crash_server() {
+    let files = || server(|server| server.read_all(STATE.as_ref()));
+    let mut spills = files();
+    server(Server::crash);
+    let after = files();
+    spills.retain(|file, bytes| {
+        file.extension().is_some_and(|it| it == "spill") && after.get(file) != Some(bytes)
+    });
+    checker(|checker| checker.damaged.extend(spills.into_keys()));
+}
+
 /// Gives the way to take the file away again, if there was a staging folder to leave it in.
 pub fn leave_stray() -> Option<impl FnOnce()> {
     let files = unchecked_files();

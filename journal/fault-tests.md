@@ -64,6 +64,8 @@ the engine was mended (0596988). The first versions of new tests were never comm
 - `call`'s answer is stricter: the checksums of the VCF, its index and `qc.tsv` are compared too.
 - The simulator kills the paused nodes of a killed command, since a seed failed without that (bbd0fd7). So does the real
   `OrphanKiller`, and nodes that can run must still end by themselves.
+- A simulated job has hung after 300 s without a fault or a phase, and may last an hour. The first simulator allowed 1,200 s and three hours.
+- The test of short writes in `net` now shrinks both of a socket's buffers, which is harder.
 
 *Weaker, as a new requirement demands.*
 
@@ -97,5 +99,8 @@ the engine was mended (0596988). The first versions of new tests were never comm
 - The first simulator checked each record as it became durable: that every saved pair was on disk, and that no file was deleted while the
   log named it. The new one sees such a bug only if the file is then needed, or the power is cut. It also counts the saved tasks that
   are dealt again, where the old one knew which they were.
+
+*Not tried by the simulator.* It holds back [three kinds of fault](simulator.md), and gives jobs with a giant key more memory. So
+no seed tries a second stall, or a giant key on the smallest nodes. `memory.rs` tries the latter on real processes.
 
 **Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.

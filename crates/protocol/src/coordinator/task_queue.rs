@@ -31,6 +31,9 @@ const BLIND_PATIENCE: Duration = Duration::from_secs(60);
 /// The least time that a task runs before it is overdue.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// The least time that a slow node leaves the last tasks to faster nodes.
+const DEFERENCE: Duration = Duration::from_secs(10);
+
 /// The time from suspecting a leader to the next leader's first orders, with some to spare.
 const RECOVERY_TIME: Duration = Duration::from_secs(3);
 
@@ -63,6 +66,10 @@ pub struct TaskQueue {
     /// Moving sums of the tasks run and the seconds they took, which give this node's recent mean
     /// task time.
     timed: (f64, f64),
+    /// When the latest batch began.
+    last_start: Duration,
+    /// Whether this node is slow, but has waited in vain for faster nodes to run the last tasks.
+    has_waited_enough: bool,
     pace: Pace,
     last_assignment: Duration,
     tick: Duration,
@@ -116,6 +123,8 @@ impl TaskQueue {
             ages: Ages::default(),
             news: Claims::default(),
             timed: (0.0, 0.0),
+            last_start: Duration::ZERO,
+            has_waited_enough: false,
             pace: Pace::default(),
             last_assignment: Duration::ZERO,
             tick: Duration::ZERO,
@@ -190,7 +199,13 @@ impl TaskQueue {
                 .add(&counting.map(|retry| retry.task..retry.task.saturating_add(1)).collect());
             self.retries.retain(|retry| retry.mode == Mode::Trial);
         }
-        let wanted = hungry && !(excused && self.pace.supply != Supply::Plenty);
+        // A slow node leaves the last tasks to faster ones, but not for ever: their threads may all
+        // be hung.
+        let defers = excused && self.pace.supply != Supply::Plenty;
+        let deference = DEFERENCE.max(self.task_time().unwrap_or_default().saturating_mul(2));
+        let waited = now.saturating_sub(self.last_start);
+        self.has_waited_enough = defers && (self.has_waited_enough || waited > deference);
+        let wanted = hungry && (!defers || self.has_waited_enough);
         Claims {
             finished: self.claimed.clone(),
             waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
@@ -297,6 +312,7 @@ impl TaskQueue {
         };
         let batch = Batch { id: self.next_batch, tasks, mode, is_watched };
         self.next_batch += 1;
+        self.last_start = now;
         self.running.push(Running {
             batch: batch.clone(),
             since: now,

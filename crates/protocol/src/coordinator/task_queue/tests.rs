@@ -116,3 +116,20 @@ fn a_task_whose_pairs_are_lost_while_it_is_being_accepted_is_reported_as_lost() 
     assert!(task_queue.held().is_empty());
     assert_eq!(task_queue.poll_claims(Rank(0), true, NOW).lost, 0.into());
 }
+
+#[test]
+fn a_slow_node_takes_the_last_tasks_if_faster_nodes_do_not() {
+    let (mut task_queue, seconds) = (TaskQueue::new(1, SUSPECT_AFTER), Duration::from_secs);
+    let task_time = Some(Duration::from_millis(10));
+    let pace = Pace { task_time, supply: Supply::Short, slow_excused: true, ..Pace::default() };
+    tick(&mut task_queue, Assignment { pace, ..dealing(0..1) });
+    run_one(&mut task_queue);
+    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(5)).demand.now, 0);
+    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(11)).demand.now, 1);
+
+    // It does not wait again before each of the remaining tasks.
+    task_queue.handle_assignment(&Assignment { pace, ..dealing(1..2) }, seconds(11));
+    let batch = task_queue.poll_batch(seconds(11)).unwrap();
+    task_queue.handle_batch_end(batch.id, &batch.tasks, seconds(12));
+    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(12)).demand.now, 1);
+}

@@ -87,7 +87,7 @@ impl Health {
                 continue;
             }
             if failure.attempt.work.is_map() {
-                self.suspects.handle_failure(&failure);
+                self.suspects.handle_failure(&failure, now);
                 self.steps.handle_map_failure(&failure);
                 self.tasks.handle_failure(failure, now);
                 continue;

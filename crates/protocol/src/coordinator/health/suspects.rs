@@ -24,6 +24,10 @@ const FALSE_POSITIVES: f64 = 1e-4;
 /// How long a wave waits for the outcome of a host's trials.
 const TRIAL_WAIT: Duration = Duration::from_secs(5);
 
+/// How long after its last failure a host gets no new tasks, while those that it failed run
+/// elsewhere. They may be hung there, with no other thread left to take them.
+const RETRY_WAIT: Duration = Duration::from_secs(60);
+
 /// The hosts whose latest attempts have all failed.
 #[derive(Default)]
 pub struct Suspects {
@@ -36,6 +40,7 @@ pub struct Suspects {
 struct Streak {
     /// One for each error or timeout, and one for each crash however many tasks it took down.
     failures: Vec<Failure>,
+    last_failure: Duration,
     first_trial: Option<Duration>,
     /// Trials that have been ordered, and have not failed yet.
     trials_due: usize,
@@ -51,12 +56,13 @@ pub struct Findings {
 }
 
 impl Suspects {
-    pub fn handle_failure(&mut self, failure: &Failure) {
+    pub fn handle_failure(&mut self, failure: &Failure, now: Duration) {
         if failure.has_recovered {
             self.chance_failures += usize::from(!failure.is_crash());
             return;
         }
         let streak = self.streaks.entry(failure.node.host).or_default();
+        streak.last_failure = now;
         streak.trials_due = streak.trials_due.saturating_sub(failure.attempt.is_trial.into());
         let same_crash = |known: &Failure| known.is_crash() && known.node == failure.node;
         match streak.failures.iter_mut().find(|known| failure.is_crash() && same_crash(known)) {
@@ -124,7 +130,8 @@ impl Suspects {
             // Deal the host no new tasks while a trial is under way or may yet be. Otherwise it
             // must get new tasks, since nothing else can show whether it has recovered.
             let is_pending = |it: &&Failure| task_of(it).is_some_and(|task| !done.contains(task));
-            if streak.is_long && (streak.trials_due > 0 || own.iter().any(is_pending)) {
+            let awaits_retry = now < streak.last_failure + RETRY_WAIT && own.iter().any(is_pending);
+            if streak.is_long && (streak.trials_due > 0 || awaits_retry) {
                 findings.drained.add(&host.rank_set());
             }
         }

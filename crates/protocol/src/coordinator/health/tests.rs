@@ -133,6 +133,19 @@ fn a_host_that_passes_its_trial_takes_tasks_again() {
 }
 
 #[test]
+fn a_host_takes_tasks_again_if_those_that_it_failed_never_end_elsewhere() {
+    let mut bench = Bench::new();
+    (0..3).for_each(|task| drop(bench.fail(1, shared(task))));
+    for (seconds, drained) in [(30, 1.into()), (30, RangeSet::default())] {
+        bench.now += Duration::from_secs(seconds);
+        bench.tick(Claims::default(), HealthReport::default());
+        assert_eq!(bench.health.standing.drained, drained);
+    }
+    bench.fail(1, shared(3));
+    assert_eq!(bench.health.standing.drained, 1.into());
+}
+
+#[test]
 fn where_many_attempts_fail_by_chance_a_host_must_fail_many_more_trials() {
     let mut bench = Bench::new();
     let chance = |task: u64| Failure {

@@ -177,7 +177,7 @@ fails if an exit is moved to 10.1 s or removed, or if a process is seen then.
 
 Changed tests since 8c6b4ab, judged by reading. All are as strict as before; the rest only add cases.
 
-- fe41200: a signal that went to a helper of the rig's script is now dropped. It never hit a node.
+- fe41200: a signal that went to a child process of the rig's script is now dropped. It never hit a node.
 - 37df93e: it leaves out only threads, whose processes are still listed.
 - 2ff2cb5, ae12bf0: the same checks through new interfaces. 60753b6 adds a radix.
 

@@ -15,6 +15,27 @@ results. The earlier steps are in [first-simulator.md](first-simulator.md) and [
 Up to 300 hosts, each had 8 nodes. Those figures, and `bench/results/scale.json`, are copied from what the runs printed,
 since the logs were lost. Most are of one or two runs, on commits between 80f637b and 17a9abe.
 
+## The second version, on 16 hosts
+
+**Only this section is of the present engine, which has run on no more than 16 machines.** A request for 126 got none.
+The sections after it are of the first version.
+
+These are single runs of b347971, with 8 nodes a host and the server at 400 Mbit/s. The campaign has 200 patients in
+2.1 GB, and an index of 311 MB. Its floor is 49 s of storage. The results are `bench/results/scale-sick-hosts.json`.
+
+| Run | Until the output appeared | Until the last host ended | Index on every host | Read from storage |
+| --- | --- | --- | --- | --- |
+| No faults | 65.8 s | 66.2 s | 7.8 s | 2.44 GB |
+| One link at 2 Mbit/s, one losing 5%, and a host that cannot see the reads | 60.9 s | 66.8 s | 7.2 s | 2.43 GB |
+| Two hosts killed, the leader's among them, and two paused for 28 s | 73.6 s | 89.1 s | 7.5 s | |
+| Ten million tiny tasks, each counted once | 2.7 s | 3.2 s | | |
+
+Each VCF had the serial run's bytes. The slow host and the blind one were excluded within 18 s, and named with their reasons.
+
+Two things flatter the sick run. The first run took 8.4 s to join where the others took under one, and we do not know why.
+And storage was the limit, so losing a host's core cost nothing. Where the cores are the limit, three sick hosts
+[still cost far too much](sick-hosts.md#measured).
+
 ## 16 hosts: faults
 
 A campaign of 48 patients, the server at 200 Mbit/s, `--suspect-after 4s`. In two minutes: three

@@ -7,7 +7,7 @@ write before it reads, flood its stderr, fall silent after its task was given to
 a background child holding its output open.
 
 **Options.** One thread that polls all three pipes, or blocking pipes with a thread for each. Both are in
-`crates/jobs/stream/examples/feeders.rs` at f3f52bb. The threaded one there has no cancellation, which flatters it.
+`crates/stream/examples/feeders.rs` at f3f52bb. The threaded one there has no cancellation, which flatters it.
 
 GB/s through the map side alone, with `cat` as the mapper, on 980 MB of 98-byte lines in memory. Every run's byte
 count was checked. Worst to best of three alternating runs, on 32 cores that others were using too.

@@ -103,4 +103,8 @@ the engine was mended (0596988). The first versions of new tests were never comm
 *Not tried by the simulator.* It holds back [three kinds of fault](simulator.md), and gives jobs with a giant key more memory. So
 no seed tries a second stall, or a giant key on the smallest nodes. `memory.rs` tries the latter on real processes.
 
+*Changed afterwards.* `sealing.rs` holds the leader up with a pipe in the log, and took any reader of that pipe for the leader. The
+report of a running job is a second reader, and once came first, before there was a seal to damage. The test now also waits until a node
+has the pipe open.
+
 **Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.

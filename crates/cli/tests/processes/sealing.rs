@@ -1,6 +1,10 @@
 //! Damage at the last moment: the output is sealed, and not yet in place.
 
-use std::{fs, io::Write, path::PathBuf};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use rustix::fs::{Mode, OFlags};
 use tempfile::TempDir;
@@ -32,6 +36,8 @@ impl Gate {
             pipe = rustix::fs::open(&path, flags, Mode::empty()).ok();
             pipe.is_some()
         });
+        // The host reads the log too, for its report of the running job, and may have come first.
+        wait_until("the reader is a node", || is_open_in_a_node(&path));
         fs::rename(job.state().join("record"), path).unwrap();
         job.assert_no_output();
         Self { pipe: pipe.unwrap().into(), record }
@@ -40,6 +46,18 @@ impl Gate {
     fn open(mut self) {
         self.pipe.write_all(&self.record).unwrap();
     }
+}
+
+fn is_open_in_a_node(file: &Path) -> bool {
+    let file = fs::canonicalize(file).unwrap();
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let is_node = |process: &PathBuf| {
+        let variables = fs::read(process.join("environ")).unwrap_or_default();
+        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"LOGSTEP_NODE="))
+    };
+    let mut descriptors =
+        entries("/proc".into()).filter(is_node).flat_map(|it| entries(it.join("fd")));
+    descriptors.any(|descriptor| fs::read_link(descriptor).is_ok_and(|target| target == file))
 }
 
 /// A `stream` job on two hosts, at the gate.

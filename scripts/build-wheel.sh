@@ -7,13 +7,16 @@ work=$PWD/target/wheel
 machine=$(uname -m)
 target=$machine-unknown-linux-gnu
 /usr/bin/python3 -m venv "$work/tools"
-"$work/tools/bin/pip" install --quiet ziglang cargo-zigbuild hatchling wheel
+"$work/tools/bin/pip" install --quiet 'ziglang==0.17.*' 'cargo-zigbuild==0.24.*' hatchling wheel
 
 # zig links against an old glibc, but sees none of the system's libraries. minibwa needs zlib.
 zlib=$work/zlib
 mkdir -p "$zlib"
 cp /usr/include/{zlib,zconf}.h "$(cc -print-file-name=libz.a)" "$zlib"
 echo "INPUT($zlib/libz.a)" >"$zlib/libz.so"
+# The system's libclang, which bindgen uses, may not find zig's C headers. The system's will do for it.
+export BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include) \
+  -idirafter /usr/include/$machine-linux-gnu -idirafter /usr/include"
 PATH=$work/tools/bin:$PATH CFLAGS=-I$zlib RUSTFLAGS="-L native=$zlib" CARGO_PROFILE_RELEASE_STRIP=true \
   cargo zigbuild --release --locked -p logstep --target "$target.2.17" --target-dir "$work/build"
 cp "$work/build/$target/release/logstep" "$work"

@@ -34,7 +34,12 @@ const REFUSERS: u8 = 2;
 #[derive(Serialize, Deserialize)]
 enum Verdict {
     Passed,
-    Refused { message: String, hosts: u8 },
+    /// Made `by` one host, which is the last of so many `hosts` to refuse.
+    Refused {
+        message: String,
+        hosts: u8,
+        by: u64,
+    },
 }
 
 /// The rounds of one command line, as one host sees them.
@@ -67,9 +72,11 @@ pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -
                 // A storage failure says nothing about the inputs and may pass, so do not record it
                 // as a verdict.
                 Err(error) if is_storage_failure(error) => return result,
-                Err(error) => {
-                    Verdict::Refused { message: format!("{error:#}"), hosts: refusals + 1 }
-                }
+                Err(error) => Verdict::Refused {
+                    message: format!("{error:#}"),
+                    hosts: refusals + 1,
+                    by: host,
+                },
             };
             // Should this fail, the others lose only time.
             let _ = rounds.announce(round, &verdict);
@@ -84,20 +91,26 @@ impl Rounds {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
         let (mut joined, mut refusals, mut patience) = (Vec::new(), 0, PATIENCE);
-        let mut latest = self.latest();
-        if latest > 0 && self.sign(latest) && self.is_fresh(latest) {
+        let (mut latest, mut refuser) = (self.latest(), None);
+        if latest > 0 && self.sign(latest, self.host) && self.is_fresh(latest) {
             joined.push(latest);
         }
         loop {
             match self.await_verdict(&mut joined, patience) {
-                Some(Verdict::Refused { hosts, .. }) if hosts < REFUSERS => refusals = hosts,
+                Some(Verdict::Refused { hosts, by, .. }) if hosts < REFUSERS => {
+                    (refusals, refuser) = (hosts, Some(by));
+                }
                 Some(verdict) => return Ok(Turn::Accept(verdict)),
                 None if joined.is_empty() => {}
                 None => patience = patience.saturating_mul(2),
             }
             latest += 1;
             let made = fs::create_dir(self.path(latest));
-            self.sign(latest);
+            self.sign(latest, self.host);
+            // The host that refused has exited. Unsigned, this round would serve its next run too.
+            if let Some(refuser) = refuser.filter(|_| made.is_ok()) {
+                self.sign(latest, refuser);
+            }
             match made {
                 Ok(()) => return Ok(Turn::Check { round: latest, refusals }),
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => joined.push(latest),
@@ -133,21 +146,22 @@ impl Rounds {
         files::list(&self.folder, |_| true).iter().filter_map(number).max().unwrap_or(0)
     }
 
-    /// Says whether this host had not signed the round before.
-    fn sign(&self, round: u64) -> bool {
-        fs::File::create_new(self.signature(round)).is_ok()
+    /// Says whether `host` had not signed the round before.
+    fn sign(&self, round: u64, host: u64) -> bool {
+        fs::File::create_new(self.signature(round, host)).is_ok()
     }
 
     /// Whether the round has no verdict, or a recent one. It compares the dates of two files, so
     /// only the file server's clock is used.
     fn is_fresh(&self, round: u64) -> bool {
         let date = |path: PathBuf| fs::metadata(path).ok().map(|metadata| metadata.modified);
-        let dates = date(self.signature(round)).zip(date(self.path(round).join("verdict")));
+        let dates =
+            date(self.signature(round, self.host)).zip(date(self.path(round).join("verdict")));
         dates.is_none_or(|(now, verdict)| now <= verdict + VERDICT_LIFE)
     }
 
-    fn signature(&self, round: u64) -> PathBuf {
-        self.path(round).join(format!("host-{}", self.host))
+    fn signature(&self, round: u64, host: u64) -> PathBuf {
+        self.path(round).join(format!("host-{host}"))
     }
 
     fn path(&self, round: u64) -> PathBuf {
@@ -192,6 +206,15 @@ mod tests {
         };
         let results = parallel::each(0..50, |host| check_once(state, host, check));
         (checks.into_inner(), results.iter().filter(|result| result.is_err()).count())
+    }
+
+    #[test]
+    fn a_second_opinion_does_not_serve_the_next_run_of_the_host_that_refused() {
+        let state = tempfile::tempdir().unwrap();
+        let refuse = || Err(anyhow!("an input has changed"));
+        assert!(check_once(state.path(), 0, refuse).is_err());
+        assert!(check_once(state.path(), 1, || Ok(())).is_ok());
+        assert!(check_once(state.path(), 0, refuse).is_err());
     }
 
     #[test]

@@ -72,15 +72,25 @@ for long and waits ten times longer. No file is damaged once the output's last c
 protected. And a stray file is never hidden by a cached listing, which would come to the same.
 
 ## 100,000 seeds
-**They do not all pass yet.** `logstep-sim seeds 100000` at 90b27d2 took 17 minutes on eight shared cores, with 378,810 faults and
-233,581 epochs. 99,976 seeds passed, and none gave a wrong answer or a second commit. Of the 24 that failed, 19 pass once the last
-four fixes below, and the excuses for large pairs and for lone hosts, are applied to that commit. The whole run has not been repeated with those. Five remain:
+**They do not all pass yet.** At 9559d1e, seeds 0 to 99,999 took 11 minutes on twelve shared cores, with 378,991 faults and
+233,644 epochs. 99,996 passed. None hung, gave a wrong answer or committed twice. In the other four a sound host is excluded,
+which ends the seed before its answer is checked. Seeds 200,000 to 223,999, run at de064bb, had one more failure. All five replay at 9559d1e.
 
-| Seeds at 90b27d2 | What happens |
+| Seed | What happens |
 | --- | --- |
-| 31193, 91936, 99470 | While storage fails at random for all, tasks fail on one host several times in a row, and it is excluded. |
-| 97514 | A sound host is excluded for a task's crash, among bad tasks and storage errors. |
-| 84778 | A hang. Of three hosts, one has lost its storage, one has its only thread hung, and the third has lately failed tasks. We guess that the third is given no work. |
+| 31193, 91936, 99470 | Storage calls fail at random on all hosts. One host fails four or more attempts in a row, including a trial of a task that has succeeded elsewhere, and is excluded. The leader estimates how often tasks fail by chance from hosts that have recovered. These jobs have at most seven tasks and the errors have just begun, so the estimate is far too low. |
+| 97514 | A task begins to crash its node, while storage calls fail too. It crashes twice on the same host. Crashes need only three failures in a row, and that host's storage errors count towards the three, so it is excluded. |
+| 204745 | A host is cut off during a shuffle. The others finish the job, and the user takes the output. While the host waits for the output to show, its old leader runs on, and after 40 s reports the shuffle as stalled. The checker calls that a hang, since no fault explains a stall. The host should stop its nodes before it waits. |
+
+These are not mended. Asking for longer streaks would make the first four rarer without removing the cause, and would keep sick
+hosts in for longer. A better test would weigh what the other hosts' storage is doing at the same moment.
+
+The same 100,000 seeds had 24 failures at 90b27d2: the first four above, 19 that later fixes and the excuses for large pairs and
+lone hosts account for, and a hang, 84778. In that one, a host had lost its storage, a second had its only thread hung, and the third
+took no work. We guessed that the third was refused tasks because it had lately failed some. That was wrong: a stall of storage had
+made it look slow, and a slow node left the last tasks to faster ones for ever. Now it waits 10 s, or twice its own task time if that is
+longer (f76a1e2). The seed passes at 90b27d2 with that fix alone. The hang that we had guessed at was possible too, though no seed
+showed it, so a host whose failed tasks never end elsewhere now gets tasks again after a minute (de064bb). Each fix has a unit test.
 
 `seeds 2000 --twice` at 90b27d2: every seed had the same fingerprint both times.
 
@@ -114,6 +124,7 @@ All were in production code that the first simulator did not run, or that was ne
 | A bad task's error was the one that a sick host had given | The wrong cause was shown | e7d8f49 |
 | A map task's crash was held against the host of a reducer beside it | A sound host was excluded | bcf3764 |
 | An I/O error made a host take the work for deleted, so it did not sync the output's name | **Status 0, and no output after a power cut** (seed 60797) | a47d285 |
+| A slow node left the last tasks to a faster one, whose only thread was hung | Hang | f76a1e2 |
 
 The six of 3635fcf came from the first long run, which we stopped at about seed 77,000 with 55 failures. Of those, 17 were the
 simulator's own: the excuses above for stalls and for chance, and a fake that left the paused nodes of a killed command alive,

@@ -236,7 +236,7 @@ def resumed_gzip(trial):
 
 
 def many_files(trial):
-    """The nodes list a sheet of 40,000 files. A resume refuses one that has changed."""
+    """The nodes list a sheet of 40,000 files. A resume never overlooks one that has changed."""
     cohort = trial.folder / "cohort"
     shape = ["--patients", 20, "--genome-size", "100k", "--task-pairs", 1000]
     run(trial.binary, "simulate", "--output", cohort, "--seed", trial.rng.randrange(1000), *shape)
@@ -251,13 +251,19 @@ def many_files(trial):
     run(trial.binary, *job, "--serial", "--output", trial.folder / "serial")
     goal = trial.rng.choice([0, 2000, 10000])
     trial.launch(job, until=lambda: trial.status()["saved_tasks"] > goal)
-    if trial.status()["saved_tasks"] > 2000:
-        path = cohort / "reads/P0001/00000_R1.fq.gz"
-        date = path.stat().st_mtime_ns
-        os.utime(path, ns=(date, date + 10**10))
-        statuses, said = trial.launch(job, faults=0)
-        assert all(statuses) and "P0001" in said, (statuses, said[-600:])
-        os.utime(path, ns=(date, date))
+    # A change to a sample of which nothing is saved may be accepted, and must then count.
+    paths = list(cohort.glob(f"reads/P000{trial.rng.randint(1, 4)}/00000_R?.fq.gz"))
+    for path in paths:
+        path.rename(path.with_suffix(".old"))
+        path.touch()
+    statuses, said = trial.launch(job, faults=0)
+    if 0 in statuses:
+        run(trial.binary, *job, "--serial", "--output", trial.folder / "changed")
+        assert Call.read(trial.output) == Call.read(trial.folder / "changed"), "a stale answer"
+        return
+    assert paths[0].parent.name in said, said[-600:]
+    for path in paths:
+        path.with_suffix(".old").rename(path)
     trial.succeed(job)
     assert Call.read(trial.output) == Call.read(trial.folder / "serial"), "a wrong answer"
 

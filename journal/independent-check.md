@@ -330,3 +330,102 @@ sealed folder under "Not protected".
 Limits: at most four hosts. The last two rows were judged by output, exit status and ending only. No VCF was
 made large to test 81940d7's chunks. `$LOGSTEP_SHARED` lies on shared storage, and no outage lasted long enough
 to make a lookup there fail: a pipeline that hid such an error might still give a wrong result, as the guide says.
+
+## The seventh check
+
+This one followed the reshaping of the engine, and was the first to cover compressed inputs, BAM and CRAM,
+`--reuse` and Python. Its author wrote none of the system, and read its code only to look for weak spots and causes.
+
+    sudo check/check.py --workload Formats    # or Files or Python
+    check/cases.py --count 70
+
+### What else is promised now
+
+- No saved task is *dealt* again, and exactly one attempt at each counts. This replaces "no saved task runs again".
+- Every output file but `evidence/` has the serial run's bytes. With `--reuse` it has those of a run from scratch.
+- A failing stage of a pipeline fails its attempt. An edited script never gives a mix of versions.
+- A host on which tasks fail is named and excluded. A task that fails everywhere is named, its neighbours are
+  not, and `--keep-going` saves all else. A stalled reducer is replaced, and a new `--reduce` keeps the map's work.
+- A resume goes on from the middle of a large file. Damage anywhere in it gives an error and no output.
+- A changed input is refused, also when the nodes list the files.
+- Each step in Python is saved, gives the answer of plain Python, and notices a changed function.
+
+### Changes to the checker
+
+Two changes had been made along with the engine. The rule about saved tasks now excuses a host that was left
+out until it says so, for at most 10 s. That fits the new promise. The `damage` fault follows the new folders, and
+does hit runs, manifests and parts. One rule had become too weak: it compared only the VCF's text. It now compares
+the bytes of every file.
+
+The rule about a finished state folder failed on every seed, because of the files for `logstep logs` and those
+by which hosts share the check of a rerun. It now allows those names, and the guide lists them.
+
+`check.py` has three new workloads, and `cases.py` runs jobs that must fail or name a culprit. One of its cases was
+wrong at first. It expected a resume to refuse a change to the first sample, but samples are not saved in order. It
+now changes the reads themselves, and needs either a refusal or the new answer.
+
+### The first round
+
+The load average was about 30 to 110. A fault may come too late to hit anything, and is counted all the same.
+
+| What | Build | Runs | Faults | Failed |
+| --- | --- | --- | --- | --- |
+| `check.py`, all five workloads | b347971 | 521 | 1,447 | 44 |
+| `check.py`, 66 of them with `--short-cuts` | two, soon after 4ed359c | 237 | 689 | 1 |
+| `cases.py` | those three | 304 | 552 | 1, the wrong case |
+
+Most of the wrong answers needed no fault, and were found by hand. All these had exit status 0.
+
+| Finding | Fixed in |
+| --- | --- |
+| With `--reuse --cram`, other duplicates were flagged than from scratch: ties were broken by the task's number (29 of the 44) | 4ed359c |
+| `--reuse` copied a damaged CRAM file, and kept read groups that the sheet had renamed | 4d115aa |
+| `failing_tool \| while read ...` passed for a success | 9972539 |
+| Python's workers missed what the script had set in its own modules | 4ed359c |
+| An edit of a module that was imported indirectly, or inside a function, went unnoticed | 4ed359c |
+| A damaged result of one step went into the next | 4ed359c |
+| The script's classes were other classes on each host and after a resume, so that equal values compared unequal | fdf835d |
+| Workers drew the same numbers from `np.random`, missed changes to the environment and to objects that do not pickle, and kept stale caches | fdf835d |
+
+The other failures:
+
+- **A full disk was reported as "No such file or directory"** (11 schedules). Fixed in 799e27a.
+- **A host that woke after the job had ended left reads in `STATE/scratch`** (3). Fixed in 5fa8a01.
+- **A host started two saved tasks 3 s after it had heard that it was left out** (`Files`, seed 12229). They seem to have
+  been dealt before the cut, and to have waited for storage. The promise allows that, and the guide now says so. The rule is unchanged.
+- **Not fixed: a wrong answer from a bit flipped 0.3 s before the job ended,** on MooseFS (`Files`, seed 12013). We
+  take it for the window after [the last check](last-check.md), which the guide lists as not protected. To test that, we
+  flipped bits in parts at random moments. No answer was wrong in the 167 jobs where the part still had its saved name
+  after the write. In 9 the name was gone by then, and 6 of those were wrong.
+
+These held when tried by hand, without faults:
+
+- 58 odd or damaged FASTQ, BAM and CRAM inputs, cut into small slices. Each was refused, or `samtools fastq` gave back exactly its reads
+  from the output.
+- 71 forms of shell command, each with and without a failing stage. Two differ harmlessly from plain bash: `$_` has
+  another value, and an `eval` whose text ends in a backslash loses it.
+- The older wrong answers. 1202b75 loses failed stages, misreads compressed input, and passes off the output of an edited
+  script as new. It writes 8 of 20 carriers of a repeat as `0/0`, finds 12 of 30 SNPs beside an ALT contig, loses amplicons in silence, and
+  accepts tumours, interleaved files and Phred+64. Each is now right, refused or warned of. We could not make it give two VCFs of different bytes.
+
+### The second round
+
+The whole check was repeated after the fixes, with fresh seeds, at load averages of about 30 to 160. It found no wrong
+answer, no lost work and no hang. One more fix followed, to reruns of a finished job, and got a shorter batch.
+
+| What | Build | Seeds from | Runs | Faults | Failed |
+| --- | --- | --- | --- | --- | --- |
+| `check.py`: 94 `Stream` or `Call`, 54 `Files`, 76 `Formats` and 36 `Python`; 134 on the rig | 9559d1e | 31000 | 260 | 714 | 0 |
+| `cases.py` | 9559d1e | 40000 | 84 | 182 | 1 |
+| `check.py`, all five workloads | 312016f | 51000 | 52 | 124 | 0 |
+| `cases.py` | 312016f | 60000 | 10 | 18 | 0 |
+
+In the failure, seed 41216, the sick host was itself paused after two failed attempts, until the job was over. So `status`
+named it as lost, and not as excluded. The answer was right. We think that the case asks too much there, but have left it as it is.
+
+The cases tried by hand were repeated on 9559d1e, and the fixes hold. A mapper can still hide a failure in two ways: `cat <(failing_tool)`,
+which the guide mentions, and a stage that exits with 141, which looks like SIGPIPE.
+
+Limits: at most four hosts, all on one machine, and files of tens of megabytes. Of a dealt task the checker sees only the
+mapper's start, and only for `stream` and Python. It did not try Slurm or MPI, NFS, the wheel, `--caller bcftools`, slow links or processors,
+altered frames on encrypted links, panics in Rust jobs, or `ulimit`. Nobody but its author has reviewed this check's changes to `check/`.

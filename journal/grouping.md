@@ -16,6 +16,18 @@ synced, and compared with a stable sort's. The rivals need only put each key's l
 | Spark, less its start-up | 14.3, 14.6, 15.8 | 6.0x | 5.8x | |
 | Copy and sync, the floor | 0.93, 1.01, 1.17 | | | |
 
+### After the move to I/O traits
+
+The same job, without rivals, on the first version (1202b75) and on 10bf6fa, which reaches files, sockets and the clock
+through the simulator's traits. Five alternating rounds, with every output checked. The goal was to lose at most 5%.
+
+| | Seconds | CPU seconds |
+| --- | --- | --- |
+| 1202b75 | 4.06, 2.43, 2.55, 2.49, 2.55 | 92.5, 40.8, 41.0, 40.9, 42.2 |
+| 10bf6fa | 2.61, 2.52, 2.62, 2.51, 2.58 | 45.4, 41.9, 42.6, 42.0, 42.6 |
+
+The median is 1% slower, and the worst round 4%. The very first run probably paid for fresh memory, as described below.
+
 ## The bottleneck
 
 A profile of the first version, on a crowded machine, had 36% of its samples in the kernel, making

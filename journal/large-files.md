@@ -58,9 +58,21 @@ time reads from the kernel's cache.
 
 ## Measured
 
-Eight hosts of the rig, sharing four cores of a busy machine, one run each. The bytes are exact, and the times only a
-guide: the alternating runs of `bench/large-files` on a quiet machine are still to be made. Every VCF of the pair
-equalled the serial run's.
+`bench/large-files --kill --fast --mbit 1600 --seed 14106` at 9559d1e: a pair of 5.02 GB on eight hosts of the rig, on a quiet
+32-core machine. There are two alternating rounds, because our time limit ended the third. Every VCF of the pair equalled the
+serial run's. The bound is the longer of two times: the same reads in task-sized files, and igzip on one core inflating one
+file, which took 14.0 and 13.7 s.
+
+| | Task-sized files, s | The pair, s | Over the bound (goal: 1.25) | Bytes served over the input (goal: 1.2) |
+| --- | --- | --- | --- | --- |
+| 1,600 Mbit/s | 37.2, 33.8 | 36.4, 37.8 | 0.98, 1.12 | 1.07 |
+| with the leader's host killed half-way | | 37.7, 40.4 | 1.01, 1.19 | 1.14 |
+| No limit on the link | 11.8, 12.3 | 27.1, 29.2 | 1.9, 2.1, **missed** | 1.07 |
+
+With fast storage the pair takes twice as long as igzip. The chain of cursors is the likely limit, but we have not profiled it.
+
+Earlier runs shared four cores of a busy machine, one run each. Their bytes are exact, and their times only a guide.
+They are the only ones with small nodes. Their VCFs too equalled the serial run's.
 
 | | Time over task-sized files | Bytes served over the input |
 | --- | --- | --- |
@@ -72,12 +84,11 @@ equalled the serial run's.
 
 The 4.45 GB pair was 60 Mb at 126x, packed by `pigz -1`, and so 13% larger than its task-sized files. With nodes of
 32 MiB, the patient's aligned reads go through storage whatever the input is: task-sized files gave 1.63.
-With fast storage and many cores the chain is the limit, and that has not been measured.
 
 ## What it cost elsewhere
 
 - **Repairs.** A lane used to be saved whole or not at all, so a damaged file could be replaced. Now some of its
   slices may be saved first, and the resume would refuse the new file, days into a campaign. So the log records
   which tasks ended a launch, and a file that one of them read may change. Its work is then done again.
-- **One lane is as fast as one inflating core,** whatever the cluster. For BGZF and plain files that limit could be
+- **One lane is at best as fast as one inflating core,** whatever the cluster. For BGZF and plain files that limit could be
   lifted, since their slices can be counted side by side. That is not done.

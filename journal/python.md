@@ -38,3 +38,20 @@ The obvious borders are those of the parts, but they depend on the cluster. With
 the answer. So each record draws a lot from its key and its size, and the lowest lots start tasks (`borders.rs`).
 
 ## Measured
+`bench/python --repeats 1` three times, each with a new seed, at 10bf6fa on a quiet 32-core machine. Every engine ran the
+same functions and gave the same answer. Only logstep sorts its result and saves each step durably.
+
+| Job | Engine | Seconds, start included | Seconds once it is up | logstep's time over it, start included |
+| --- | --- | --- | --- | --- |
+| Binning 1.5 GB of particles | logstep | 0.87, 0.69, 0.67 | 0.67, 0.48, 0.47 | |
+| | `multiprocessing` | 0.60, 0.63, 0.71 | 0.45, 0.50, 0.50 | **1.45**, 1.10, 0.93 |
+| | Dask | 3.76, 3.72, 3.71 | 1.71, 1.64, 1.62 | 0.23, 0.19, 0.18 |
+| Group-by of 20 million pairs | logstep | 5.56, 5.85, 5.86 | 5.27, 5.49, 5.55 | |
+| | Dask | 7.00, 7.68, 8.06 | 4.82, 5.39, 5.79 | 0.79, 0.76, 0.73 |
+| | PySpark | 15.5, 15.4, 14.3 | 9.67, 9.60, 8.98 | 0.36, 0.38, 0.41 |
+| PageRank, five million edges, ten rounds | logstep | 3.56, 3.63, 3.75 | 3.34, 3.44, 3.55 | |
+| | PySpark | 13.6, 14.0, 14.4 | 8.16, 8.37, 8.72 | 0.26, 0.26, 0.26 |
+
+- **Binning missed its goal,** 1.2x the time of `multiprocessing`, in the first round of three.
+- **The group-by is ahead of Dask only by Dask's start.** Once both are up, they are level.
+- **An empty round** on 32 nodes took 99, 83 and 83 ms, each the mean of twenty on a local disk. The goal was 100.

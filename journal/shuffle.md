@@ -85,6 +85,21 @@ Open MPI ran out of local ports in the third. In that round and three more launc
 | 1 KiB | 7.7, 7.4 | 12x11 | 16.0, 14.8 | 2.1x, 2.0x | 3x, **missed** |
 | 16 KiB | 39.5, 33.1 | direct | 38.8, 43.1 | 0.98x, 1.30x | 1x, **missed** in one round |
 
+### After the move to I/O traits
+
+The first version (1202b75) against 10bf6fa, which reaches sockets through the simulator's traits, on a quiet 32-core machine:
+`logstep bench shuffle --nodes 128 --bytes-per-pair 64,1024,16384,131072 --repeats 7`. The nodes share one address, so nothing is
+encrypted. Milliseconds: the median, and the worst, of seven alternating launches. The goal was to lose at most 5%.
+
+| Bytes a pair | 1202b75 | 10bf6fa | Ratio of the medians | Worst round |
+| --- | --- | --- | --- | --- |
+| 64 | 3.05 (3.45) | 3.34 (3.60) | 1.09, **missed** | 1.34 |
+| 1 KiB | 5.31 (5.68) | 5.67 (6.55) | 1.07, **missed** | 1.20 |
+| 16 KiB | 30.5 (30.7) | 31.2 (33.0) | 1.02 | 1.13 |
+| 128 KiB | 200 (209) | 204 (209) | 1.02 | 1.05 |
+
+A small exchange takes 0.3 to 0.4 ms longer. We have not found out which change costs that.
+
 ## Signed steps against Bruck's own
 
 Bruck steps forwards, so a node hears from other nodes than it sends to. A grid uses each link both ways, but needs a

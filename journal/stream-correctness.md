@@ -55,9 +55,10 @@ Files of up to half a task share one, if there are more than 32. A batch is fill
 power of two, so that mending one file seldom moves the rest into other tasks and voids their saved work.
 The order within a batch is an input of its own, or swapping two lines of a list would go unnoticed.
 
-100,000 files of five lines, with `cat` as mapper and reducer, took 1.2 to 1.8 s, and
-`find | sort | xargs cat | sort` 2.1 to 2.4 s. Those are three alternating runs on four cores of a busy machine,
-with the files in memory, so they show only that no file costs a process.
+100,000 files of five lines, with `cat` as mapper and reducer on 32 nodes, took 0.83 to 0.94 s, and
+`find | sort | xargs cat | sort` 3.06 to 3.27 s. That is 0.29x in the worst round, where the goal was under 5x.
+Those are five alternating rounds of `bench/tiny-files` at 10bf6fa on a quiet 32-core machine, with the files in the
+kernel's cache and equal outputs. A file server was not tried.
 
 ## The traps' blind spots
 Three forms still lost lines with status 0: a pipeline that ends an `eval`, one in the background, and `( (a) | (b) )`.

@@ -62,8 +62,11 @@ fn a_file_that_saved_work_has_read_is_refused_by_name_if_it_changes_comes_or_goe
         job.sh("rm data/empty0/more.fq");
     };
     refuses_changes();
+    // Tasks run while other sources are listed, so a refused launch may have saved the mended one.
+    let unsaved = tasks - job.count("saved_tasks");
+    assert!(unsaved <= 1);
     job.finish([job.start("--nodes 3")]);
-    assert_eq!(job.reported("tasks_run"), 1.0);
+    assert_eq!(job.reported("tasks_run"), unsaved as f64);
     refuses_changes();
     job.finish([job.start("")]);
 }

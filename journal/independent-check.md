@@ -425,6 +425,7 @@ named it as lost, and not as excluded. The answer was right. We think that the c
 
 The cases tried by hand were repeated on 9559d1e, and the fixes hold. A mapper can still hide a failure in two ways: `cat <(failing_tool)`,
 which the guide mentions, and a stage that exits with 141, which looks like SIGPIPE.
+The first of those was [mended afterwards](stream-correctness.md#the-traps-blind-spots).
 
 Limits: at most four hosts, all on one machine, and files of tens of megabytes. Of a dealt task the checker sees only the
 mapper's start, and only for `stream` and Python. It did not try Slurm or MPI, NFS, the wheel, `--caller bcftools`, slow links or processors,

@@ -65,3 +65,5 @@ Three forms still lost lines with status 0: a pipeline that ends an `eval`, one 
 In each, no simple command runs in the shell that waits for the pipeline, so no trap does. We first only documented them.
 Wrapping `eval` in a function breaks `eval set --`, and `pipefail` turns `if a | grep -q b` false. So `blind_spots.rs`
 parses the command with tree-sitter, and inserts a command that does nothing.
+The independent check then showed `cat <(gzip -dc absent)`, whose status the shell drops. That command is now made the
+first stage of a pipeline. A stage that exits with 141 of its own accord still cannot be told from one that got SIGPIPE.

@@ -37,6 +37,11 @@ fn insertions_for(node: Node, script: &str) -> Vec<(usize, &'static str)> {
         _ if is_background && has(node, "pipeline") && !has(node, "heredoc_redirect") => {
             vec![(node.start_byte(), "{ _ls_nothing && :; "), (node.end_byte(), "; }")]
         }
+        // The shell drops the status of `<(a)`, so make `a` the first stage of a pipeline.
+        "process_substitution" if node.child(0).is_some_and(|open| open.kind() == "<(") => vec![
+            (node.start_byte() + 2, " _ls_nothing && :; { _ls_nothing && :; "),
+            (node.end_byte() - 1, "\n} | cat"),
+        ],
         // In `( (a) | (b) )` the outer subshell runs no simple command.
         "subshell" | "command_substitution" | "process_substitution" if has(node, "pipeline") => {
             node.child(0).iter().map(|open| (open.end_byte(), " _ls_nothing && :; ")).collect()

@@ -308,6 +308,7 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "f() { false | cat; }; f; echo",
         "for i in 1; do false | cat; done",
         "cat <(false | cat)",
+        "cat <(gzip -dc /absent)",
         "trap 'echo bye' EXIT; false | cat",
         "exec 2>/dev/null; false | cat; exit 0",
         "echo $(false | cat; true); head -c 1000000 /dev/zero >&2",
@@ -334,6 +335,9 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "eval 'yes | head -n 1 # comment'",
         "eval false || eval set -- y; echo $1",
         "yes | head -n 1 & wait",
+        "head -n 1 <(yes)",
+        "join <(echo y) <(echo y | sort # comment\n)",
+        "cat <(cat <(eval echo y))",
         "(yes | eval head -n 1 & wait)",
         "echo $(( 1 | 2 )) '( (a) | b ) &' | grep -q '^3 ( (a) | b ) &$' && echo y",
     ] {

@@ -105,6 +105,11 @@ no seed tries a second stall, or a giant key on the smallest nodes. `memory.rs` 
 
 *Changed afterwards.* `sealing.rs` holds the leader up with a pipe in the log, and took any reader of that pipe for the leader. The
 report of a running job is a second reader, and once came first, before there was a seal to damage. The test now also waits until a node
-has the pipe open.
+has the pipe open. `listing.rs` demanded that the last launch run the one mended task, which a refused launch may already have saved.
+It now demands that the last launch run exactly what is unsaved. Both changes were checked independently.
+
+That check also found two rules that are still too weak. After damage, the simulator no longer looks for repeated work, and any withdrawn
+seal excuses the loss of every part. And `many_files` in `check/cases.py` never requires a refusal, so it would miss saved work that is
+silently done again.
 
 **Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.

@@ -67,3 +67,9 @@ this test either, since its queues outlasted the new epoch's start.
 - In the last seconds of a job the reserve is all that is left, and orphans may repeat what the others are doing.
 - A host that is cut off works through its reserve in vain. It repeated 64 to 93 tasks in the runs above, which cost only its own time.
 - A wave still needs all its members, so pairs pile up during a silence, and may spill. See [cells](cells.md).
+
+## How much of the job may be in reserve
+In a short job the reserves at first covered nearly all pending tasks. On a loaded machine `silence.rs` then failed: a host below a
+silent one ran 34 tasks of its reserve, and the leader dealt the same ones to the others. The answer was right, but the work was wasted.
+Reserves now come from the last half of what is pending. That only puts the collision off: a silence that lasts for half of the rest
+of the map still causes it. The figures above were taken before this change.

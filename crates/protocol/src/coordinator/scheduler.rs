@@ -158,7 +158,10 @@ impl Scheduler {
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.
         let next_deal = (2 * self.threads).max(now.len().saturating_add(ahead.len()));
-        let reserve = self.reserve.min(self.pending.len().saturating_sub(next_deal));
+        // Keep out the first half of what is pending too. A branch of the tree may be silent for
+        // long, and meanwhile the others would be dealt the very tasks that it runs.
+        let soon_dealt = next_deal.max(self.pending.len() / 2);
+        let reserve = self.reserve.min(self.pending.len().saturating_sub(soon_dealt));
         let reserve = self.last_pending(if closed { 0 } else { reserve });
         // Tasks of sequences are never in the reserve, since a node that is out of touch could not
         // get their cursors.

@@ -229,4 +229,4 @@ impl fmt::Display for Caller {
 
 /// Raise it with any change to what a sample's reads turn into, or to how that is saved, so that old
 /// work is neither resumed nor reused.
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;

@@ -11,6 +11,7 @@ mod genotypes;
 mod hot_spots;
 mod metrics;
 mod outliers;
+mod pairs;
 mod profile;
 mod report;
 mod tally;
@@ -37,6 +38,14 @@ pub struct Summary {
 impl Summary {
     pub fn add_profile(&mut self, sample: u32, profile: Profile) {
         self.profiles.entry(sample).or_default().merge(profile);
+    }
+
+    /// Takes a variant that has failed a filter.
+    pub fn add_filtered(&mut self, variant: &Variant) {
+        self.genotypes.resize_with(variant.class_of.len(), GenotypeCounts::default);
+        for (counts, &class) in self.genotypes.iter_mut().zip(&variant.class_of) {
+            counts.filtered += u64::from(variant.classes[class as usize].1.is_carrier());
+        }
     }
 
     /// Takes a variant that has passed the filters.

@@ -80,6 +80,12 @@ impl<'a> Router<'a> {
 
     #[inline(always)]
     fn emit_reads(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
+        if self.paired {
+            for pair in 0..batch.len() / 2 {
+                self.tally.pairs.add([hits.get(2 * pair), hits.get(2 * pair + 1)]);
+            }
+            self.fragment.trusts_improper = self.tally.pairs.are_mostly_improper();
+        }
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };

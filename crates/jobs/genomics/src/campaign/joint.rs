@@ -143,6 +143,8 @@ impl<W: Write> Sink for Output<'_, W> {
         let record = Record::new(variant, self.joint.filters());
         if record.passes() {
             self.note.summary.add_variant(variant, self.joint.study);
+        } else {
+            self.note.summary.add_filtered(variant);
         }
         Ok(record.write(self.joint.genome, &mut self.records)?)
     }

@@ -10,10 +10,11 @@ use crate::{
     study::{Inheritance, Ploidy, Study},
 };
 
-/// Only records that pass the filters count. The pairs are of SNPs alone.
+/// Apart from `filtered`, only records that pass the filters count. The pairs are of SNPs alone.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct GenotypeCounts {
     pub variants: u64,
+    pub filtered: u64,
     pub transitions: u64,
     pub transversions: u64,
     pub heterozygous: u64,
@@ -62,6 +63,7 @@ impl GenotypeCounts {
 
     pub fn merge(&mut self, other: &Self) {
         self.variants += other.variants;
+        self.filtered += other.filtered;
         self.transitions += other.transitions;
         self.transversions += other.transversions;
         self.heterozygous += other.heterozygous;

@@ -1,6 +1,6 @@
 //! One sample's row of `qc.tsv`.
 
-use super::{Profile, genotypes::GenotypeCounts};
+use super::{Profile, genotypes::GenotypeCounts, pairs::PairCounts};
 use crate::sheet::Sex;
 
 /// Shares are from 0 to 1. A figure that cannot be had is NaN.
@@ -10,7 +10,9 @@ pub struct Metrics {
     pub duplicate_fraction: f64,
     pub mean_depth: f64,
     pub breadth_10x: f64,
+    pub pairs: PairCounts,
     pub variants: u64,
+    pub filtered_variants: u64,
     pub ts_tv: f64,
     pub het_hom: f64,
     pub inferred_sex: Sex,
@@ -30,7 +32,9 @@ impl Metrics {
             duplicate_fraction: share(tally.duplicates, tally.sifted),
             mean_depth: share(tally.aligned_bases, territory),
             breadth_10x: share(depths.deep, territory).min(1.0),
+            pairs: tally.pairs,
             variants: counts.variants,
+            filtered_variants: counts.filtered,
             ts_tv: ratio(counts.transitions, counts.transversions),
             het_hom: ratio(counts.heterozygous, counts.homozygous),
             inferred_sex: depths.sex(),

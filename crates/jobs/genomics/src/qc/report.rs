@@ -25,7 +25,7 @@ struct Column {
     slight: fn(f64) -> f64,
 }
 
-const COLUMNS: [Column; 9] = {
+const COLUMNS: [Column; 11] = {
     const fn figure(
         names: [&'static str; 2],
         decimals: usize,
@@ -48,6 +48,8 @@ const COLUMNS: [Column; 9] = {
             slight: |_| 0.02,
             ..share(["contamination", "Contamination (%)"], |it| it.contamination)
         },
+        share(["proper_pair_fraction", "Proper pairs (%)"], |it| it.pairs.proper_fraction()),
+        figure(["insert_size", "Insert size"], 1, |it| it.pairs.insert_size()),
         figure(["variants", "Variants"], 0, |it| it.variants as f64),
     ]
 };
@@ -55,7 +57,10 @@ const COLUMNS: [Column; 9] = {
 /// In `qc.tsv` the inferred sex comes just before this column, and the warnings just after it.
 const CONTAMINATION: usize = 7;
 
-/// From this column on, the figures come from genotypes.
+/// The columns about pairs, which end a row of `qc.tsv`.
+const PAIRS: [usize; 2] = [8, 9];
+
+/// From this column on, outliers are sought only where there are many variants.
 const TS_TV: usize = 5;
 
 /// Where the typical sample has fewer variants, ratios of them are too noisy to have outliers.
@@ -114,7 +119,8 @@ fn tsv(samples: &[Sample], metrics: &[Metrics], warnings: &[String]) -> String {
     let line = |sample: &str, cell: &dyn Fn(&Column) -> String, sex: &str, warnings: &str| {
         let cells: Vec<_> = COLUMNS[..CONTAMINATION].iter().map(cell).collect();
         let (cells, contamination) = (cells.join("\t"), cell(&COLUMNS[CONTAMINATION]));
-        format!("{sample}\t{cells}\t{sex}\t{contamination}\t{warnings}\n")
+        let pairs = PAIRS.map(|column| cell(&COLUMNS[column])).join("\t");
+        format!("{sample}\t{cells}\t{sex}\t{contamination}\t{warnings}\t{pairs}\n")
     };
     let mut text = line("sample", &|column| column.names[0].into(), "inferred_sex", "warnings");
     for ((sample, metrics), warnings) in samples.iter().zip(metrics).zip(warnings) {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use logstep_api::Values;
 use serde::{Deserialize, Serialize};
 
+use super::pairs::PairCounts;
 use crate::sheet::Stamps;
 
 /// Counts of some of one sample's reads. They ride through both shuffles, so each read counts once.
@@ -14,6 +15,7 @@ pub struct Tally {
     pub reads: u64,
     pub bases: u64,
     pub mapped: u64,
+    pub pairs: PairCounts,
     /// The reads that reached the sieve.
     pub sifted: u64,
     pub duplicates: u64,
@@ -43,6 +45,7 @@ impl AddAssign for Tally {
         self.reads += other.reads;
         self.bases += other.bases;
         self.mapped += other.mapped;
+        self.pairs += other.pairs;
         self.sifted += other.sifted;
         self.duplicates += other.duplicates;
         self.aligned_bases += other.aligned_bases;

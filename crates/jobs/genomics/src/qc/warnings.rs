@@ -13,6 +13,9 @@ pub struct Warning {
 /// From this share up, contamination begins to break genotypes.
 const CONTAMINATED: f64 = 0.02;
 
+/// A few errors are filtered even in a sound sample, which may have no true variant in a small panel.
+const MANY_FILTERED: u64 = 5;
+
 /// Halfway between the kinship of one person and that of a parent and child.
 const SAME_PERSON: f64 = 0.375;
 
@@ -65,6 +68,21 @@ fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
         let message =
             format!("{dropped:.1}% of its mapped reads were dropped as duplicates: {remedy}");
         warn("mostly_duplicates", message);
+    }
+    if metrics.pairs.are_mostly_improper() {
+        let (proper, fault) =
+            (100.0 * metrics.pairs.proper_fraction(), metrics.pairs.commonest_fault());
+        let message = format!(
+            "only {proper:.1}% of its pairs are proper pairs. Most often {fault}. Such reads are \
+             used as single reads, which are placed less surely in repeats"
+        );
+        warn("few_proper_pairs", message);
+    }
+    let (filtered, passed) = (metrics.filtered_variants, metrics.variants);
+    if filtered > passed && filtered >= MANY_FILTERED {
+        let all = filtered + passed;
+        let remedy = "the VCF's FILTER column says why";
+        warn("mostly_filtered", format!("{filtered} of its {all} calls are filtered: {remedy}"));
     }
     if contamination >= CONTAMINATED && metrics.contamination_is_certain {
         let share = 100.0 * contamination;

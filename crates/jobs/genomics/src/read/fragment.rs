@@ -6,6 +6,8 @@ use crate::grid::LONGEST_SPAN;
 /// Holds the segments of one molecule after another.
 #[derive(Default)]
 pub struct Fragment {
+    /// Whether a read keeps its mapping quality even if its mate is not where it should be.
+    pub trusts_improper: bool,
     reads: [Segment; 2],
     merged: Segment,
 }
@@ -20,12 +22,13 @@ impl Fragment {
         let clipped = read.hit.clipped[usize::from(!read.hit.reverse)] as usize;
         let kept = adapter::bases_before(read.read.bases, clipped);
         segment.keep(if read.hit.reverse { length - kept..length } else { 0..kept });
-        (segment, envelope(read))
+        (segment, envelope(read, self.trusts_improper))
     }
 
     /// The segments of two mates: one if they could be merged.
     #[inline(always)]
     pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&mut Segment, Envelope)>; 2] {
+        let envelope = |read| envelope(read, self.trusts_improper);
         let first_is_forward = !reads[0].hit.reverse;
         let [left, right] = if first_is_forward { reads } else { [reads[1], reads[0]] };
         let [forward, reverse] = &mut self.reads;
@@ -50,8 +53,8 @@ impl Fragment {
 /// The most that a read is trusted if its mate is not where it should be.
 const STRAY_MAPPING_QUALITY: u8 = 15;
 
-fn envelope(read: &Aligned) -> Envelope {
-    let stray = read.number.is_some() && !read.hit.proper;
+fn envelope(read: &Aligned, trusts_improper: bool) -> Envelope {
+    let stray = read.number.is_some() && !read.hit.proper && !trusts_improper;
     let mapping_quality = read.hit.quality.min(if stray { STRAY_MAPPING_QUALITY } else { u8::MAX });
     Envelope { mapping_quality, ..read.envelope() }
 }

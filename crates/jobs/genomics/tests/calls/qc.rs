@@ -7,7 +7,7 @@ use logstep_genomics::Caller::Builtin;
 
 use crate::{
     callers,
-    cohort::{Cohort, READ},
+    cohort::{Cohort, READ, reverse_complement},
 };
 
 /// Each sample's cells, by their headings.
@@ -48,9 +48,10 @@ fn depth_and_breadth_are_over_the_targets_or_the_known_bases() {
     cohort.call(Builtin, "");
     // Of the 18,100 bases that map, the aligner clips a few beside the SNPs.
     let expected = "sample\treads\tmapped_fraction\tduplicate_fraction\tmean_depth\tbreadth_10x\t\
-                    ts_tv\thet_hom\tinferred_sex\tcontamination\twarnings\n\
-                    a\t200\t0.9050\t0.0000\t4.524\t0.2275\t1.000\t0.000\tNA\tNA\t\n\
-                    empty\t0\t0.0000\t0.0000\t0.000\t0.0000\tNA\tNA\tNA\tNA\tno_reads\n";
+                    ts_tv\thet_hom\tinferred_sex\tcontamination\twarnings\t\
+                    proper_pair_fraction\tinsert_size\n\
+                    a\t200\t0.9050\t0.0000\t4.524\t0.2275\t1.000\t0.000\tNA\tNA\t\tNA\tNA\n\
+                    empty\t0\t0.0000\t0.0000\t0.000\t0.0000\tNA\tNA\tNA\tNA\tno_reads\tNA\tNA\n";
     assert_eq!(fs::read_to_string(cohort.path("out/qc.tsv")).unwrap(), expected);
 
     fs::write(cohort.path("panel.bed"), "c0\t1200\t1500\nc0\t4500\t4600\n").unwrap();
@@ -96,4 +97,51 @@ fn contamination_a_wrong_sex_and_a_person_sequenced_twice_are_noticed() {
         assert!(shares[..5].iter().all(|&share| share < 0.01), "{caller}: {shares:?}");
         assert!((0.03..0.07).contains(&shares[5]), "{caller}: {shares:?}");
     }
+}
+
+#[test]
+fn a_library_without_proper_pairs_gets_its_calls_and_a_warning() {
+    let cohort = Cohort::new(&[16_000], &[(1500, "T")]);
+    let chromosome = cohort.chromosome(0..16_000, &[(1500, 1, "G")]);
+    let reads = |shift: usize, turn: fn(&str) -> String| {
+        (1000..2000).step_by(5).map(|start| turn(&chromosome[start + shift..][..READ])).collect()
+    };
+    let (forward, reverse) = (str::to_owned, reverse_complement);
+    let libraries = [
+        ("sound", [reads(0, forward), reads(700, reverse)]),
+        ("outward", [reads(0, reverse), reads(3000, forward)]),
+        ("failed", [reads(0, forward), reads(0, |_| "N".repeat(READ))]),
+        ("long", [reads(0, forward), reads(12_000, reverse)]),
+    ];
+    for (sample, files) in libraries {
+        let mut cohort = Cohort::new(&[16_000], &[(1500, "T")]);
+        cohort.add_lane(sample, &files);
+        let records = cohort.call(Builtin, "");
+        assert_eq!([&records[0][1], &records[0][6]], ["1501", "PASS"], "{sample}");
+        let row = &table(&cohort)[sample];
+        let expected = match sample {
+            "sound" => ["1.0000", "800.0", ""],
+            _ => ["0.0000", "NA", "few_proper_pairs"],
+        };
+        assert_eq!(
+            ["proper_pair_fraction", "insert_size", "warnings"].map(|it| &row[it]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_sample_whose_calls_are_mostly_filtered_gets_a_warning() {
+    let planted: Vec<_> = (200..5000).step_by(200).map(|at| (at, "G")).collect();
+    let mut cohort = Cohort::new(&[5000], &planted);
+    let snps = |first: usize| -> Vec<_> {
+        (first..first + 1200).step_by(200).map(|at| (at, 1, "A")).collect()
+    };
+    let (sound, lone) = (snps(200), snps(3000));
+    cohort.tile("sound", 0..1500, &sound);
+    let read = |&snp: &(usize, _, _)| cohort.chromosome(snp.0 - 50..snp.0 + 50, &[snp]);
+    cohort.add_lane("shallow", &[lone.iter().map(read).collect()]);
+    cohort.call(Builtin, "");
+    let table = table(&cohort);
+    assert_eq!(["sound", "shallow"].map(|it| &table[it]["warnings"]), ["", "mostly_filtered"]);
 }

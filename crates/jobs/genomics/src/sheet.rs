@@ -1,6 +1,7 @@
 //! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
 
 mod file_columns;
+mod headings;
 mod lane;
 mod origin;
 mod pattern;
@@ -20,7 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::{file_columns::FileColumns, pattern::Glob, phenotype::Phenotypes};
+use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
 pub use self::{
     lane::{Format, Lane},
     origin::{Paths, Stamps},
@@ -40,6 +41,8 @@ pub struct Sheet {
     pub sexes: Vec<Sex>,
     /// By sample, then by path, so that their order in the sheet does not matter.
     pub rows: Vec<Row>,
+    /// Says that something which seems to give sexes is ignored.
+    pub warning: Option<String>,
     /// Where relative paths start.
     folder: PathBuf,
 }
@@ -81,14 +84,15 @@ impl Sheet {
     }
 
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
-        let (names, sexes, mut rows) = read_rows(text)?;
+        let (names, phenotypes, mut rows) = read_rows(text)?;
+        let (sexes, warning) = phenotypes.finish();
         let (samples, patients) = names.into_iter().unzip();
         let mut seen = HashSet::new();
         for Cell { text, place } in rows.iter().flat_map(|row| &row.files) {
             ensure!(seen.insert(Glob::new(folder, text)), "{place}: {text} is listed twice");
         }
         rows.sort_by(|a, b| (a.sample, a.first_path()).cmp(&(b.sample, b.first_path())));
-        Ok(Self { samples, patients, sexes, rows, folder: folder.to_owned() })
+        Ok(Self { samples, patients, sexes, rows, warning, folder: folder.to_owned() })
     }
 }
 
@@ -122,23 +126,16 @@ impl fmt::Display for Place {
 /// A sample's name, and its patient's.
 type Names = (String, String);
 
-fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
+fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     let mut reader =
         csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
     let header = reader.headers().context("line 1")?.clone();
-    let column = |heading: &'static str| {
-        let column = header.iter().position(|found| found == heading).with_context(|| {
-            format!(
-                "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2"
-            )
-        })?;
-        anyhow::Ok((column, heading))
-    };
-    let columns = [column("patient")?, column("sample")?];
-    let file_columns = FileColumns::new(column)?;
+    let headings = Headings::new(&header)?;
+    let columns = [headings.require("patient")?, headings.require("sample")?];
+    let file_columns = FileColumns::new(&headings)?;
 
     let (mut samples, mut rows) = (Vec::new(), Vec::new());
-    let mut phenotypes = Phenotypes::new(&header);
+    let mut phenotypes = Phenotypes::new(&headings);
     let mut known: HashMap<String, (u32, Cell)> = HashMap::new();
     let mut lines = LineCounter { text, at: 0, line: 1 };
     for record in reader.records() {
@@ -174,7 +171,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
         let (format, files) = file_columns.read(cell)?;
-        let lane = column("lane").ok().and_then(|(column, _)| record.get(column));
+        let lane = headings.find("lane").and_then(|(column, _)| record.get(column));
         rows.push(Row {
             sample: *number,
             lane: lane.unwrap_or_default().to_owned(),
@@ -183,7 +180,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Vec<Sex>, Vec<Row>)> {
         });
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
-    Ok((samples, phenotypes.into_sexes(), rows))
+    Ok((samples, phenotypes, rows))
 }
 
 /// The CSV reader's own count stops short of the blank lines before a record.

@@ -49,7 +49,7 @@ pub struct Sample {
 impl Study {
     /// Reads the BED files of `--targets` and `--par`. Also returns warnings of what is doubtful.
     pub fn new(sheet: &Sheet, genome: &Genome, options: &Options) -> Result<(Self, Vec<String>)> {
-        let mut warnings = Vec::new();
+        let mut warnings = Vec::from_iter(sheet.warning.clone());
         let read_targets = |path| bed::read_targets(path, genome, &mut warnings);
         let targets =
             options.targets.as_deref().map(read_targets).transpose().context("--targets")?;

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 
-use super::{Cell, Format};
-
-/// A column's place, and its heading.
-type Column = (usize, &'static str);
+use super::{
+    Cell, Format,
+    headings::{Column, Headings},
+};
 
 pub(super) struct FileColumns {
     /// Those of `fastq_1`, `bam` and `cram` that the sheet has. There is at least one.
@@ -14,7 +14,8 @@ pub(super) struct FileColumns {
 }
 
 impl FileColumns {
-    pub(super) fn new(column: impl Fn(&'static str) -> Result<Column>) -> Result<Self> {
+    pub(super) fn new(headings: &Headings) -> Result<Self> {
+        let column = |heading| headings.require(heading);
         let mut firsts: Vec<_> = ["bam", "cram"].into_iter().flat_map(&column).collect();
         if !firsts.is_empty() && column("fastq_1").is_err() && column("fastq_2").is_err() {
             return Ok(Self { firsts, second: None });

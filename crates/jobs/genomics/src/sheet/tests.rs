@@ -172,3 +172,30 @@ fn a_tumour_and_a_doubtful_sex_are_refused() {
         assert!(error.starts_with(expected), "{error}");
     }
 }
+
+#[test]
+fn gender_is_read_as_sex_and_headings_may_be_in_any_case() {
+    let text = "Patient,SAMPLE,Lane,fastq1,Fastq 2,Gender\np,A,L1,a,,XY\nq,B,L2,b,,xx\n";
+    let sheet = parse(&["a", "b"], text).unwrap().sheet;
+    assert_eq!((sheet.sexes, sheet.warning), (vec![Sex::Male, Sex::Female], None));
+    assert_eq!(sheet.rows[0].lane, "L1");
+}
+
+#[test]
+fn a_sex_that_is_not_understood_is_never_ignored_in_silence() {
+    let outcome = |headings: &str, cells: &str| {
+        let text = format!("patient,sample,fastq_1,fastq_2,{headings}\np,S,a,,{cells}");
+        parse(&["a"], &text).map_or_else(|error| Some(error.to_string()), |it| it.sheet.warning)
+    };
+    let cases = [
+        ("gender", "male", "\"male\" at line 2, column 5 (gender) of the sheet is ignored"),
+        ("Reported sex", "XY", "the column `Reported sex` of the sheet is ignored"),
+        ("sex,gender", "XX,XY", "line 2, column 6 (gender): line 2 says that S is XX, not XY"),
+        ("sex,Sex", "NA,XY", "line 1: columns 5 and 6 are both `sex`"),
+    ];
+    for (headings, cells, expected) in cases {
+        let message = outcome(headings, cells).unwrap();
+        assert!(message.starts_with(expected), "{message}");
+    }
+    assert_eq!(outcome("sex,gender", "XY,woman"), None);
+}

@@ -1,0 +1,57 @@
+//! The sheet's first line, which says what each column holds.
+
+use anyhow::{Context, Result, bail};
+use csv::StringRecord;
+
+/// A column's place, and its heading.
+pub(super) type Column = (usize, &'static str);
+
+/// The columns that are read. Any others are ignored.
+const KNOWN: [&str; 10] =
+    ["patient", "sample", "lane", "fastq_1", "fastq_2", "bam", "cram", "sex", "gender", "status"];
+
+/// Headings are compared by their letters and digits alone, in any case: `Fastq 1` is `fastq_1`.
+pub(super) struct Headings {
+    known: Vec<Column>,
+    others: Vec<String>,
+}
+
+impl Headings {
+    pub fn new(header: &StringRecord) -> Result<Self> {
+        let (mut known, mut others) = (Vec::<Column>::new(), Vec::new());
+        for (column, text) in header.iter().enumerate() {
+            let Some(heading) = KNOWN.into_iter().find(|known| plain(known) == plain(text)) else {
+                others.push(text.to_owned());
+                continue;
+            };
+            if let Some((first, _)) = known.iter().find(|(_, earlier)| *earlier == heading) {
+                let (first, second) = (first + 1, column + 1);
+                bail!("line 1: columns {first} and {second} are both `{heading}`: remove one");
+            }
+            known.push((column, heading));
+        }
+        Ok(Self { known, others })
+    }
+
+    pub fn find(&self, heading: &str) -> Option<Column> {
+        self.known.iter().copied().find(|(_, known)| *known == heading)
+    }
+
+    pub fn require(&self, heading: &str) -> Result<Column> {
+        self.find(heading).with_context(|| {
+            format!(
+                "line 1 has no column `{heading}`: it should be patient,sample,lane,fastq_1,fastq_2"
+            )
+        })
+    }
+
+    /// The first ignored heading that contains any of `words`.
+    pub fn ignored_with(&self, words: &[&str]) -> Option<&str> {
+        let mut others = self.others.iter().map(String::as_str);
+        others.find(|text| words.iter().any(|word| plain(text).contains(word)))
+    }
+}
+
+fn plain(heading: &str) -> String {
+    heading.to_lowercase().replace(|letter: char| !letter.is_alphanumeric(), "")
+}

@@ -107,7 +107,7 @@ fn each_mistake_is_refused_with_its_line_and_column() {
         let error = format!("{:#}", error.unwrap_err());
         assert!(error.starts_with(expected), "{error}");
     }
-    let error = parse(&[], "patient,sample,lane,fastq_1,fastq2\n").unwrap_err();
+    let error = parse(&[], "patient,sample,lane,fastq_1,reads_2\n").unwrap_err();
     assert!(error.to_string().starts_with("line 1 has no column `fastq_2`"));
 }
 

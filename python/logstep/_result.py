@@ -31,9 +31,12 @@ class Result:
     def __init__(self, folder: str) -> None:
         with open(os.path.join(folder, "index.json")) as file:
             index = json.load(file)
+        with open(os.path.join(folder, "checksums.tsv")) as file:
+            rows = [line.split("\t") for line in file if not line.startswith("#")]
+        part_bytes = [int(size) for _, size, name in rows if name.startswith("part-")]
         self._folder = folder
         self._settings: dict[str, str] = index["settings"]
-        self._part_starts: list[int] = [0, *accumulate(index["part_bytes"])]
+        self._part_starts: list[int] = [0, *accumulate(part_bytes)]
         self._task_starts: list[int] = [*index["task_starts"], self._part_starts[-1]]
 
     def __iter__(self) -> Iterator[tuple[Key, Any]]:
@@ -56,8 +59,7 @@ class Result:
             start = stop
 
     def _records(self, part: int, offset: int, size: int) -> Iterator[memoryview]:
-        digits = max(5, len(str(len(self._part_starts) - 1)))
-        path = os.path.join(self._folder, f"part-{part:0{digits}}")
+        path = os.path.join(self._folder, f"part-{part:05}")
         with open(path, "rb") as file:
             file.seek(offset)
             data, end = memoryview(file.read(size)), 0

@@ -94,8 +94,17 @@ pub trait Job: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// Completes the output, given every part in key order.
-    fn finish(&self, _parts: &[WrittenPart], _cx: &Context) -> Result<Finish> {
+    /// Merges the notes of consecutive parts into the note of a single part that has all their keys.
+    /// The first part's offset is 0. Results are merged again, in any grouping.
+    ///
+    /// A large cluster writes hundreds of thousands of parts, and one process holds the last result.
+    /// The default lays the notes end to end, which suits only notes of a few bytes.
+    fn merge_notes(&self, parts: &[WrittenPart], _cx: &Context) -> Result<Vec<u8>> {
+        Ok(parts.iter().flat_map(|part| &part.note).copied().collect())
+    }
+
+    /// Completes the output, given all its parts merged into one. Its offset is the header's size.
+    fn finish(&self, _whole: &WrittenPart, _cx: &Context) -> Result<Finish> {
         Ok(Finish::default())
     }
 

@@ -15,6 +15,7 @@ pub struct OutputFile {
     name: String,
     sink: Box<dyn FileSink>,
     outputs: Arc<NamedOutputs>,
+    bytes: u64,
     has_failed: bool,
 }
 
@@ -34,6 +35,11 @@ pub trait FileSink: Write + Send {
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
 
 impl OutputFile {
+    /// Its size so far.
+    pub fn bytes_written(&self) -> u64 {
+        self.bytes
+    }
+
     /// Completes the file. A reducer that returns without this has failed.
     pub fn finish(self) -> Result<()> {
         ensure!(!self.has_failed, "the job ignored an error while it wrote {}", self.name);
@@ -45,6 +51,7 @@ impl OutputFile {
 
 impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.bytes += bytes.len() as u64;
         self.sink.write_all(bytes).map(|()| bytes.len()).inspect_err(|_| self.has_failed = true)
     }
 
@@ -73,13 +80,20 @@ impl NamedOutputs {
 
     pub(crate) fn create(self: &Arc<Self>, name: &str) -> Result<OutputFile> {
         ensure!(
-            name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255),
+            name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255)
+                && !name.contains('\n'),
             "{name:?} cannot name a file within the output folder"
         );
         let mut names = self.names.lock();
         ensure!(names.insert(name.into(), false).is_none(), "the job made two files named {name}");
         drop(names);
         let sink = (self.open)(name)?;
-        Ok(OutputFile { name: name.to_owned(), sink, outputs: self.clone(), has_failed: false })
+        Ok(OutputFile {
+            name: name.to_owned(),
+            sink,
+            outputs: self.clone(),
+            bytes: 0,
+            has_failed: false,
+        })
     }
 }

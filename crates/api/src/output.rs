@@ -16,15 +16,15 @@ pub enum Layout {
 /// Takes the bytes of one part of the output. It is buffered.
 pub struct Part<'a> {
     bytes: &'a mut (dyn Write + Send),
-    /// A few bytes about this part for [`Job::finish`](super::Job::finish), such as its share of
-    /// an index. One process holds the notes of all parts.
+    /// What [`Job::finish`](super::Job::finish) needs to know of this part, such as its share of an
+    /// index. See [`Job::merge_notes`](super::Job::merge_notes).
     pub note: Vec<u8>,
 }
 
-/// A part that has been saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A part that has been saved, or several consecutive ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WrittenPart {
-    /// Where it starts in the joined file, counting the header.
+    /// Where it starts.
     pub offset: u64,
     /// Its size.
     pub bytes: u64,

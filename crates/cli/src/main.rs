@@ -12,6 +12,7 @@ mod command {
     pub mod simulate;
     pub mod status;
     pub mod stream;
+    pub mod verify;
 }
 
 use std::process::ExitCode;
@@ -35,6 +36,7 @@ enum Command {
     Stream(command::stream::Args),
     Status(command::status::Args),
     Logs(command::logs::Args),
+    Verify(command::verify::Args),
     Simulate(command::simulate::Args),
     Index(command::index::Args),
     Score(command::score::Args),
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Stream(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Logs(args) => args.run(),
+        Command::Verify(args) => args.run(),
         Command::Simulate(args) => args.run(),
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),

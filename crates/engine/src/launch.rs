@@ -113,6 +113,7 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     let mut fate = None;
     let mut check_and_publish = || {
         check_unchanged(spec, launch, &commit_log)?;
+        output::check_is_whole(sealed)?;
         if let Ok(Fate::Published) = fate.insert(publish()) {
             shared::sweep(state, &[]);
         }

@@ -33,7 +33,7 @@ pub mod status;
 pub mod internals {
     pub use crate::{
         host::epoch_log::{EpochLog, LoggedEpoch, Next},
-        output::{Fate, finish_for_leader, is_withdrawn, publish},
+        output::{Fate, checksums, finish_for_leader, is_withdrawn, publish},
         state::{
             cleanup,
             commit_log::CommitLog,
@@ -46,4 +46,5 @@ pub mod internals {
 pub use job_spec::JobSpec;
 pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};
+pub use output::{Verification, verify};
 pub use run::run;

@@ -1,26 +1,26 @@
 //! From saved parts to an output folder that appears all at once.
 //!
 //! The leader makes a staging folder and divides the work ([`stage`]), the nodes fill it
-//! ([`assembly`]), a record seals it, and after a final check one rename puts it in place
-//! ([`publish()`]). The record comes before the rename so that only one staging folder at a time
+//! ([`assembly`]), the leader adds up their [`checksums`], a record seals it, and after a last check
+//! one rename puts it in place ([`publish()`]).
+//! The record comes before the rename so that only one staging folder at a time
 //! can become the output, and so that any host can finish if the leader dies.
 
 pub mod assembly;
+pub mod checksums;
 pub mod delegation;
 mod inspection;
 pub mod named;
+pub mod notes;
+pub mod packs;
 mod publish;
 pub mod writer;
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    io::Write,
-    path::PathBuf,
-    time::SystemTime,
-};
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context as _, Result};
-use inspection::Dates;
+use checksums::{LIST, List};
+pub use inspection::{Dates, Verification, verify};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -30,30 +30,41 @@ use logstep_protocol::{
 use logstep_store::{
     run::{Appender, Folder},
     storage::sync_dir,
+    sum::Sum,
 };
 pub use publish::{
-    Fate, check_output_is_free, finish_for_leader, is_withdrawn, locate, publish, publish_if,
+    Fate, check_is_whole, check_output_is_free, finish_for_leader, is_withdrawn, locate, publish,
     remove_work,
 };
-use writer::ContentWriter;
+use writer::Writer;
 
-use crate::panics;
+use crate::{panics, state::files::Folders};
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {
-    /// Those files.
-    pub files: Vec<Content>,
     /// The job's tables, for the report.
     pub tables: Vec<Table>,
     /// The job's warnings about its output.
     pub warnings: Vec<String>,
-    dates: Dates,
-    /// The name that each linked file was written under, by its name in the folder.
-    first_names: HashMap<String, String>,
-    /// The staging folder, and those below it.
-    folders: Vec<PathBuf>,
-    /// The job's own files, and those that are joined from parts.
-    unchecked: BTreeSet<String>,
+    pub dates: Dates,
+    folder: Folder,
+    subfolders: Vec<PathBuf>,
+    /// The job's own files.
+    files: Vec<Content>,
+    /// The names of those, and of the files that are joined from parts. All others are links.
+    written: BTreeSet<String>,
+}
+
+/// A staging folder that is complete and durable.
+pub struct Filled {
+    /// The sum of its list of checksums.
+    pub list: Sum,
+    /// The size of the files in that list.
+    pub bytes: u64,
+    /// The stretches that were written in it, and that nobody has read back yet.
+    pub unread: Vec<Content>,
+    /// How much will be read before it is published.
+    pub bytes_to_read: u64,
 }
 
 /// What [`stage`] works on.
@@ -61,33 +72,34 @@ pub struct Staging<'a> {
     pub job: &'a dyn Job,
     pub cx: &'a Context,
     pub layout: &'a Layout,
-    pub folder: Folder,
+    pub folders: &'a Folders,
+    /// The name of the staging folder.
+    pub name: &'a str,
     pub nodes: usize,
 }
 
 impl Staged {
-    /// Sets the modification time of the files that no node has checked, now that all are written.
-    pub fn date_the_rest(&self, folder: &Folder) {
-        // Ignore a file that cannot be opened. The final check will report it.
-        let date = |name: &&String| folder.open(name).map(|it| it.set_date(self.dates.unchecked));
-        parallel::map(&Vec::from_iter(&self.unchecked), date);
-    }
-
-    /// Makes the names of all its files durable.
-    pub fn sync(&self) -> Result<()> {
-        self.folders.iter().try_for_each(|folder| {
-            sync_dir(folder).with_context(|| format!("cannot sync {}", folder.display()))
-        })
-    }
-
-    /// The modification time that marks the files which nodes have checked, if there are any.
-    pub fn checked(&self) -> Option<SystemTime> {
-        (!self.first_names.is_empty()).then_some(self.dates.checked)
-    }
-
-    /// How much of these files the last check will read.
-    pub fn unchecked_bytes(&self, files: &[Content]) -> u64 {
-        files.iter().filter(|it| self.unchecked.contains(&it.file)).map(Content::bytes).sum()
+    /// Adds the list of checksums, given what the nodes have `assembled`, and makes the names of all
+    /// files durable.
+    pub fn complete(&self, mut assembled: Vec<Content>) -> Result<Filled> {
+        // Ignore a file that cannot be opened. The last check will report it.
+        let date =
+            |name: &&String| self.folder.open(name).map(|it| it.set_date(self.dates.written));
+        parallel::map(&Vec::from_iter(&self.written), date);
+        assembled.extend_from_slice(&self.files);
+        let unread: Vec<_> =
+            assembled.iter().filter(|it| self.written.contains(&it.file)).cloned().collect();
+        let list = List::of(assembled)?;
+        let bytes = list.bytes();
+        let bytes_to_read = match inspection::is_small(&list) {
+            true => bytes,
+            false => unread.iter().map(|it| it.sum.bytes).sum(),
+        };
+        let list = write_file(&self.folder, LIST.to_owned(), &list.encode())?.sum;
+        for folder in self.subfolders.iter().map(PathBuf::as_path).chain([self.folder.path()]) {
+            sync_dir(folder).with_context(|| format!("cannot sync {}", folder.display()))?;
+        }
+        Ok(Filled { list, bytes, unread, bytes_to_read })
     }
 }
 
@@ -96,76 +108,70 @@ impl Staged {
 pub fn stage(
     staging: Staging,
     parts: Vec<SavedPart>,
-    pack: impl FnOnce() -> Result<Appender>,
+    pack: impl FnOnce() -> Appender,
 ) -> Result<(Staged, Vec<AssemblyOp>)> {
-    let Staging { job, cx, layout, folder, nodes } = staging;
+    let Staging { job, cx, layout, folders, name, nodes } = staging;
+    let header = match layout {
+        Layout::Parts => Vec::new(),
+        Layout::Joined(_) => panics::catch("header", || job.header(cx))?,
+    };
+    let whole = notes::merge_all(&parts, folders, job, cx)?;
+    let whole = WrittenPart { offset: header.len() as u64, ..whole };
+    let finish = panics::catch("finish", || job.finish(&whole, cx))?;
+    let (mut bodies, mut named) = (Vec::new(), Vec::new());
+    for mut part in parts {
+        bodies.append(&mut part.bodies);
+        named.append(&mut part.named);
+    }
+
+    let folder = folders.out.child(name);
     let dates = fs::create_dir(folder.path())
         .and_then(|()| Dates::before(folder.path()))
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
-    let header = if *layout == Layout::Parts {
-        Vec::new()
-    } else {
-        panics::catch("header", || job.header(cx))?
-    };
-    let (named, parts): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| part.name.is_some());
-    let mut offset = header.len() as u64;
-    let describe = |SavedPart { content, note, .. }| {
-        let (start, bytes) = (offset, content.bytes());
-        offset += bytes;
-        (content, WrittenPart { offset: start, bytes, note })
-    };
-    let (mut contents, written): (Vec<_>, Vec<_>) = parts.into_iter().map(describe).unzip();
-    let finish = panics::catch("finish", || job.finish(&written, cx))?;
-
-    let write = |file: &Appender, bytes: &[u8]| {
-        let mut writer = ContentWriter::new(file, 1 << 20);
-        writer.write_all(bytes)?;
-        let content = writer.finish()?;
-        file.sync()?;
-        anyhow::Ok(content)
-    };
-    let extra = |(name, bytes): (String, Vec<u8>)| write(&folder.write_from(name, 0)?, &bytes);
-    let names = named.iter().filter_map(|part| part.name.as_deref());
+    let names = named.iter().map(|(name, _)| &**name);
     let subfolders = named::subfolders(names.chain(finish.files.iter().map(|(name, _)| &**name)));
-    let mut folders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
-    for path in &folders {
+    let subfolders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
+    for path in &subfolders {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
     }
-    folders.push(folder.path().to_owned());
-    let files: Vec<_> = finish.files.into_iter().map(extra).collect::<Result<_>>()?;
-    let mut unchecked: Vec<_> = files.iter().map(|content| content.file.clone()).collect();
+    let files = finish.files.into_iter().map(|(name, bytes)| write_file(&folder, name, &bytes));
+    let files: Vec<_> = files.collect::<Result<_>>()?;
+
     let mut assembly = match layout {
-        Layout::Parts => {
-            let ops = assembly::part_files(contents, dates.checked, assembly::MOST_PART_FILES);
-            unchecked.extend(ops.iter().filter_map(assembly::copied_name).map(str::to_owned));
-            ops
-        }
+        Layout::Parts => assembly::part_files(&bodies, dates.linked, assembly::MOST_PART_FILES),
         Layout::Joined(name) => {
-            unchecked.push(name.clone());
-            let pack = pack()?;
-            contents.insert(0, write(&pack, &header)?);
-            contents.push(write(&pack, &finish.trailer)?);
-            assembly::copies(name, &contents, nodes, assembly::STRIPE_BYTES)
+            let pack = pack();
+            let write = |bytes: &[u8]| {
+                let mut writer = Writer::<_, Vec<_>>::new(&pack, 1 << 20);
+                writer.push(bytes)?;
+                packs::append_table(&pack, &writer.finish()?)
+            };
+            bodies.insert(0, write(&header)?);
+            bodies.push(write(&finish.trailer)?);
+            pack.sync()?;
+            assembly::copies(name, &bodies, nodes, assembly::STRIPE_BYTES)
         }
     };
-    let link = |SavedPart { name, content, .. }| {
-        Some(AssemblyOp::Link { part: content, name: name?, date: dates.checked })
-    };
-    assembly.extend(named.into_iter().filter_map(link));
-    let linked = assembly.iter().filter_map(assembly::link_names);
-    let names = linked.clone().map(|(name, _)| name);
-    named::check_distinct(names.chain(unchecked.iter().map(String::as_str)))?;
-    let first_names = linked.map(|(name, first)| (name.to_owned(), first.to_owned())).collect();
-    Ok((
-        Staged {
-            files,
-            tables: finish.tables,
-            warnings: finish.warnings,
-            dates,
-            first_names,
-            folders,
-            unchecked: unchecked.into_iter().collect(),
-        },
-        assembly,
-    ))
+    let link = |(name, part)| AssemblyOp::Link { part, name, date: dates.linked };
+    assembly.extend(named.into_iter().map(link));
+    let mut written: Vec<_> = files.iter().map(|content| content.file.as_str()).collect();
+    let mut linked = Vec::new();
+    for op in &assembly {
+        match op {
+            AssemblyOp::Link { name, .. } => linked.push(name.as_str()),
+            AssemblyOp::Copy { name, offset: 0, .. } => written.push(name),
+            AssemblyOp::Copy { .. } => {}
+        }
+    }
+    named::check_distinct(linked.into_iter().chain(written.iter().copied()).chain([LIST]))?;
+    let written = written.into_iter().map(str::to_owned).collect();
+    let (tables, warnings) = (finish.tables, finish.warnings);
+    Ok((Staged { tables, warnings, dates, folder, subfolders, files, written }, assembly))
+}
+
+fn write_file(folder: &Folder, name: String, bytes: &[u8]) -> Result<Content> {
+    let file = folder.write_from(name.clone(), 0)?;
+    file.append(bytes)?;
+    file.sync()?;
+    Ok(Content { file: name, offset: 0, sum: Sum::of(bytes) })
 }

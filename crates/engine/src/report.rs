@@ -254,7 +254,7 @@ impl JobReport {
             input_bytes: dependencies.input_bytes(&launch.shared)
                 + listed_bytes.values().sum::<u64>(),
             shared_bytes,
-            output_bytes: sealed.iter().flat_map(|it| &it.files).map(|file| file.bytes()).sum(),
+            output_bytes: sealed.map_or(0, |sealed| sealed.bytes),
             version: env!("CARGO_PKG_VERSION"),
             settings: launch.settings,
             tables: sealed.map(|it| it.tables.clone()).unwrap_or_default(),

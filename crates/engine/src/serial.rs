@@ -11,8 +11,8 @@ mod named_outputs;
 mod sources;
 
 use std::{
-    fs::{self, File},
-    io::{BufWriter, Seek, Write},
+    fs,
+    io::Write,
     os::unix::fs::symlink,
     path::{self, Path},
     sync::Arc,
@@ -101,40 +101,38 @@ impl<'a> Serial<'a> {
             Layout::Parts => ("part-00000", Vec::new()),
             Layout::Joined(name) => (name.as_str(), self.job.header(&cx)?),
         };
-        let unwritable = || format!("cannot write in {}", staging.display());
-        let (mut file, note) = attempt::retry(&cx, || {
+        let (mut file, note, outputs, list) = attempt::retry(&cx, || {
             // An earlier attempt may have left files.
             let _ = fs::remove_dir_all(staging);
-            fs::create_dir(staging).with_context(unwritable)?;
-            let outputs = named_outputs::below(staging);
+            fs::create_dir(staging)
+                .with_context(|| format!("cannot create {}", staging.display()))?;
+            let (outputs, list) = named_outputs::below(staging);
             let cx = cx.with_outputs(outputs.clone());
-            let mut file =
-                BufWriter::new(File::create(staging.join(name)).with_context(unwritable)?);
-            file.write_all(&header).with_context(unwritable)?;
+            let mut file = cx.create_output(name)?;
+            file.write_all(&header)?;
             let mut part = Part::new(&mut file);
             panics::catch("reduce", || {
                 self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)
             })?;
-            outputs.check_finished()?;
             let note = part.note;
-            Ok((file, note))
+            Ok((file, note, outputs, list))
         })
         .context("the reducer failed")?;
 
         let offset = header.len() as u64;
-        let bytes = file.stream_position().with_context(unwritable)? - offset;
-        let finish = self.job.finish(&[WrittenPart { offset, bytes, note }], &cx)?;
-        let mut complete = || {
-            file.write_all(&finish.trailer)?;
-            file.flush()?;
-            file.get_ref().sync_all()?;
-            finish.files.iter().try_for_each(|(name, bytes)| {
-                let mut file = File::create_new(staging.join(name))?;
-                file.write_all(bytes)?;
-                file.sync_all()
-            })
+        let whole = WrittenPart { offset, bytes: file.bytes_written() - offset, note };
+        let finish = self.job.finish(&whole, &cx)?;
+        file.write_all(&finish.trailer)?;
+        file.finish()?;
+        outputs.check_finished()?;
+        let write = |name: &str, bytes: &[u8]| {
+            let mut file = cx.with_outputs(outputs.clone()).create_output(name)?;
+            file.write_all(bytes)?;
+            file.finish()
         };
-        complete().with_context(unwritable)?;
+        finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
+        let list = list.lock().encode();
+        write(output::checksums::LIST, &list)?;
         Ok(finish.warnings)
     }
 

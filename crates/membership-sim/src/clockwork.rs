@@ -113,11 +113,13 @@ impl Shift {
         if world.nodes.stopping.contains(&self.pid) {
             Some(Record::Halt(Halt::Stopped))
         } else if world.nodes.finish {
-            let (staging, output, files, tables, warnings) = <_>::default();
+            let (staging, output, list, bytes, checked, tables, warnings) = <_>::default();
             Some(Record::Sealed(Sealed {
                 staging,
                 output,
-                files,
+                list,
+                bytes,
+                checked,
                 progress,
                 usage,
                 tables,

@@ -14,12 +14,16 @@ use std::{
     time::Duration,
 };
 
-use logstep_engine::status::{State, Status};
+use logstep_engine::{
+    internals::checksums::{LIST, List},
+    status::{State, Status},
+};
 use logstep_io::traits::Exit;
 use logstep_protocol::{
     message::record::{Record, SavedPhase},
     saved::entry::Entry,
 };
+use logstep_store::sum::Sum;
 
 use crate::{
     cluster::{OUTPUT, STATE},
@@ -241,7 +245,15 @@ impl Checker {
 
     fn inspect_output(&mut self) {
         let files = server(|server| server.read_all(OUTPUT.as_ref()));
-        let (output, marks) = reference::read(OUTPUT.as_ref(), &files);
+        let (mut output, marks) = reference::read(OUTPUT.as_ref(), &files);
+        let sums = files.iter().map(|(path, bytes)| {
+            let name = path.strip_prefix(OUTPUT).unwrap_or(path).to_string_lossy().into_owned();
+            (name, Sum::of(bytes))
+        });
+        let list = List(sums.filter(|(name, _)| name != LIST).collect()).encode();
+        if output.remove(LIST).is_none_or(|text| text.as_bytes() != list) {
+            violation("wrong answer: the list of checksums does not match the output");
+        }
         let mut names = self.answer.keys().chain(output.keys());
         if let Some(name) = names.find(|&name| output.get(name) != self.answer.get(name)) {
             let size = |files: &Output| files.get(name).map(String::len);

@@ -125,10 +125,9 @@ impl Job for Spec {
         Ok(HEADER.into())
     }
 
-    fn finish(&self, parts: &[WrittenPart], _cx: &Context) -> Result<Finish> {
-        let keys =
-            |part: &WrittenPart| part.note.first_chunk().copied().map_or(0, u64::from_le_bytes);
-        let (name, text) = spec::summary(parts.iter().map(keys).sum());
+    fn finish(&self, whole: &WrittenPart, _cx: &Context) -> Result<Finish> {
+        let keys = whole.note.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let (name, text) = spec::summary(keys.sum());
         Ok(Finish {
             trailer: TRAILER.into(),
             files: vec![(name, text.into())],

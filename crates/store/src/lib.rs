@@ -10,3 +10,4 @@ pub mod ranges;
 pub mod run;
 pub mod storage;
 pub mod stuck;
+pub mod sum;

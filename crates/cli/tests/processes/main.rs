@@ -39,4 +39,5 @@ mod stalls;
 mod strangers;
 mod strays;
 mod streaming;
+mod verify;
 mod watching;

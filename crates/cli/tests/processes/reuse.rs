@@ -37,7 +37,7 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
     run_serially(&job, "4 3 1", "scratch", "--gvcf");
     job.sh("rm -r sim/reads/P0001 sim/reads/P0002 sim/reads/P0003/00001*");
     let job = job.args("--reuse first --reuse second --gvcf".split(' '));
-    let same = "diff -r -x evidence scratch out && ! grep -r P0002 out/evidence";
+    let same = "diff -r -x evidence -x checksums.tsv scratch out && ! grep -r P0002 out/evidence";
 
     job.run("--nodes 5 --threads 1").assert_success();
     job.sh(same);
@@ -51,7 +51,7 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
     // The new output stands on its own, even once the whole project has moved.
     job.sh("rm -r first second sim/reads && mv sim moved && ln -s moved sim");
     run_serially(&job, "4 3 1", "again", "--gvcf --reuse out");
-    job.sh("diff -r -x evidence scratch again");
+    job.sh("diff -r -x evidence -x checksums.tsv scratch again");
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn a_sample_whose_files_have_changed_is_aligned_again() {
     job.sh("rm -r sim/reads/P0003");
     let job = job.args(["--reuse", "old", "--cram"]);
     job.run("--nodes 2").assert_success();
-    job.sh("diff -r -x evidence scratch out");
+    job.sh("diff -r -x evidence -x checksums.tsv scratch out");
 
     job.reset();
     job.sh("printf damage | dd of=old/samples/P0003.cram bs=1 seek=9000 conv=notrunc");

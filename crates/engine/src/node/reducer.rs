@@ -7,11 +7,12 @@ use logstep_io::time::Instant;
 use logstep_protocol::{
     file_names::Own,
     message::{health::Work, orders::WriteId, report::Answer, usage::Usage},
-    saved::files::SavedPart,
+    saved::files::{Body, Content, SavedPart},
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, KeyRange, MergeLimits, Piece, Run, Sorter},
+    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Run, Sorter},
+    sum::Summer,
 };
 
 use super::{
@@ -20,14 +21,20 @@ use super::{
 };
 use crate::{
     attempt,
-    output::{named, writer::ContentWriter},
+    output::{
+        assembly::MOST_PART_FILES,
+        named,
+        notes::Merger,
+        packs,
+        writer::{Checksums, Writer},
+    },
     panics,
 };
 
 /// What a shuffle has brought to one node.
 pub struct Delivery {
     pub stage: Stage,
-    /// The node's ranges of keys, each with its index among all ranges of the wave.
+    /// The node's ranges of keys, which are consecutive, each with its index among all ranges of the wave.
     pub ranges: Vec<(u32, KeyRange)>,
     pub pieces: Vec<Piece>,
 }
@@ -39,6 +46,18 @@ pub struct Reduction<'a> {
     pub epoch: Epoch,
     pub write_id: WriteId,
     pub even_if_empty: bool,
+}
+
+/// What one call of `Job::reduce` wrote.
+struct Written {
+    bytes: Bytes,
+    note: Vec<u8>,
+    named: Vec<(String, Content)>,
+}
+
+enum Bytes {
+    OwnFile(Content),
+    InPack(Vec<Extent>),
 }
 
 impl Delivery {
@@ -77,22 +96,7 @@ impl Reduction<'_> {
             return Ok(answer);
         }
         delivery.bound_fan_in(runtime)?;
-        if runtime.plan.layout == Layout::Parts {
-            let parts = self.on_each_range(&delivery, |place, pair_reader, cx| {
-                self.write_own_file(place, pair_reader, cx)
-            })?;
-            answer.parts.extend(parts.into_iter().flatten());
-        } else {
-            let pack = runtime.pack(epoch, write_id);
-            let write = |place, pair_reader: &mut PairReader, cx: &Context| match self
-                .has_part(pair_reader)?
-            {
-                true => self.write_part(place, pair_reader, &pack, cx),
-                false => Ok(Vec::new()),
-            };
-            answer.parts.extend(self.on_each_range(&delivery, write)?.into_iter().flatten());
-            pack.sync()?;
-        }
+        answer.parts.extend(self.reduce_all(&delivery)?);
         runtime.node_state.measure_memory();
         Ok(answer)
     }
@@ -104,7 +108,7 @@ impl Reduction<'_> {
         if !delivery.pieces.is_empty() {
             delivery.bound_fan_in(self.runtime)?;
             let chain =
-                |_, pairs: &mut PairReader, cx: &Context| self.chain(delivery.stage, pairs, cx);
+                |pairs: &mut PairReader, cx: &Context| self.chain(delivery.stage, pairs, cx);
             self.on_each_range(&delivery, chain)?.into_iter().for_each(|runs| chained.append(runs));
             self.runtime.node_state.measure_memory();
         }
@@ -116,12 +120,12 @@ impl Reduction<'_> {
     fn on_each_range<T: Send>(
         &self,
         delivery: &Delivery,
-        work: impl Fn(u32, &mut PairReader, &Context) -> Result<T> + Sync,
+        work: impl Fn(&mut PairReader, &Context) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let runtime = self.runtime;
         let (prefixed, limits) =
             (runtime.plan.shape.has_prefix(delivery.stage), delivery.limits(runtime));
-        let reduce = |(place, keys): &(u32, KeyRange)| {
+        let reduce = |(_, keys): &(u32, KeyRange)| {
             let (cx, started) = (self.cx.fork(), Instant::now());
             let named = Work::Reduce(abridged(keys));
             let done = attempt::retry(&cx, || {
@@ -135,7 +139,7 @@ impl Reduction<'_> {
                     runtime,
                     &cx,
                 )?;
-                let done = work(*place, &mut pair_reader, &cx);
+                let done = work(&mut pair_reader, &cx);
                 pair_reader.conclude(done)
             });
             let usage = Usage {
@@ -164,47 +168,79 @@ impl Reduction<'_> {
         Ok(out.finish(&groups.into_iter().collect())?)
     }
 
-    fn has_part(&self, pair_reader: &mut PairReader) -> Result<bool> {
-        Ok(pair_reader.next_group()?.is_some() || self.even_if_empty)
+    /// Calls `Job::reduce` on each range, and makes all that they wrote durable as one part.
+    fn reduce_all(&self, delivery: &Delivery) -> Result<Option<SavedPart>> {
+        let runtime = self.runtime;
+        let (place, pack) = (delivery.ranges[0].0, runtime.pack(self.epoch, self.write_id));
+        // Past so many parts the output's files are joined, so a file for each would gain nothing.
+        let has_own_files =
+            runtime.plan.layout == Layout::Parts && (place as usize) < MOST_PART_FILES;
+        let reduced = self.on_each_range(delivery, |pair_reader, cx| {
+            if pair_reader.next_group()?.is_none() && !self.even_if_empty {
+                return Ok(None);
+            }
+            match has_own_files {
+                true => self.reduce_to_own_file(pair_reader, cx).map(Some),
+                false => self.reduce_to(&pack, Bytes::InPack, pair_reader, cx).map(Some),
+            }
+        })?;
+        if reduced.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+
+        let mut part = SavedPart { place, ..SavedPart::default() };
+        let (mut notes, mut packed) = (Merger::new(runtime.job(), self.cx), Vec::new());
+        for Written { bytes, note, named } in reduced.into_iter().flatten() {
+            match bytes {
+                Bytes::OwnFile(content) => {
+                    notes.push(content.sum.bytes, note)?;
+                    part.bodies.push(Body::File(content));
+                }
+                Bytes::InPack(extents) => {
+                    notes.push(extents.iter().map(|extent| extent.bytes).sum(), note)?;
+                    packed.extend(extents);
+                }
+            }
+            part.named.extend(named);
+        }
+        if !has_own_files {
+            part.bodies.push(packs::append_table(&pack, &packed)?);
+        }
+        let note = notes.finish()?.note;
+        part.note = (!note.is_empty()).then(|| packs::append(&pack, &note)).transpose()?;
+        pack.sync()?;
+        Ok(Some(part))
     }
 
-    fn write_own_file(
-        &self,
-        place: u32,
-        pair_reader: &mut PairReader,
-        cx: &Context,
-    ) -> Result<Vec<SavedPart>> {
-        if !self.has_part(pair_reader)? {
-            return Ok(Vec::new());
-        }
-        let (file, owner) =
-            self.runtime.folders.out.create(self.runtime.node_state.file_name(Own::Part))?;
-        let parts = self.write_part(place, pair_reader, &file, cx)?;
+    fn reduce_to_own_file(&self, pair_reader: &mut PairReader, cx: &Context) -> Result<Written> {
+        let name = self.runtime.node_state.file_name(Own::Part);
+        let (file, owner) = self.runtime.folders.out.create(name.clone())?;
+        let bytes =
+            |summer: Summer| Bytes::OwnFile(Content { file: name, offset: 0, sum: summer.sum() });
+        let written = self.reduce_to(&file, bytes, pair_reader, cx)?;
         file.sync()?;
         owner.keep();
-        Ok(parts)
+        Ok(written)
     }
 
-    /// Gives the part, and any named outputs.
-    fn write_part(
+    fn reduce_to<C: Checksums + Send>(
         &self,
-        place: u32,
-        pair_reader: &mut PairReader,
         file: &Appender,
+        bytes: impl FnOnce(C) -> Bytes,
+        pair_reader: &mut PairReader,
         cx: &Context,
-    ) -> Result<Vec<SavedPart>> {
+    ) -> Result<Written> {
         let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
-        let extent_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
+        let buffer_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
         let create = move || out.create(node_state.file_name(Own::Part));
-        let named = named::Attempt::new(create, extent_bytes);
+        let named = named::Attempt::new(create, buffer_bytes);
         let cx = &cx.with_outputs(named.outputs.clone());
-        let mut writer = ContentWriter::new(file, extent_bytes);
+        let mut writer = Writer::new(file, buffer_bytes);
         let mut part = Part::new(&mut writer);
         let job = self.runtime.job();
         panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
         let note = part.note;
-        let part = SavedPart { place, name: None, note, content: writer.finish()? };
-        Ok([part].into_iter().chain(named.keep(place)?).collect())
+        Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
     }
 }
 

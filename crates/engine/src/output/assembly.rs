@@ -7,10 +7,19 @@ use std::{collections::HashMap, io::ErrorKind, ops::Range, time::SystemTime};
 
 use logstep_api::parallel;
 use logstep_io::{fs, sync::Mutex};
-use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
-use logstep_store::run::{Error, Extent, Flaw, Folder, Reader};
+use logstep_protocol::{
+    message::orders::AssemblyOp,
+    saved::files::{Body, Content, InPack},
+};
+use logstep_store::{
+    run::{Appender, Error, Extent, Flaw, Folder, Reader},
+    sum::Summer,
+};
 
-use super::writer::ContentWriter;
+use super::{
+    packs::{self, PackReader},
+    writer::Writer,
+};
 use crate::state::files::Folders;
 
 /// Nodes write a joined file in stretches that are multiples of this, the largest region that any
@@ -34,7 +43,7 @@ const REMEMBERED_BYTES: u64 = 1 << 20;
 pub struct CheckedParts(Mutex<HashMap<String, SystemTime>>);
 
 impl CheckedParts {
-    /// Sets a part's modification time and verifies its checksums. The read is skipped if the part
+    /// Sets a part's modification time and verifies its checksum. The read is skipped if the part
     /// was verified before, and its time shows no write since.
     fn check(&self, part: &Content, file: &Reader, date: SystemTime) -> Result<(), Error> {
         file.distrust_cache();
@@ -44,9 +53,9 @@ impl CheckedParts {
         if !is_unchanged {
             // Verify even a part that was just finished. Its first bytes have been on storage for
             // as long as its reducer ran.
-            verify(part, file)?;
+            file.verify(0, part.sum, |_| Ok(()))?;
         }
-        if part.bytes() >= REMEMBERED_BYTES {
+        if part.sum.bytes >= REMEMBERED_BYTES {
             self.0.lock().insert(part.file.clone(), date);
         }
         Ok(())
@@ -60,46 +69,30 @@ impl CheckedParts {
 
 /// A file in the output for each part. If that would be over `most` files, some are joined from
 /// consecutive parts instead.
-pub fn part_files(parts: Vec<Content>, date: SystemTime, most: usize) -> Vec<AssemblyOp> {
+pub fn part_files(parts: &[Body], date: SystemTime, most: usize) -> Vec<AssemblyOp> {
     let count = parts.len().min(most);
     let file = |at: usize| {
         let name = format!("part-{at:05}");
         match &parts[at * parts.len() / count..(at + 1) * parts.len() / count] {
-            [part] => vec![AssemblyOp::Link { part: part.clone(), name, date }],
+            [Body::File(part)] => vec![AssemblyOp::Link { part: part.clone(), name, date }],
             several => copies(&name, several, 1, STRIPE_BYTES),
         }
     };
     (0..count).flat_map(file).collect()
 }
 
-/// The name that an operation gives a saved file, and the one that it has, if it is a link.
-pub fn link_names(op: &AssemblyOp) -> Option<(&str, &str)> {
-    if let AssemblyOp::Link { name, part, .. } = op { Some((name, &part.file)) } else { None }
-}
-
-/// The file that an operation writes in, if it is a copy.
-pub fn copied_name(op: &AssemblyOp) -> Option<&str> {
-    if let AssemblyOp::Copy { name, .. } = op { Some(name) } else { None }
-}
-
 /// At most one stretch of the joined file for each node.
-pub fn copies(name: &str, contents: &[Content], nodes: usize, stripe: u64) -> Vec<AssemblyOp> {
-    let total: u64 = contents.iter().map(Content::bytes).sum();
+pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<AssemblyOp> {
+    let total: u64 = parts.iter().map(Body::bytes).sum();
     let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
     let mut stretches = vec![Vec::new(); total.div_ceil(stretch).max(1) as usize];
     let mut offset = 0;
-    for Content { file, extents } in contents {
-        for &extent in extents {
-            let mut start = 0;
-            while start < extent.bytes {
-                let bytes = (extent.bytes - start).min(stretch - offset % stretch);
-                stretches[(offset / stretch) as usize].push((
-                    file.clone(),
-                    extent,
-                    start..start + bytes,
-                ));
-                (start, offset) = (start + bytes, offset + bytes);
-            }
+    for part in parts {
+        let mut start = 0;
+        while start < part.bytes() {
+            let bytes = (part.bytes() - start).min(stretch - offset % stretch);
+            stretches[(offset / stretch) as usize].push((part.clone(), start..start + bytes));
+            (start, offset) = (start + bytes, offset + bytes);
         }
     }
     let copy = |(sources, at): (_, u64)| AssemblyOp::Copy {
@@ -121,8 +114,8 @@ pub fn run(
         AssemblyOp::Link { part, name, date } => {
             let file = folders.out.open(&part.file)?;
             checked.check(&part, &file, date)?;
-            if file.size()? != part.bytes() {
-                return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.bytes())));
+            if file.size()? != part.sum.bytes {
+                return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.sum.bytes)));
             }
             let path = staging.path().join(&name);
             match fs::hard_link(folders.out.path_of(&part.file), &path) {
@@ -134,52 +127,86 @@ pub fn run(
                 Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
                     Err(Error::Io { action: "create", path, cause })
                 }
-                _ => Ok(Content { file: name, extents: part.extents }),
+                _ => Ok(Content { file: name, ..part }),
             }
         }
         AssemblyOp::Copy { name, offset, sources } => {
-            let file = staging.write_from(name, offset)?;
-            let mut writer = ContentWriter::new(&file, 1 << 20);
-            for sources in batches(&sources) {
-                for ((_, _, wanted), bytes) in sources.iter().zip(read(sources, folders)?) {
-                    writer.push(
-                        bytes
-                            .get(wanted.start as usize..wanted.end as usize)
-                            .ok_or(Error::Malformed)?,
-                    )?;
+            let file = staging.write_from(name.clone(), offset)?;
+            let (mut writer, mut packed) = (Writer::new(&file, 1 << 20), Vec::new());
+            for (body, wanted) in sources {
+                match body {
+                    Body::Packed { table, .. } => packed.push((table, wanted)),
+                    Body::File(part) => {
+                        copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
+                        copy_file(&part, &wanted, folders, &mut writer)?;
+                    }
                 }
             }
-            let content = writer.finish()?;
+            copy_packed(&packed, folders, &mut writer)?;
+            let sum = writer.finish()?.sum();
             file.sync()?;
-            Ok(content)
+            Ok(Content { file: name, offset, sum })
         }
     }
 }
 
-/// Reads content again, and checks it.
-pub fn verify(content: &Content, file: &Reader) -> Result<(), Error> {
-    content.extents.iter().try_for_each(|&extent| file.read(extent).map(drop))
+fn copy_file(
+    part: &Content,
+    wanted: &Range<u64>,
+    folders: &Folders,
+    out: &mut Writer<&Appender, Summer>,
+) -> Result<(), Error> {
+    let mut start = 0;
+    folders.out.open(&part.file)?.verify(0, part.sum, |bytes| {
+        let within = packs::overlap(wanted, start, bytes.len() as u64);
+        start += bytes.len() as u64;
+        out.push(&bytes[within])
+    })
 }
 
-type Source = (String, Extent, Range<u64>);
-
-/// Reads the sources' extents. Neighbouring sources are often in the same pack, which is then
-/// opened only once.
-fn read(sources: &[Source], folders: &Folders) -> Result<Vec<Vec<u8>>, Error> {
-    let files: Vec<_> = sources.chunk_by(|(file, ..), (next, ..)| file == next).collect();
-    let read = |sources: &&[Source]| {
-        let file = folders.of(&sources[0].0).open(&sources[0].0)?;
-        sources.iter().map(|(_, extent, _)| file.read(*extent)).collect::<Result<Vec<_>, _>>()
-    };
-    let read: Result<Vec<_>, _> = parallel::map(&files, read).into_iter().collect();
-    Ok(read?.into_iter().flatten().collect())
+/// A large cluster leaves thousands of small parts, so several packs are read at once. Neighbouring
+/// parts are often in the same pack, which one thread then reads.
+fn copy_packed(
+    parts: &[(InPack, Range<u64>)],
+    folders: &Folders,
+    out: &mut Writer<&Appender, Summer>,
+) -> Result<(), Error> {
+    let by_pack: Vec<_> = parts.chunk_by(|(a, _), (b, _)| a.pack == b.pack).collect();
+    let located = parallel::map(&by_pack, |parts| {
+        let (mut packs, mut slices) = (PackReader::new(folders), Vec::new());
+        for (table, wanted) in *parts {
+            let slice = |(extent, wanted)| Slice { pack: &table.pack, extent, wanted };
+            slices.extend(packs.locate(table, wanted)?.into_iter().map(slice));
+        }
+        Ok(slices)
+    });
+    let slices = located.into_iter().collect::<Result<Vec<_>, Error>>()?;
+    let slices: Vec<_> = slices.into_iter().flatten().collect();
+    for batch in batches(&slices) {
+        let by_pack: Vec<_> = batch.chunk_by(|a, b| a.pack == b.pack).collect();
+        let read = parallel::map(&by_pack, |slices| {
+            let mut packs = PackReader::new(folders);
+            slices.iter().map(|it| packs.read(it.pack, it.extent)).collect::<Vec<_>>()
+        });
+        for (slice, bytes) in batch.iter().zip(read.into_iter().flatten()) {
+            out.push(&bytes?[slice.wanted.clone()])?;
+        }
+    }
+    Ok(())
 }
 
-/// A large cluster leaves thousands of small parts, which are read a few megabytes at a time.
-fn batches(sources: &[Source]) -> impl Iterator<Item = &[Source]> {
-    let mut bytes = 0;
-    sources.chunk_by(move |(_, extent, _), _| {
-        bytes += extent.bytes;
+/// Some bytes of one extent.
+struct Slice<'a> {
+    pack: &'a str,
+    extent: Extent,
+    wanted: Range<usize>,
+}
+
+/// Runs of slices that are a few megabytes to read.
+fn batches<'s, 'a>(slices: &'s [Slice<'a>]) -> impl Iterator<Item = &'s [Slice<'a>]> {
+    let mut bytes = 0u64;
+    slices.chunk_by(move |slice, _| {
+        bytes = bytes.saturating_add(slice.extent.bytes);
         let full = bytes >= BATCH_BYTES;
         bytes = if full { 0 } else { bytes };
         !full

@@ -1,26 +1,31 @@
-//! The final check of an output, between its seal and its rename.
+//! Comparing a folder with its list of checksums: as the last check between the seal and the
+//! rename, for a rerun, and for `logstep verify`.
 //!
-//! Reading every byte takes time, and a file may change while the others are read. So the check
-//! ends with a quick pass over sizes and modification times (*dates*). Each file's date is set in
-//! the past before it is read, so any later write changes it, however coarse the file system's
-//! clock is. A file server may be slow to show a new date, so on one a small output is read
-//! whatever its dates say.
+//! Reading every byte takes time, and a file may change while the others are read. So the last
+//! check ends with a quick pass over sizes and modification times (*dates*). Each file's date is set
+//! in the past before it is read, so any later write changes it, however coarse the file system's
+//! clock is. That also lets the nodes do the reading for a large output.
 
 use std::{
-    collections::{BTreeSet, HashMap},
-    path::Path,
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::parallel;
 use logstep_io::{fs, thread};
-use logstep_protocol::{message::orders::SealedFile, saved::files::Content};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::is_local,
+    sum::Sum,
 };
 
-use super::assembly;
+use super::{
+    checksums::{LIST, List},
+    named,
+};
 
 /// A file that has changed at each of this many passes counts as damaged.
 const LOOKS: usize = 4;
@@ -30,16 +35,31 @@ const LOOKS: usize = 4;
 const DATE_LAG: Duration = Duration::from_secs(2);
 
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
-const FEW: (usize, u64) = (1000, 128 << 20);
+const FEW_FILES: usize = 1000;
+pub const FEW_BYTES: u64 = 128 << 20;
+
+/// A large file is read by many threads, in stretches of at least this size.
+const STRETCH_BYTES: u64 = 64 << 20;
+const MOST_STRETCHES: u64 = 16;
 
 /// The dates that the files of one staging folder are given.
 #[derive(Clone, Copy)]
 pub struct Dates {
-    /// For parts that a node has checked.
-    pub checked: SystemTime,
-    /// For the other files. It is the later of the two, since tools distrust an index that is older
-    /// than its data.
-    pub unchecked: SystemTime,
+    /// For files that a node has read back and linked into the folder.
+    pub linked: SystemTime,
+    /// For files that were written in the folder. It is the later of the two, since tools distrust
+    /// an index that is older than its data.
+    pub written: SystemTime,
+}
+
+/// What [`verify`] has found.
+pub struct Verification {
+    /// How many files the list names.
+    pub files: usize,
+    /// Their size.
+    pub bytes: u64,
+    /// A line for each file that is changed, missing, extra or unreadable.
+    pub problems: Vec<String>,
 }
 
 impl Dates {
@@ -48,101 +68,178 @@ impl Dates {
         let made = fs::metadata(folder)?.modified.duration_since(UNIX_EPOCH).unwrap_or_default();
         let back =
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
-        Ok(Self { checked: back(2), unchecked: back(1) })
+        Ok(Self { linked: back(2), written: back(1) })
     }
 }
 
-/// Returns `checked` if files with that date may be trusted without being read again. On a file
-/// server it first waits for [`DATE_LAG`].
-pub fn trusted(
-    checked: Option<SystemTime>,
-    contents: &[Content],
-    folder: &Path,
-) -> Option<SystemTime> {
-    let is_small =
-        contents.len() <= FEW.0 && contents.iter().map(Content::bytes).sum::<u64>() <= FEW.1;
-    match checked {
-        _ if is_local(folder) => checked,
-        _ if is_small => None,
-        _ => checked.inspect(|_| thread::sleep(DATE_LAG)),
+/// Reads every file of an output, or of a copy of one. Fails if it has no sound list of checksums.
+pub fn verify(output: &Path) -> Result<Verification> {
+    ensure!(fs::is_dir(output), "{} is not a folder", output.display());
+    let folder = Folder::new(output, Arc::default());
+    let mut list = List::read(&folder).context("cannot check an output without its list")?;
+    let (_, extra) = compare_names(&list, output)?;
+    list.0.remove(LIST);
+    let (mut errors, mut present) = (Vec::new(), Vec::new());
+    for (file, date) in list.0.iter().zip(dates(&list, &folder)) {
+        match date {
+            Ok(_) => present.push(file),
+            Err(error) => errors.push(error),
+        }
     }
-}
-
-/// Gives each content the size of its whole file, and no first name.
-pub fn sealed_files(contents: &[Content]) -> Vec<SealedFile> {
-    let mut sizes: HashMap<&str, u64> = HashMap::new();
-    for Content { file, extents } in contents {
-        let size = sizes.entry(file).or_default();
-        *size = extents.last().map_or(0, |last| last.end()).max(*size);
-    }
-    let sealed = |content: &Content| SealedFile {
-        size: sizes[&*content.file],
-        content: content.clone(),
-        first_name: None,
+    errors.extend(read(&present, &folder));
+    let describe = |error: &Error| match error {
+        Error::Damaged { path, flaw: Flaw::Missing | Flaw::FolderMissing } => {
+            format!("{} is missing", path.display())
+        }
+        Error::Damaged { path, flaw } => format!("{} has changed: {flaw}", path.display()),
+        error => error.to_string(),
     };
-    contents.iter().map(sealed).collect()
+    let extra = extra.iter().map(|path| format!("{} is extra", path.display()));
+    let problems = errors.iter().map(describe).chain(extra).collect();
+    Ok(Verification { files: list.0.len(), bytes: list.bytes(), problems })
 }
 
-/// Makes sure that a folder holds `files`. One that bears the date `checked` need not be read.
-pub fn inspect(
-    files: &[SealedFile],
-    folder: &Folder,
-    checked: Option<SystemTime>,
-) -> Result<(), Error> {
-    let sizes: BTreeSet<_> = files.iter().map(|it| (it.content.file.as_str(), it.size)).collect();
-    let sizes = Vec::from_iter(sizes);
-    let look = |&(name, size): &(&str, u64)| match folder.open(name)?.size_and_date()? {
-        (found, date) if found == size => Ok((name.to_owned(), date)),
-        _ => Err(folder.damaged(name, Flaw::SizeIsNot(size))),
-    };
-
-    let mut sound: HashMap<String, SystemTime> = HashMap::new();
-    let mut unread = Vec::new();
-    for _ in 0..LOOKS {
-        let dates: HashMap<_, _> =
-            parallel::map(&sizes, look).into_iter().collect::<Result<_, _>>()?;
-        let is_unread = |Content { file, .. }: &&Content| {
-            sound.get(file).copied().or(checked) != dates.get(file).copied()
-        };
-        unread = files.iter().map(|file| &file.content).filter(is_unread).collect();
+/// The last check: makes sure that a folder holds the files of `list`, and no others. A large output
+/// is not read again where a file bears one of the `trusted` dates.
+pub fn inspect(list: &List, folder: &Folder, trusted: &[SystemTime]) -> Result<()> {
+    let trusted = if is_small(list) { &[] } else { trusted };
+    if !trusted.is_empty() && !is_local(folder.path()) {
+        thread::sleep(DATE_LAG);
+    }
+    let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
+    let mut seen = look()?;
+    let untrusted = list.0.iter().zip(&seen).filter(|(_, date)| !trusted.contains(date));
+    let mut unread: Vec<_> = untrusted.map(|(file, _)| file).collect();
+    for _ in 1..LOOKS {
         if unread.is_empty() {
             break;
         }
-        let verify = |content: &&Content| {
-            let file = folder.open(&content.file)?;
-            file.distrust_cache();
-            assembly::verify(content, &file)
-        };
-        parallel::map(&unread, verify).into_iter().collect::<Result<(), _>>()?;
-        sound = dates;
+        read(&unread, folder).into_iter().next().map_or(Ok(()), Err)?;
+        let before = std::mem::replace(&mut seen, look()?);
+        let changed = list.0.iter().zip(before.iter().zip(&seen)).filter(|(_, (a, b))| a != b);
+        unread = changed.map(|(file, _)| file).collect();
     }
-    unread.first().map_or(Ok(()), |content| Err(folder.damaged(&content.file, Flaw::Changing)))
+    if let Some((name, _)) = unread.first() {
+        return Err(folder.damaged(name, Flaw::Changing).into());
+    }
+    // A client's cache may still open a file that has been deleted, but does not list it.
+    let (missing, extra) = compare_names(list, folder.path())?;
+    if let Some(path) = extra.first() {
+        bail!("{} is no part of the output: remove it", path.display());
+    }
+    missing.first().map_or(Ok(()), |name| Err(folder.damaged(name, Flaw::Missing).into()))
+}
+
+/// Whether the last check reads every file, whatever its date.
+pub fn is_small(list: &List) -> bool {
+    list.0.len() <= FEW_FILES && list.bytes() <= FEW_BYTES
+}
+
+/// The date of each file, if it is there and has the right size. A file is opened, since that gets
+/// past a client's cache of attributes.
+pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
+    let look = |&(name, sum): &(&String, &Sum)| match folder.open(name)?.size_and_date()? {
+        (size, date) if size == sum.bytes => Ok(date),
+        _ => Err(folder.damaged(name, Flaw::SizeIsNot(sum.bytes))),
+    };
+    parallel::map(&Vec::from_iter(&list.0), look)
+}
+
+/// Reads files of the right size, and gives an error for each that does not have its sum.
+fn read(files: &[(&String, &Sum)], folder: &Folder) -> Vec<Error> {
+    let cut = |&(name, sum): &(&String, &Sum)| {
+        let (name, size) = (name.clone(), sum.bytes);
+        let step = size.div_ceil(MOST_STRETCHES).max(STRETCH_BYTES);
+        let starts = (0..size.max(1)).step_by(step as usize);
+        starts.map(move |start| (name.clone(), start..size.min(start + step)))
+    };
+    let stretches: Vec<_> = files.iter().flat_map(cut).collect();
+    let sums = parallel::map(&stretches, |(name, range)| {
+        let file = folder.open(name)?;
+        file.distrust_cache();
+        file.stream(range.clone(), |_| Ok(()))
+    });
+    let mut sums = sums.into_iter();
+    let check = |file @ &(name, &expected): &(&String, &Sum)| {
+        let own: Vec<_> = sums.by_ref().take(cut(file).count()).collect();
+        match own.into_iter().try_fold(Sum::default(), |head, next| Ok(head.followed_by(next?))) {
+            Ok(found) if found == expected => None,
+            Ok(_) => Some(folder.damaged(name, Flaw::WrongSum(0, expected))),
+            Err(error) => Some(error),
+        }
+    };
+    files.iter().filter_map(check).collect()
+}
+
+/// The names that are missing below `root`, and the paths that are extra: files, or empty folders.
+fn compare_names<'l>(
+    list: &'l List,
+    root: &Path,
+) -> Result<(BTreeSet<&'l str>, BTreeSet<PathBuf>)> {
+    let mut missing: BTreeSet<_> = list.0.keys().map(String::as_str).collect();
+    let subfolders = named::subfolders(missing.iter().copied());
+    let (mut strays, mut folders) = (BTreeSet::new(), vec![PathBuf::new()]);
+    while let Some(below) = folders.pop() {
+        let path = root.join(&below);
+        let entries = fs::read_dir(&path).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+        let entries = entries.with_context(|| format!("cannot read {}", path.display()))?;
+        if entries.is_empty() && path != root && !subfolders.contains(&*below) {
+            strays.insert(path);
+        }
+        for entry in entries {
+            let name = below.join(entry.file_name());
+            if name.to_str().is_some_and(|name| missing.remove(name)) {
+                continue;
+            }
+            // A link to a folder is followed only where the list has a folder, so no loop is.
+            let is_folder = match subfolders.contains(&*name) {
+                true => fs::is_dir(entry.path()),
+                false => fs::symlink_metadata(entry.path()).is_ok_and(|it| it.is_dir()),
+            };
+            match is_folder {
+                true => folders.push(name),
+                false => drop(strays.insert(entry.path())),
+            }
+        }
+    }
+    Ok((missing, strays))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, atomic::Ordering::Relaxed};
+    use std::sync::atomic::Ordering::Relaxed;
 
-    use logstep_store::run::{Extent, Traffic};
+    use logstep_store::run::Traffic;
 
     use super::*;
 
     #[test]
-    fn a_checked_file_is_read_again_only_if_it_has_been_written_to() {
+    fn in_a_large_output_a_checked_file_is_read_again_only_if_it_has_been_written_to() {
         let (dir, traffic) = (tempfile::tempdir().unwrap(), Arc::new(Traffic::default()));
-        let (folder, path) = (Folder::new(dir.path(), traffic.clone()), dir.path().join("part"));
-        let checked = Dates::before(dir.path()).unwrap().checked;
-        let contents = [Content { file: "part".into(), extents: vec![Extent::of(b"sound", 0)] }];
-        let inspect = || {
-            (inspect(&sealed_files(&contents), &folder, Some(checked)), traffic.read.load(Relaxed))
-        };
+        let (folder, path) = (Folder::new(dir.path(), traffic.clone()), dir.path().join("0"));
+        let (date, mut list) = (Dates::before(dir.path()).unwrap().linked, List::default());
+        for name in (0..=FEW_FILES).map(|number| number.to_string()) {
+            fs::write(dir.path().join(&name), "sound").unwrap();
+            folder.open(&name).unwrap().set_date(date);
+            list.0.insert(name, Sum::of(b"sound"));
+        }
+        let inspect = || (inspect(&list, &folder, &[date]).is_ok(), traffic.read.load(Relaxed));
 
+        assert_eq!(inspect(), (true, 0));
         fs::write(&path, "sound").unwrap();
-        folder.open("part").unwrap().set_date(checked);
-        assert!(matches!(inspect(), (Ok(()), 0)));
-        fs::write(&path, "sound").unwrap();
-        assert!(matches!(inspect(), (Ok(()), 5)));
+        assert_eq!(inspect(), (true, 5));
         fs::write(&path, "s0und").unwrap();
-        assert!(matches!(inspect(), (Err(Error::Damaged { .. }), 10)));
+        assert_eq!(inspect(), (false, 10));
+    }
+
+    #[test]
+    fn a_file_of_several_stretches_is_checked_to_its_last_byte() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, name) = (Folder::new(dir.path(), Arc::default()), "large".to_owned());
+        let sum = Sum::of(&vec![0; STRETCH_BYTES as usize]).followed_by(Sum::of(b"end"));
+        for (end, errors) in [(b"end", 0), (b"enD", 1)] {
+            folder.write_from(name.clone(), STRETCH_BYTES).unwrap().append(end).unwrap();
+            assert_eq!(read(&[(&name, &sum)], &folder).len(), errors);
+        }
     }
 }

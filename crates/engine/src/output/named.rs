@@ -10,10 +10,13 @@ use std::{
 use anyhow::{Result, ensure};
 use logstep_api::{FileSink, NamedOutputs};
 use logstep_io::sync::mpsc;
-use logstep_protocol::saved::files::{Content, SavedPart};
-use logstep_store::run::{Appender, Error, OwnedFile};
+use logstep_protocol::saved::files::Content;
+use logstep_store::{
+    run::{Appender, Error, OwnedFile},
+    sum::Summer,
+};
 
-use super::writer::ContentWriter;
+use super::writer::Writer;
 
 /// A finished file: its name in the output, its bytes, and the handle that deletes it when dropped.
 type Finished = (String, Content, Arc<OwnedFile>);
@@ -26,35 +29,35 @@ pub struct Attempt {
 
 struct Sink {
     name: String,
-    writer: ContentWriter<Arc<Appender>>,
+    writer: Writer<Arc<Appender>, Summer>,
     file: Arc<Appender>,
     owner: Arc<OwnedFile>,
     finished: mpsc::Sender<Finished>,
 }
 
 impl Attempt {
-    /// `create` starts a file of the node's own, which is written in extents of `extent_bytes`.
+    /// `create` starts a file of the node's own, which is written `buffer_bytes` at a time.
     pub fn new(
         create: impl Fn() -> Result<(Appender, Arc<OwnedFile>), Error> + Send + Sync + 'static,
-        extent_bytes: usize,
+        buffer_bytes: usize,
     ) -> Self {
         let (sender, finished) = mpsc::channel();
         let outputs = NamedOutputs::new(move |name| {
             let (file, owner) = create()?;
             let file = Arc::new(file);
-            let writer = ContentWriter::new(file.clone(), extent_bytes);
+            let writer = Writer::new(file.clone(), buffer_bytes);
             let finished = sender.clone();
             Ok(Box::new(Sink { name: name.to_owned(), writer, file, owner, finished }))
         });
         Self { outputs, finished }
     }
 
-    /// Keeps the files, so that they can be committed along with the part at `place`.
-    pub fn keep(self, place: u32) -> Result<Vec<SavedPart>> {
+    /// Keeps the files, so that they can be committed along with the part. Gives each with its name.
+    pub fn keep(self) -> Result<Vec<(String, Content)>> {
         self.outputs.check_finished()?;
         let keep = |(name, content, owner): Finished| {
             owner.keep();
-            SavedPart { place, name: Some(name), content, note: Vec::new() }
+            (name, content)
         };
         Ok(self.finished.try_iter().map(keep).collect())
     }
@@ -72,7 +75,8 @@ impl Write for Sink {
 
 impl FileSink for Sink {
     fn finish(self: Box<Self>) -> Result<()> {
-        let content = self.writer.finish()?;
+        let sum = self.writer.finish()?.sum();
+        let content = Content { file: self.file.name().to_owned(), offset: 0, sum };
         self.file.sync()?;
         // If the attempt is over, nobody wants the file, and dropping its owner deletes it.
         let _ = self.finished.send((self.name, content, self.owner));

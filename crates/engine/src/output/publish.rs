@@ -5,21 +5,23 @@
 //! processes may try at once.
 
 use std::{
-    collections::HashSet,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
-use logstep_protocol::{message::record::Sealed, saved::files::Content};
+use logstep_protocol::message::record::Sealed;
 use logstep_store::{
-    run::{Error, Flaw, Folder},
+    run::{Error, Folder},
     storage::{is_local, refresh, sync_dir},
 };
 
-use super::{inspection, named};
+use super::{
+    checksums::{LIST, List},
+    inspection,
+};
 use crate::{
     report,
     state::{
@@ -45,42 +47,17 @@ pub enum Fate {
     Withdrawn(String),
 }
 
-/// Writes the report, checks a sealed folder, and puts it in place. `checked` is the date of the
-/// files that need not be read again.
+/// Writes the report, checks a sealed folder, and puts it in place, or withdraws it if the check
+/// finds damage. `read_back` is the date of any files that the nodes have read since the seal.
 pub fn publish(
     state: &Path,
     commit_log: &CommitLog,
     sealed: &Sealed,
-    checked: Option<SystemTime>,
-) -> Result<Fate> {
-    let Sealed { staging, files, .. } = sealed;
-    publish_if(state, sealed, |folder| {
-        // List the parts first, and then make sure that the folder is still there. Once it is
-        // withdrawn new parts are written, and those must not be deleted.
-        let parts = cleanup::parts_in(parent(staging));
-        fs::read_dir(staging).with_context(|| unreadable(staging))?;
-        // Delete the parts' original names, so that nothing can write to the output through them
-        // after the check.
-        files::delete_all(&parts);
-        report::write(state, commit_log, sealed);
-        check_output_is_free(&sealed.output)?;
-        let checked = inspection::trusted(checked, files, staging);
-        Ok(inspection::inspect(&inspection::sealed_files(files), folder, checked)?)
-    })
-}
-
-/// Puts a sealed folder in place if it passes `check`, and withdraws it if that finds damage.
-pub fn publish_if(
-    state: &Path,
-    sealed: &Sealed,
-    check: impl FnOnce(&Folder) -> Result<()>,
+    read_back: Option<SystemTime>,
 ) -> Result<Fate> {
     let Sealed { staging, output, .. } = sealed;
-    let (folders, folder) = (
-        Folders::new(state, parent(staging), Arc::default()),
-        Folder::new(staging, Arc::default()),
-    );
-    if let Err(error) = check(&folder).and_then(|()| put_in_place(sealed, &folder)) {
+    let folders = Folders::new(state, parent(staging), Arc::default());
+    if let Err(error) = put_in_place(state, commit_log, sealed, read_back) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
@@ -133,27 +110,50 @@ pub fn is_withdrawn(sealed: &Sealed) -> bool {
 
 /// Whether a sealed folder is still in staging, and whether the output is there, by a fresh look.
 pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
-    (exists(staging), exists(output) || is_listed(output))
+    (exists(staging), (exists(output) || is_listed(output)) && !is_empty(output))
 }
 
-/// Makes sure that the folder has just the names that it should, and renames it.
-fn put_in_place(sealed: &Sealed, folder: &Folder) -> Result<()> {
-    let Sealed { staging, output, files, .. } = sealed;
+/// Refuses an output that was put in place, and now has a file missing or of the wrong size.
+pub fn check_is_whole(sealed: &Sealed) -> Result<()> {
+    let Sealed { staging, output, list, .. } = sealed;
+    if exists(staging) || is_withdrawn(sealed) || !exists(output) || is_empty(output) {
+        return Ok(());
+    }
+    let folder = Folder::new(output, Arc::default());
+    let whole = List::read_sealed(&folder, *list).and_then(|list| {
+        inspection::dates(&list, &folder).into_iter().try_for_each(|it| it.map(drop))
+    });
+    whole.map_err(|error| match error {
+        Error::Io { path, cause, .. } => anyhow::Error::new(cause).context(unreadable(&path)),
+        damage => anyhow!(
+            "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
+             every such file. Restore them, or run the job again with another --output",
+            output.display()
+        ),
+    })
+}
+
+/// Makes the last check of a sealed folder, and renames it.
+fn put_in_place(
+    state: &Path,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    read_back: Option<SystemTime>,
+) -> Result<()> {
+    let Sealed { staging, output, list, checked, .. } = sealed;
+    // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
+    // new parts are written, and those must not be deleted.
+    let parts = cleanup::parts_in(parent(staging));
+    fs::read_dir(staging).with_context(|| unreadable(staging))?;
+    // Delete the parts' original names, so that nothing can write to the output through them after
+    // the check.
+    files::delete_all(&parts);
+    report::write(state, commit_log, sealed);
     check_output_is_free(output)?;
-    let mut names: HashSet<_> = files.iter().map(|file| file.file.as_str()).collect();
-    let subfolders = named::subfolders(names.iter().copied());
-    for below in subfolders.iter().copied().chain([Path::new("")]) {
-        for entry in
-            fs::read_dir(staging.join(below)).with_context(|| unreadable(staging))?.flatten()
-        {
-            let name = below.join(entry.file_name());
-            let belongs = names.remove(&*name.to_string_lossy()) || subfolders.contains(&*name);
-            ensure!(belongs, "{} is no part of the output: remove it", entry.path().display());
-        }
-    }
-    if let Some(name) = names.into_iter().next() {
-        return Err(folder.damaged(name, Flaw::Missing).into());
-    }
+    let folder = Folder::new(staging, Arc::default());
+    let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
+    inspection::inspect(&List::read_sealed(&folder, *list)?, &folder, &trusted)?;
+    // This replaces an empty folder, and fails on anything else.
     fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.
     report::warn(&sealed.warnings);
@@ -162,15 +162,11 @@ fn put_in_place(sealed: &Sealed, folder: &Folder) -> Result<()> {
 
 /// Whether the folder at the output's place is the one that was sealed.
 fn is_in_place(sealed: &Sealed) -> bool {
-    let Sealed { staging, output, files, .. } = sealed;
-    let is_there = |file: &Content| fs::exists(output.join(&file.file));
+    let Sealed { staging, output, .. } = sealed;
     // A staging folder is never deleted. So if it is gone and was not withdrawn, it became the
     // output.
     let renamed = || !exists(staging) && !is_withdrawn(sealed);
-    exists(output)
-        && files.first().is_some_and(is_there)
-        && files.last().is_some_and(is_there)
-        && renamed()
+    exists(output) && fs::exists(output.join(LIST)) && renamed()
 }
 
 /// Waits for an output that has left staging, but that this host's cache may be hiding. Returns
@@ -233,11 +229,22 @@ fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
-/// Refuses an output folder that is there already.
+fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
+}
+
+/// Refuses an output that is there already, unless it is an empty folder that a rename can replace.
 pub fn check_output_is_free(output: &Path) -> Result<()> {
+    let Ok(found) = fs::symlink_metadata(output) else { return Ok(()) };
     ensure!(
-        fs::symlink_metadata(output).is_err(),
+        found.is_dir() && is_empty(output),
         "{} exists and is not this job's output: choose another --output",
+        output.display()
+    );
+    let volumes = fs::volume(output).ok().zip(fs::volume(parent(output)).ok());
+    ensure!(
+        volumes.is_none_or(|(own, parents)| own == parents),
+        "{} is a mount point, which the output cannot replace: give --output a new folder in it",
         output.display()
     );
     Ok(())

@@ -5,34 +5,55 @@ use std::{
     ops::Deref,
 };
 
-use logstep_protocol::saved::files::Content;
-use logstep_store::run::{Appender, Error, Extent};
+use logstep_store::{
+    run::{Appender, Error, Extent},
+    sum::Summer,
+};
 
-/// Extents this large start to be written back while the next is made. Smaller ones are left for
+/// Writes this large start to be written back while the next is made. Smaller ones are left for
 /// the kernel to gather.
 const WRITEBACK_BYTES: usize = 1 << 20;
 
-/// Buffers bytes, and appends them to a file in checksummed extents.
-pub struct ContentWriter<F> {
+/// Buffers bytes, appends them to a file, and keeps their checksums in a `C`.
+pub struct Writer<F, C> {
     file: F,
     buffer: Vec<u8>,
-    extent_bytes: usize,
-    extents: Vec<Extent>,
+    buffer_bytes: usize,
+    checksums: C,
 }
 
-impl<F: Deref<Target = Appender>> ContentWriter<F> {
-    pub fn new(file: F, extent_bytes: usize) -> Self {
-        Self { file, buffer: Vec::new(), extent_bytes, extents: Vec::new() }
+/// What a [`Writer`] remembers of each write.
+pub trait Checksums: Default {
+    fn record(&mut self, bytes: &[u8], offset: u64);
+}
+
+/// For a pack, in which the writes of many threads alternate.
+impl Checksums for Vec<Extent> {
+    fn record(&mut self, bytes: &[u8], offset: u64) {
+        self.push(Extent::of(bytes, offset));
+    }
+}
+
+/// For a stretch of a file that has no other writer.
+impl Checksums for Summer {
+    fn record(&mut self, bytes: &[u8], _: u64) {
+        self.add(bytes);
+    }
+}
+
+impl<F: Deref<Target = Appender>, C: Checksums> Writer<F, C> {
+    pub fn new(file: F, buffer_bytes: usize) -> Self {
+        Self { file, buffer: Vec::new(), buffer_bytes, checksums: C::default() }
     }
 
     /// Writes the rest. It is for the caller to sync the file.
-    pub fn finish(mut self) -> Result<Content, Error> {
+    pub fn finish(mut self) -> Result<C, Error> {
         self.append()?;
-        Ok(Content { file: self.file.name().to_owned(), extents: self.extents })
+        Ok(self.checksums)
     }
 
     pub fn push(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
-        while let Some(fitting) = bytes.split_off(..self.extent_bytes - self.buffer.len()) {
+        while let Some(fitting) = bytes.split_off(..self.buffer_bytes - self.buffer.len()) {
             self.buffer.extend_from_slice(fitting);
             self.append()?;
         }
@@ -42,18 +63,18 @@ impl<F: Deref<Target = Appender>> ContentWriter<F> {
 
     fn append(&mut self) -> Result<(), Error> {
         if !self.buffer.is_empty() {
-            let extent = Extent::of(&self.buffer, self.file.append(&self.buffer)?);
+            let offset = self.file.append(&self.buffer)?;
             if self.buffer.len() >= WRITEBACK_BYTES {
-                self.file.start_writeback(extent);
+                self.file.start_writeback(offset..offset + self.buffer.len() as u64);
             }
-            self.extents.push(extent);
+            self.checksums.record(&self.buffer, offset);
             self.buffer.clear();
         }
         Ok(())
     }
 }
 
-impl<F: Deref<Target = Appender>> Write for ContentWriter<F> {
+impl<F: Deref<Target = Appender>, C: Checksums> Write for Writer<F, C> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
     }

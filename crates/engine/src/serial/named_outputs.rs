@@ -1,4 +1,4 @@
-//! The reference run's named outputs: plain files, written in place.
+//! The reference run's output files: plain files, written in place and summed on the way.
 
 use std::{
     collections::BTreeSet,
@@ -10,31 +10,45 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_api::{FileSink, NamedOutputs};
-use logstep_store::storage::sync_dir;
+use logstep_io::sync::Mutex;
+use logstep_store::{storage::sync_dir, sum::Summer};
+
+use crate::output::checksums::List;
 
 struct Sink {
+    name: String,
+    path: PathBuf,
     file: BufWriter<File>,
+    summer: Summer,
     /// Those between the staging folder and the file.
     folders: BTreeSet<PathBuf>,
+    finished: Arc<Mutex<List>>,
 }
 
-/// Outputs that go below `staging`.
-pub fn below(staging: &Path) -> Arc<NamedOutputs> {
-    let staging = staging.to_owned();
-    NamedOutputs::new(move |name| {
+/// Outputs that go below `staging`, and the list of those that are finished.
+pub fn below(staging: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
+    let (staging, list) = (staging.to_owned(), Arc::<Mutex<List>>::default());
+    let finished = list.clone();
+    let outputs = NamedOutputs::new(move |name| {
         let path = staging.join(name);
         let folders = path.ancestors().skip(1).take_while(|folder| *folder != staging);
         let folders: BTreeSet<_> = folders.map(Path::to_owned).collect();
         let file = folders.iter().try_for_each(fs::create_dir_all);
         let file = file.and_then(|()| File::create_new(&path));
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Box::new(Sink { file: BufWriter::new(file), folders }))
-    })
+        let (name, file, finished) = (name.to_owned(), BufWriter::new(file), finished.clone());
+        Ok(Box::new(Sink { name, path, file, summer: Summer::default(), folders, finished }))
+    });
+    (outputs, list)
 }
 
 impl Write for Sink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes)
+        let written = self.file.write(bytes).map_err(|cause| {
+            io::Error::new(cause.kind(), format!("cannot write {}: {cause}", self.path.display()))
+        })?;
+        self.summer.add(&bytes[..written]);
+        Ok(written)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -43,8 +57,12 @@ impl Write for Sink {
 }
 
 impl FileSink for Sink {
-    fn finish(self: Box<Self>) -> Result<()> {
-        self.file.into_inner()?.sync_all()?;
-        Ok(self.folders.iter().try_for_each(|folder| sync_dir(folder))?)
+    fn finish(mut self: Box<Self>) -> Result<()> {
+        let synced = self.file.flush().and_then(|()| self.file.get_ref().sync_all());
+        synced
+            .and_then(|()| self.folders.iter().try_for_each(|folder| sync_dir(folder)))
+            .with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.finished.lock().0.insert(self.name, self.summer.sum());
+        Ok(())
     }
 }

@@ -57,7 +57,9 @@ impl<'a> ManifestReader<'a> {
     pub fn files(&self) -> Result<Vec<(String, RangeSet)>, Error> {
         let mut files: Vec<_> = decode(self.folder, &self.file, self.directory.large)?;
         files.extend(self.pieces(0..self.pieces)?.into_iter().map(|it| (it.run.file, it.units)));
-        files.extend(self.parts()?.into_iter().map(|part| (part.content.file, <_>::default())));
+        let parts = self.parts()?;
+        files
+            .extend(parts.iter().flat_map(SavedPart::files).map(|it| (it.clone(), <_>::default())));
         Ok(files)
     }
 }

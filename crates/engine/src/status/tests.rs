@@ -124,7 +124,9 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
         &[Record::Sealed(Sealed {
             staging: staging.clone(),
             output: output.clone(),
-            files: Vec::new(),
+            list: <_>::default(),
+            bytes: 0,
+            checked: None,
             progress,
             usage: Usage::default(),
             tables: Vec::new(),
@@ -133,8 +135,9 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
         })],
     );
     assert_eq!(read(dir.path()).unwrap().state, State::Stopped);
+    fs::write(staging.join("part"), "").unwrap();
     fs::rename(staging, &output).unwrap();
     assert_eq!(read(dir.path()).unwrap().state, State::Complete);
-    fs::remove_dir(output).unwrap();
+    fs::remove_file(output.join("part")).unwrap();
     assert_eq!(read(dir.path()).unwrap().state, State::Failed);
 }

@@ -6,8 +6,9 @@ use std::{cell::Cell, path::Path, sync::Arc};
 use anyhow::Result;
 use logstep_collective::view::{Epoch, Host, HostId, View};
 use logstep_engine::internals::{
-    CommitLog, EpochLog, Fate, Folders, LoggedEpoch, Next, cleanup, finish_for_leader,
-    is_withdrawn, publish, staging_name,
+    CommitLog, EpochLog, Fate, Folders, LoggedEpoch, Next,
+    checksums::{LIST, List},
+    cleanup, finish_for_leader, is_withdrawn, publish, staging_name,
 };
 use logstep_io::fs;
 use logstep_protocol::{
@@ -15,16 +16,13 @@ use logstep_protocol::{
         orders::WriteId,
         record::{EpochRecord, Launch, Record, Sealed},
     },
-    saved::{
-        files::Content,
-        ledger::{Ledger, fixtures},
-    },
+    saved::ledger::{Ledger, fixtures},
     snapshot::PhaseWriter,
 };
 use logstep_store::{
     log::Protocol,
-    run::Extent,
     storage::{Folder, block_on},
+    sum::Sum,
 };
 
 use crate::storage::{LOG, OUTPUT, STAGING_AREA, STATE};
@@ -107,15 +105,28 @@ fn lead(
     let staging = Path::new(STAGING_AREA).join(staging_name(view.epoch, WriteId(1)));
     let (sound, is_damaged) = (output_of(epoch), scenario.damages_first_seal && epoch == 1);
     let bytes = if is_damaged { sound.to_ascii_uppercase() } else { sound.clone() };
+    let list = List([(PART.into(), Sum::of(&sound))].into()).encode();
+    let fill = |()| {
+        fs::write(staging.join(PART), bytes).and_then(|()| fs::write(staging.join(LIST), &list))
+    };
     // A later leader's sweep may delete the folder. The engine then tries to record a failure.
-    if fs::create_dir(&staging).and_then(|()| fs::write(staging.join(PART), bytes)).is_err() {
+    if fs::create_dir(&staging).and_then(fill).is_err() {
         return Ok(End::GaveWay);
     }
-    let files = vec![Content { file: PART.into(), extents: vec![Extent::of(&sound, 0)] }];
-    let (progress, usage, tables, warnings) = Default::default();
-    let output = OUTPUT.into();
-    let sealed =
-        Sealed { staging, output, files, progress, usage, tables, warnings, unix_ms: epoch };
+    let (bytes, checked, progress, usage, tables, warnings) = Default::default();
+    let (output, list) = (OUTPUT.into(), Sum::of(&list));
+    let sealed = Sealed {
+        staging,
+        output,
+        list,
+        bytes,
+        checked,
+        progress,
+        usage,
+        tables,
+        warnings,
+        unix_ms: epoch,
+    };
     let is_published = append(&Record::Sealed(sealed.clone()))?
         && publish(STATE.as_ref(), log, &sealed, None)? == Fate::Published;
     Ok(if is_published { End::Complete } else { End::GaveWay })

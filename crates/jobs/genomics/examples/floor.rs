@@ -124,8 +124,12 @@ impl Job for Timed {
         self.campaign.header(cx)
     }
 
-    fn finish(&self, parts: &[WrittenPart], cx: &Context) -> Result<Finish> {
-        self.campaign.finish(parts, cx)
+    fn merge_notes(&self, parts: &[WrittenPart], cx: &Context) -> Result<Vec<u8>> {
+        self.campaign.merge_notes(parts, cx)
+    }
+
+    fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
+        self.campaign.finish(whole, cx)
     }
 }
 

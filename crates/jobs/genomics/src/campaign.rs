@@ -184,8 +184,12 @@ impl Job for Campaign {
         self.joint(cx)?.header()
     }
 
-    fn finish(&self, parts: &[WrittenPart], cx: &Context) -> Result<Finish> {
-        self.joint(cx)?.finish(parts)
+    fn merge_notes(&self, parts: &[WrittenPart], _: &Context) -> Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&joint::Note::merge(parts)?)?)
+    }
+
+    fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
+        self.joint(cx)?.finish(whole)
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

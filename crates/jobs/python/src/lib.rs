@@ -98,15 +98,19 @@ impl Job for Step {
         Ok(())
     }
 
-    fn finish(&self, parts: &[WrittenPart], _: &Context) -> Result<Finish> {
+    fn merge_notes(&self, parts: &[WrittenPart], _: &Context) -> Result<Vec<u8>> {
         let mut borders = Borders::default();
         for part in parts {
             borders.append(postcard::from_bytes(&part.note)?);
         }
+        Ok(postcard::to_stdvec(&borders.thinned())?)
+    }
+
+    fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
+        let borders: Borders = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
-            "part_bytes": parts.iter().map(|part| part.bytes).collect::<Vec<_>>(),
             "task_starts": borders.task_starts(),
         });
         let files = vec![("index.json".to_owned(), serde_json::to_vec(&index)?)];

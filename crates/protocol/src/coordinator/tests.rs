@@ -298,7 +298,7 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     let links = [2, 2, 9].map(|serial| {
         let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
         AssemblyOp::Link {
-            part: Content { file, extents: vec![] },
+            part: Content { file, ..Content::default() },
             name: String::new(),
             date: UNIX_EPOCH,
         }

@@ -13,7 +13,7 @@ use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
-    run::{Extent, KeyRange, Resolution},
+    run::{KeyRange, Resolution},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub use crate::file_names::WriteId;
 use crate::{
     cells::Cell,
     saved::{
-        files::Content,
+        files::{Body, Content},
         listing::{Batch, Listing},
         manifest::{Manifest, ManifestId, Scan},
     },
@@ -230,37 +230,23 @@ pub enum AssemblyOp {
         name: String,
         /// Where the stretch starts.
         offset: u64,
-        /// What goes there: a file, an extent of it, and the bytes wanted from that.
-        sources: Vec<(String, Extent, Range<u64>)>,
+        /// What goes there: parts, each with the bytes wanted from it.
+        sources: Vec<(Body, Range<u64>)>,
     },
 }
 
 /// One node's share in publishing a large output, once it is sealed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PublishOp {
-    /// Make the last check of some files.
-    Inspect {
-        /// The name of the folder that they lie in.
+    /// Read back a stretch of a file, and check its sum.
+    Read {
+        /// The name of the folder that it lies in.
         staging: String,
-        /// The files, or stretches of them.
-        files: Vec<SealedFile>,
-        /// A file with this date was checked as it was linked, and need not be read again.
-        checked: Option<SystemTime>,
+        /// The stretch.
+        stretch: Content,
     },
     /// Delete a folder of work, now that the output is in place.
     Remove(PathBuf),
-}
-
-/// Bytes that a sealed folder is to hold.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SealedFile {
-    /// The bytes, and their file.
-    pub content: Content,
-    /// The size of the whole file.
-    pub size: u64,
-    /// If it is a hard link, the name that it was written under. That name is deleted before the
-    /// check.
-    pub first_name: Option<String>,
 }
 
 impl Pace {

@@ -1,16 +1,16 @@
 //! The records of the commit log.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::SystemTime};
 
 use logstep_api::{FileStamp, Setting, Table};
 use logstep_collective::view::View;
-use logstep_store::ranges::RangeSet;
+use logstep_store::{ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::{
     cells::Cell,
-    saved::{entry::Entry, files::Content, ledger::Ledger, progress::Progress},
+    saved::{entry::Entry, ledger::Ledger, progress::Progress},
 };
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
@@ -128,8 +128,12 @@ pub struct Sealed {
     pub staging: PathBuf,
     /// The folder that it becomes.
     pub output: PathBuf,
-    /// Every byte in it.
-    pub files: Vec<Content>,
+    /// The sum of its list of checksums, which has those of its other files.
+    pub list: Sum,
+    /// The size of those other files.
+    pub bytes: u64,
+    /// The modification time of the files that nodes read back as they linked them into it.
+    pub checked: Option<SystemTime>,
     /// The job's last progress.
     pub progress: Progress,
     /// What the nodes have used since the last record.

@@ -7,6 +7,7 @@ use logstep_collective::view::NodeId;
 use logstep_store::{
     ranges::RangeSet,
     run::{Extent, StoredRun},
+    sum::Sum,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,26 +74,53 @@ pub struct SavedPiece {
     pub writer: NodeId,
 }
 
-/// What one call of the last reducer wrote: its part, or one of its named outputs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What one node's reducers wrote in a wave of the last stage. Their keys are consecutive.
+///
+/// It holds only sums and references, so its size depends on neither the bytes nor the notes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedPart {
     /// Its place among the parts of its wave.
     pub place: u32,
-    /// For a named output, its path within the output folder.
-    pub name: Option<String>,
-    /// Its bytes.
-    pub content: Content,
-    /// See [`Part::note`](logstep_api::Part::note).
-    pub note: Vec<u8>,
+    /// Its bytes, in order.
+    pub bodies: Vec<Body>,
+    /// The reducers' [notes](logstep_api::Part::note) merged into one, unless that is empty.
+    pub note: Option<InPack>,
+    /// Their named outputs, each with its path within the output folder.
+    pub named: Vec<(String, Content)>,
 }
 
-/// Checksummed bytes in one file.
+/// Where the bytes of a part lie.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// In a file of their own, which can be linked into the output.
+    File(Content),
+    /// In a pack, among the bytes of other parts.
+    Packed {
+        /// The list of their extents, which are in the same pack.
+        table: InPack,
+        /// How many there are.
+        bytes: u64,
+    },
+}
+
+/// One extent of a pack.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InPack {
+    /// The pack's name.
+    pub pack: String,
+    /// The extent.
+    pub extent: Extent,
+}
+
+/// A file, or a stretch of one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Content {
     /// The file's name.
     pub file: String,
-    /// The bytes, in order.
-    pub extents: Vec<Extent>,
+    /// Where the stretch starts.
+    pub offset: u64,
+    /// Its size and checksum.
+    pub sum: Sum,
 }
 
 /// How a wave went, for the report.
@@ -121,7 +149,7 @@ impl Change {
             Self::Listed(_) | Self::Discarded(_) => (None, &[][..]),
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
-        runs.chain(parts.iter().map(|part| &part.content.file))
+        runs.chain(parts.iter().flat_map(SavedPart::files))
     }
 }
 
@@ -139,9 +167,33 @@ impl HasUnits for SavedPiece {
     }
 }
 
-impl Content {
+impl SavedPart {
+    /// Its size, without the named outputs.
+    pub fn bytes(&self) -> u64 {
+        self.bodies.iter().fold(0, |sum, body| sum.saturating_add(body.bytes()))
+    }
+
+    /// Each file that it lies in, perhaps more than once.
+    pub fn files(&self) -> impl Iterator<Item = &String> {
+        let named = self.named.iter().map(|(_, content)| &content.file);
+        self.bodies.iter().map(Body::file).chain(self.note.iter().map(|it| &it.pack)).chain(named)
+    }
+}
+
+impl Body {
     /// Its size.
     pub fn bytes(&self) -> u64 {
-        self.extents.iter().fold(0, |sum, extent| sum.saturating_add(extent.bytes))
+        match self {
+            Self::File(content) => content.sum.bytes,
+            Self::Packed { bytes, .. } => *bytes,
+        }
+    }
+
+    /// The file that it lies in.
+    pub fn file(&self) -> &String {
+        match self {
+            Self::File(content) => &content.file,
+            Self::Packed { table, .. } => &table.pack,
+        }
     }
 }

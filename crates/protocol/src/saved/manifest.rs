@@ -86,7 +86,7 @@ impl Manifest {
         runs: &SavedRuns,
         parts: &[SavedPart],
     ) -> Option<(Self, Vec<u8>)> {
-        let part_files = parts.iter().map(|part| &part.content.file);
+        let part_files = parts.iter().flat_map(SavedPart::files);
         let files: Vec<_> = runs.files().map(|(file, _)| file).chain(part_files).collect();
         if files.is_empty() {
             return None;

@@ -12,7 +12,7 @@ use logstep_protocol::{
         report::{Answer, Demand, Report},
     },
     saved::{
-        files::{Content, SavedPart, SavedPiece},
+        files::{Body, InPack, SavedPart, SavedPiece},
         listing::{Batch, BatchResult, Listing},
     },
 };
@@ -141,8 +141,10 @@ impl Branch {
                     writer,
                 });
             } else {
-                let content = Content { file, extents: vec![extent(); 8] };
-                answer.parts.push(SavedPart { place, name: None, content, note: vec![0; 1024] });
+                let table = InPack { pack: file, extent: extent() };
+                let (note, bodies) =
+                    (Some(table.clone()), vec![Body::Packed { table, bytes: 30 << 20 }]);
+                answer.parts.push(SavedPart { place, bodies, note, named: Vec::new() });
             }
         }
         answer

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -17,7 +18,10 @@ use logstep_io::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::storage::{is_local, refresh};
+use crate::{
+    storage::{is_local, refresh},
+    sum::{Sum, Summer},
+};
 
 /// The most levels of subfolders in a [nested](Folder::nested) folder.
 const NESTING: usize = 2;
@@ -66,6 +70,12 @@ pub enum Flaw {
     /// These bytes are not what was written.
     #[error("its checksum is wrong")]
     Checksum(Extent),
+    /// The bytes from this offset on do not have this sum.
+    #[error("its checksum is wrong")]
+    WrongSum(u64, Sum),
+    /// It holds a checksum of itself, which does not match.
+    #[error("it is not what was written")]
+    NotAsWritten,
     /// Its index is what was written, and cannot be decoded.
     #[error("its index is malformed")]
     MalformedIndex,
@@ -236,7 +246,8 @@ impl Folder {
             Flaw::ShorterThan(bytes) => file.size()? < bytes,
             Flaw::SizeIsNot(bytes) => file.size()? != bytes,
             Flaw::Checksum(extent) => return file.read(extent).map(drop),
-            Flaw::MalformedIndex | Flaw::Changing => true,
+            Flaw::WrongSum(offset, sum) => return file.verify(offset, sum, |_| Ok(())),
+            Flaw::MalformedIndex | Flaw::NotAsWritten | Flaw::Changing => true,
         };
         if is_there { Err(self.damaged(name, flaw)) } else { Ok(()) }
     }
@@ -287,9 +298,9 @@ impl Appender {
 
     /// Has the kernel start to write out some bytes that will not be read here again, so that a
     /// later sync finds little left to do.
-    pub fn start_writeback(&self, extent: Extent) {
+    pub fn start_writeback(&self, range: Range<u64>) {
         if let Some(file) = self.medium.file() {
-            file.advise(Some(extent.offset..extent.end()), Advice::DontNeed);
+            file.advise(Some(range), Advice::DontNeed);
         }
     }
 
@@ -359,6 +370,36 @@ impl Reader {
         self.fill(&mut bytes, extent.offset)?;
         self.check(xxh3_64(&bytes), extent)?;
         Ok(bytes)
+    }
+
+    /// Hands `take` a range of any size, a little at a time, and gives its sum.
+    pub fn stream(
+        &self,
+        range: Range<u64>,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<Sum, Error> {
+        const STEP: u64 = 1 << 20;
+        let (mut buffer, mut summer) = (Vec::new(), Summer::default());
+        for offset in range.clone().step_by(STEP as usize) {
+            buffer.resize((range.end - offset).min(STEP) as usize, 0);
+            self.fill(&mut buffer, offset)?;
+            summer.add(&buffer);
+            take(&buffer)?;
+        }
+        Ok(summer.sum())
+    }
+
+    /// Streams the bytes at `offset`, and then fails unless they had this sum.
+    pub fn verify(
+        &self,
+        offset: u64,
+        sum: Sum,
+        take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        if self.stream(offset..offset.saturating_add(sum.bytes), take)? == sum {
+            return Ok(());
+        }
+        Err(self.folder.damaged(&self.name, Flaw::WrongSum(offset, sum)))
     }
 
     /// Reads bytes that the caller will check.

@@ -223,6 +223,7 @@ impl Job {
     #[track_caller]
     pub fn assert_answer(&self) {
         self.sh(&format!("(cd '{}' && {}) | cmp - expected", self.output.display(), self.answer));
+        self.sh(&format!("logstep verify '{}'", self.output.display()));
     }
 
     #[track_caller]

@@ -32,7 +32,7 @@ use crate::{
         runtime::{JobRuntime, RuntimeSlot},
         steps,
     },
-    output::{self, Fate, Staged, Staging},
+    output::{self, Fate, Filled, Staged, Staging},
     shared,
     state::{cleanup, commit_log::CommitLog, files, manifests, plans},
 };
@@ -186,48 +186,48 @@ impl Committer {
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome> {
         let (runtime, epoch) = (self.runtime()?, self.view().epoch);
         let ledger = self.phases.as_ref().context(NOT_RECOVERED)?.ledger();
-        let parts = match manifests::parts(ledger, &runtime.folders) {
-            Err(damage @ run::Error::Damaged { .. }) => {
-                let answer = steps::failed(&self.node_state, [damage.into()]);
-                return Ok(Outcome::Damaged(answer.damaged));
-            }
-            parts => parts?,
-        };
         let staging = Staging {
             job: runtime.job(),
             cx: &runtime.context(),
             layout: &runtime.plan.layout,
-            folder: runtime.folders.out.child(&files::staging_name(epoch, write_id)),
+            folders: &runtime.folders,
+            name: &files::staging_name(epoch, write_id),
             nodes: self.view().node_count(),
         };
-        let (staged, assembly) =
-            output::stage(staging, parts, || Ok(runtime.pack(epoch, write_id)))?;
-        self.staged = Some((write_id, staged));
-        Ok(Outcome::Staged(assembly))
+        let parts = manifests::parts(ledger, &runtime.folders).map_err(anyhow::Error::from);
+        match parts.and_then(|it| output::stage(staging, it, || runtime.pack(epoch, write_id))) {
+            Ok((staged, assembly)) => {
+                self.staged = Some((write_id, staged));
+                Ok(Outcome::Staged(assembly))
+            }
+            Err(error) if matches!(error.downcast_ref(), Some(run::Error::Damaged { .. })) => {
+                Ok(Outcome::Damaged(steps::failed(&self.node_state, [error]).damaged))
+            }
+            Err(error) => Err(error),
+        }
     }
 
-    fn seal(&mut self, mut files: Vec<Content>, progress: Progress) -> Result<Option<Outcome>> {
-        let (write_id, mut staged) = self.staged.take().context("nothing has been staged")?;
+    fn seal(&mut self, files: Vec<Content>, progress: Progress) -> Result<Option<Outcome>> {
+        let (write_id, staged) = self.staged.take().context("nothing has been staged")?;
         let runtime = self.runtime()?;
         let name = files::staging_name(self.view().epoch, write_id);
-        let folder = runtime.folders.out.child(&name);
-        staged.date_the_rest(&folder);
-        let staging = folder.path().to_owned();
-        staged.sync()?;
+        let staging = runtime.folders.out.path().join(&name);
+        let Filled { list, bytes, unread, bytes_to_read } = staged.complete(files)?;
         runtime.folders.sync_staging()?;
-        files.extend_from_slice(&staged.files);
-        // Count the final check's reads in advance, since no record follows the seal.
-        self.usage.storage_read_bytes += staged.unchecked_bytes(&files);
+        // Count the last check's reads in advance, since no record follows the seal.
+        self.usage.storage_read_bytes += bytes_to_read;
         let (output, usage) =
             (self.node_state.spec.output.clone(), std::mem::take(&mut self.usage));
         let sealed = Sealed {
             staging,
             output,
-            files,
+            list,
+            bytes,
+            checked: Some(staged.dates.linked),
             progress,
             usage,
-            tables: std::mem::take(&mut staged.tables),
-            warnings: std::mem::take(&mut staged.warnings),
+            tables: staged.tables,
+            warnings: staged.warnings,
             unix_ms: unix_ms(),
         };
         if !self.append(&Record::Sealed(sealed.clone()))? {
@@ -235,8 +235,9 @@ impl Committer {
         }
         let manifests = self.phases.iter().flat_map(|phases| phases.ledger().all_manifests());
         let work_files = manifests.map(|manifest| manifest.pieces).sum();
-        let (nodes, asked) = (self.view().node_count(), Asked::Nothing);
-        self.publication = Some(Publication { name, sealed, staged, nodes, work_files, asked });
+        let (nodes, date, asked) = (self.view().node_count(), staged.dates.written, Asked::Nothing);
+        self.publication =
+            Some(Publication { name, sealed, unread, date, nodes, work_files, asked });
         self.publish(false)
     }
 

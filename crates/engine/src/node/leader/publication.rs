@@ -1,13 +1,15 @@
 //! The leader's steps from the seal to the end of the job. The nodes help if the output is large.
 
-use std::path::Path;
+use std::{path::Path, time::SystemTime};
 
 use anyhow::Result;
-use logstep_protocol::message::{orders::PublishOp, record::Sealed};
+use logstep_protocol::{
+    message::{orders::PublishOp, record::Sealed},
+    saved::files::Content,
+};
 
 use crate::{
-    output::{self, Fate, Staged, delegation},
-    report,
+    output::{self, Fate, delegation},
     state::{commit_log::CommitLog, files::Folders},
 };
 
@@ -16,7 +18,10 @@ pub struct Publication {
     /// The name of its staging folder.
     pub name: String,
     pub sealed: Sealed,
-    pub staged: Staged,
+    /// The stretches that nobody has read back yet.
+    pub unread: Vec<Content>,
+    /// The modification time of their files.
+    pub date: SystemTime,
     pub nodes: usize,
     /// About how many files of intermediate work there are to delete.
     pub work_files: u64,
@@ -27,7 +32,7 @@ pub struct Publication {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asked {
     Nothing,
-    ToInspect,
+    ToRead,
     ToRemove,
 }
 
@@ -46,22 +51,17 @@ impl Publication {
         commit_log: &CommitLog,
         folders: &Folders,
     ) -> Result<Next> {
-        let Self { name, sealed, staged, nodes, .. } = &*self;
+        let Self { name, sealed, unread, date, nodes, .. } = &*self;
         if self.asked == Asked::Nothing {
-            let ops = delegation::inspections(sealed, name, staged, *nodes);
+            let ops = delegation::readings(name, unread, *nodes);
             if !ops.is_empty() {
-                report::write(state, commit_log, sealed);
-                self.asked = Asked::ToInspect;
+                self.asked = Asked::ToRead;
                 return Ok(Next::Delegate(ops));
             }
         }
         if self.asked != Asked::ToRemove {
-            let fate = match self.asked == Asked::ToInspect && is_done {
-                true => output::publish_if(state, sealed, |folder| {
-                    Ok(delegation::conclude_inspection(sealed, staged, folder)?)
-                })?,
-                false => output::publish(state, commit_log, sealed, staged.checked())?,
-            };
+            let read_back = (self.asked == Asked::ToRead && is_done).then_some(*date);
+            let fate = output::publish(state, commit_log, sealed, read_back)?;
             if fate != Fate::Published {
                 return Ok(Next::Done(fate));
             }

@@ -3,9 +3,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use logstep_store::run::Traffic;
+use logstep_store::{run::Traffic, sum::Sum};
 
 use super::*;
+use crate::output::checksums::List;
 
 struct Bench {
     folders: Folders,
@@ -28,11 +29,25 @@ impl Bench {
     }
 }
 
-fn write(folder: &Folder, name: &str, bytes: &[u8]) -> Content {
-    let file = folder.write_from(name.into(), 0).unwrap();
-    let mut writer = ContentWriter::new(&file, 700_001);
+fn packed(folders: &Folders, name: &str, bytes: &[u8]) -> Body {
+    let pack = folders.runs.write_from(name.into(), 0).unwrap();
+    let mut writer = Writer::<_, Vec<_>>::new(&pack, 700_001);
     writer.push(bytes).unwrap();
-    writer.finish().unwrap()
+    packs::append_table(&pack, &writer.finish().unwrap()).unwrap()
+}
+
+fn own_file(folders: &Folders, name: &str, bytes: &[u8]) -> Content {
+    folders.out.write_from(name.into(), 0).unwrap().append(bytes).unwrap();
+    Content { file: name.into(), offset: 0, sum: Sum::of(bytes) }
+}
+
+/// Parts of both kinds, in turn.
+fn mixed(folders: &Folders, parts: &[Vec<u8>]) -> Vec<Body> {
+    let write = |(at, bytes): (usize, &Vec<u8>)| match at % 3 {
+        1 => Body::File(own_file(folders, &at.to_string(), bytes)),
+        _ => packed(folders, &at.to_string(), bytes),
+    };
+    parts.iter().enumerate().map(write).collect()
 }
 
 fn is_damage(result: Result<Content, Error>) -> bool {
@@ -44,13 +59,10 @@ fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let bench = Bench::new();
     let mut parts = [3, 0, 5 << 20, 1, 6 << 20].map(|bytes| vec![0; bytes]);
     parts.iter_mut().for_each(|part| fastrand::fill(part));
-    let write = |(at, part): (usize, &Vec<u8>)| write(&bench.folders.runs, &at.to_string(), part);
-    let assembly =
-        copies("joined", &parts.iter().enumerate().map(write).collect::<Vec<_>>(), 64, 4 << 20);
+    let assembly = copies("joined", &mixed(&bench.folders, &parts), 64, 4 << 20);
     assert_eq!(assembly.len(), 3);
-    for op in assembly.into_iter().rev() {
-        verify(&bench.run(op).unwrap(), &bench.staging.open("joined").unwrap()).unwrap();
-    }
+    let stretches = assembly.into_iter().rev().map(|op| bench.run(op).unwrap()).collect();
+    assert_eq!(List::of(stretches).unwrap().0["joined"], Sum::of(&parts.concat()));
     assert!(fs::read(bench.staging.path().join("joined")).unwrap() == parts.concat());
 }
 
@@ -65,21 +77,23 @@ fn an_empty_joined_file_is_still_made() {
 fn a_damaged_part_gets_into_no_output() {
     let bench = Bench::new();
     let Folders { runs, out, .. } = &bench.folders;
-    let [to_copy, to_link] = [runs, out].map(|folder| {
-        let part = write(folder, "part", b"sound");
-        fs::write(folder.path_of("part"), b"s0und").unwrap();
-        vec![part]
-    });
-    assert!(is_damage(bench.run(copies("joined", &to_copy, 1, STRIPE_BYTES).remove(0))));
-    assert!(is_damage(bench.run(part_files(to_link.clone(), UNIX_EPOCH, 1).remove(0))));
+    let packed = [packed(&bench.folders, "part", b"sound")];
+    let own = [Body::File(own_file(&bench.folders, "part", b"sound"))];
+    for folder in [runs, out] {
+        folder.write_from("part".into(), 1).unwrap().append(b"0").unwrap();
+    }
+    for parts in [&packed, &own] {
+        assert!(is_damage(bench.run(copies("joined", parts, 1, STRIPE_BYTES).remove(0))));
+        assert!(is_damage(bench.run(part_files(parts, UNIX_EPOCH, 1).remove(0))));
+    }
     fs::write(out.path_of("part"), b"sound and more").unwrap();
-    assert!(is_damage(bench.run(part_files(to_link, UNIX_EPOCH, 1).remove(0))));
+    assert!(is_damage(bench.run(part_files(&own, UNIX_EPOCH, 1).remove(0))));
 }
 
 #[test]
 fn part_names_sort_in_key_order_however_many_there_are() {
-    let parts = vec![Content { file: String::new(), extents: vec![] }; 100_001];
-    let names = part_files(parts, UNIX_EPOCH, MOST_PART_FILES)
+    let parts = vec![Body::File(Content::default()); 100_001];
+    let names = part_files(&parts, UNIX_EPOCH, MOST_PART_FILES)
         .into_iter()
         .map(|(AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. })| name);
     assert!(names.is_sorted());
@@ -88,8 +102,8 @@ fn part_names_sort_in_key_order_however_many_there_are() {
 #[test]
 fn too_many_parts_are_joined_into_fewer_files_in_order() {
     let bench = Bench::new();
-    let part = |at: u8| write(&bench.folders.out, &format!("1-host.0-{at}.part"), &[at]);
-    let ops = part_files((0..7).map(part).collect(), UNIX_EPOCH, 4);
+    let parts: Vec<_> = (0..7).map(|at| vec![at]).collect();
+    let ops = part_files(&mixed(&bench.folders, &parts), UNIX_EPOCH, 4);
     let read = |op| fs::read(bench.staging.path().join(bench.run(op).unwrap().file)).unwrap();
     let files: Vec<_> = ops.into_iter().map(read).collect();
     assert_eq!(files, [vec![0], vec![1, 2], vec![3, 4], vec![5, 6]]);
@@ -99,7 +113,7 @@ fn too_many_parts_are_joined_into_fewer_files_in_order() {
 fn a_large_part_is_read_again_for_a_second_folder_only_if_it_has_changed() {
     let (bench, checked) = (Bench::new(), CheckedParts::default());
     let (out, traffic) = (&bench.folders.out, Arc::new(Traffic::default()));
-    let part = write(out, "part", &vec![1; 2 << 20]);
+    let part = own_file(&bench.folders, "part", &vec![1; 2 << 20]);
     let counted = Folder::new(out.path_of("part").parent().unwrap(), traffic.clone());
     let check = |second| {
         let date = UNIX_EPOCH + Duration::from_secs(second);

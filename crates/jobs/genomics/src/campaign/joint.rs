@@ -27,13 +27,29 @@ pub struct Joint<'a> {
     pub options: &'a Options,
 }
 
-/// What a reducer tells whoever finishes the output.
+/// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
+/// result may grow with the samples or with the genome, but not with the number of notes.
 #[derive(Default, Serialize, Deserialize)]
-struct Note {
+pub struct Note {
     tiles: Tiles,
     summary: Summary,
     receipts: BTreeMap<u32, Receipt>,
     crams: BTreeMap<u32, Checksums>,
+}
+
+impl Note {
+    /// The notes of consecutive parts as one.
+    pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
+        let mut all = Self::default();
+        for part in parts {
+            let Self { tiles, summary, receipts, crams } = postcard::from_bytes(&part.note)?;
+            all.tiles.append(tiles, part.offset);
+            all.summary.merge(summary);
+            all.receipts.extend(receipts);
+            all.crams.extend(crams);
+        }
+        Ok(all)
+    }
 }
 
 impl Joint<'_> {
@@ -78,15 +94,8 @@ impl Joint<'_> {
         Ok(())
     }
 
-    pub fn finish(&self, parts: &[WrittenPart]) -> Result<Finish> {
-        let mut all = Note::default();
-        for part in parts {
-            let Note { tiles, summary, receipts, crams } = postcard::from_bytes(&part.note)?;
-            all.tiles.append(tiles, part.offset);
-            all.summary.merge(summary);
-            all.receipts.extend(receipts);
-            all.crams.extend(crams);
-        }
+    pub fn finish(&self, whole: &WrittenPart) -> Result<Finish> {
+        let all = Note::merge(std::slice::from_ref(whole))?;
         let report = all.summary.report(self.study, self.genome);
         Ok(Finish {
             trailer: vcf::END_OF_FILE.to_vec(),

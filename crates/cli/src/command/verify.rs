@@ -1,0 +1,29 @@
+//! `logstep verify`
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Result, ensure};
+use logstep_engine::Verification;
+
+/// Check that an output, or a copy of one, is as it was committed
+///
+/// Reads every file, compares it with the output's checksums.tsv, and names each that is changed,
+/// missing or extra. It needs no state folder.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  logstep verify calls")]
+pub struct Args {
+    /// The output folder
+    #[arg(value_name = "OUT")]
+    output: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let Verification { files, bytes, problems } = logstep_engine::verify(&self.output)?;
+        problems.iter().for_each(|problem| eprintln!("logstep: {problem}"));
+        let output = self.output.display();
+        ensure!(problems.is_empty(), "{output} is not as it was committed");
+        println!("{output} is as it was committed: {files} files, {bytes} bytes");
+        Ok(ExitCode::SUCCESS)
+    }
+}

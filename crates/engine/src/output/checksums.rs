@@ -1,0 +1,119 @@
+//! `checksums.tsv`, the list of an output's other files.
+//!
+//! ```text
+//! #crc64nvme        bytes  file
+//! 9d2f0c1e77a3b548  81730  cohort.vcf.gz
+//! #end              <the CRC of the lines above>
+//! ```
+
+use std::{collections::BTreeMap, fmt::Write as _};
+
+use anyhow::{Result, ensure};
+use logstep_protocol::saved::files::Content;
+use logstep_store::{
+    run::{Error, Flaw, Folder},
+    sum::Sum,
+};
+
+/// The list's name in the output.
+pub const LIST: &str = "checksums.tsv";
+
+const HEADING: &str = "#crc64nvme\tbytes\tfile\n";
+
+/// A larger file is not a list, and is not read into memory.
+const MOST_BYTES: u64 = 1 << 30;
+
+/// The sum of each file, by its path within the output.
+#[derive(Debug, Default, PartialEq)]
+pub struct List(pub BTreeMap<String, Sum>);
+
+impl List {
+    /// Adds up the stretches of each file, which may come in any order.
+    pub fn of(mut stretches: Vec<Content>) -> Result<Self> {
+        stretches.sort_by_key(|stretch| stretch.offset);
+        let mut files = BTreeMap::<_, Sum>::new();
+        for Content { file, offset, sum } in stretches {
+            ensure!(!file.contains('\n'), "{file:?} cannot name a file within the output folder");
+            let head = files.entry(file.clone()).or_default();
+            ensure!(head.bytes == offset, "the stretches of {file} do not meet at byte {offset}");
+            *head = head.followed_by(sum);
+        }
+        Ok(Self(files))
+    }
+
+    /// Reads the list in `folder`, and adds the list itself to it.
+    pub fn read(folder: &Folder) -> Result<Self, Error> {
+        let file = folder.open(LIST)?;
+        file.distrust_cache();
+        let damaged = || folder.damaged(LIST, Flaw::NotAsWritten);
+        let size = Some(file.size()?).filter(|&size| size <= MOST_BYTES).ok_or_else(damaged)?;
+        let mut bytes = vec![0; size as usize];
+        file.fill(&mut bytes, 0)?;
+        let mut list = Self::decode(&bytes).ok_or_else(damaged)?;
+        list.0.insert(LIST.to_owned(), Sum::of(&bytes));
+        Ok(list)
+    }
+
+    /// The same for a list that must have this sum.
+    pub fn read_sealed(folder: &Folder, sum: Sum) -> Result<Self, Error> {
+        Some(Self::read(folder)?)
+            .filter(|list| list.0[LIST] == sum)
+            .ok_or_else(|| folder.damaged(LIST, Flaw::WrongSum(0, sum)))
+    }
+
+    /// The size of all files.
+    pub fn bytes(&self) -> u64 {
+        self.0.values().fold(0, |total, sum| total.saturating_add(sum.bytes))
+    }
+
+    /// The bytes of the list's file.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut text = HEADING.to_owned();
+        for (name, Sum { bytes, crc }) in &self.0 {
+            let _ = writeln!(text, "{crc:016x}\t{bytes}\t{name}");
+        }
+        let _ = writeln!(text, "#end\t{:016x}", Sum::of(text.as_bytes()).crc);
+        text.into_bytes()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let lines = str::from_utf8(bytes).ok()?.split_terminator('\n');
+        let row = |line: &str| {
+            let (crc, rest) = line.split_once('\t')?;
+            let (bytes, name) = rest.split_once('\t')?;
+            let sum = Sum { bytes: bytes.parse().ok()?, crc: u64::from_str_radix(crc, 16).ok()? };
+            let is_inside = name.split('/').all(|step| !matches!(step, "" | ".."));
+            is_inside.then(|| (name.to_owned(), sum))
+        };
+        let rows = lines.filter(|line| !line.starts_with('#')).map(row);
+        Some(Self(rows.collect::<Option<_>>()?)).filter(|list| list.encode() == bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stretch(file: &str, offset: u64, bytes: &[u8]) -> Content {
+        Content { file: file.into(), offset, sum: Sum::of(bytes) }
+    }
+
+    #[test]
+    fn a_file_has_one_sum_however_it_was_cut() {
+        let whole = List::of(vec![stretch("a", 0, b"abcde")]).unwrap();
+        assert_eq!(List::of(vec![stretch("a", 2, b"cde"), stretch("a", 0, b"ab")]).unwrap(), whole);
+        assert!(List::of(vec![stretch("a", 3, b"de"), stretch("a", 0, b"ab")]).is_err());
+    }
+
+    #[test]
+    fn any_flipped_bit_or_cut_shows() {
+        let list = List::of(vec![stretch("#a\tb", 0, b""), stretch("c/d", 0, b"d")]).unwrap();
+        let bytes = list.encode();
+        assert_eq!(List::decode(&bytes), Some(list));
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!((List::decode(&flipped), List::decode(&bytes[..bit / 8])), (None, None));
+        }
+    }
+}

@@ -12,6 +12,7 @@ mod alignment;
 mod assembly;
 mod candidates;
 mod diplotypes;
+pub mod duplication;
 mod event;
 mod proposals;
 mod realignment;
@@ -72,6 +73,11 @@ impl Window {
                 (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
             if explored.replace(best) != Some(best) {
                 polish(&mut candidates, best);
+                for host in best {
+                    let events = &candidates.haplotypes[host].events;
+                    let all = duplication::respellings(events, &self.snps, &pile.reference);
+                    all.iter().for_each(|events| candidates.add_events(events));
+                }
                 add_neighbours(&mut candidates, best, &common);
                 realignment::explain_misfits(&mut candidates, best);
             }

@@ -201,6 +201,16 @@ impl Read {
         [self.span.start, self.span.end][side as usize]
     }
 
+    /// About where both its mates have bases, if they were merged, and otherwise its whole span.
+    ///
+    /// The strand turns at one end of the overlap, and mates are nearly always equally long.
+    pub fn overlap(&self) -> Range<i32> {
+        let Range { start, end } = self.span;
+        let turn = (start + i32::from(self.turn)).min(end);
+        let other_end = start + end - turn;
+        turn.min(other_end)..turn.max(other_end)
+    }
+
     /// Whether its base at `position` counts as read backwards.
     pub fn is_reverse_at(&self, position: i32) -> bool {
         (position - self.span.start).max(0) >= self.turn.into()

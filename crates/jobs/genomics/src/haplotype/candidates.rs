@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::event::Event;
+use super::{duplication, event::Event};
 use crate::{
     allele::{self, BASES},
     errors::Calibration,
@@ -35,6 +35,8 @@ pub struct Excerpt {
     pub expected_cost: u32,
     bases: Range<usize>,
     diagonals: SmallVec<[i32; 4]>,
+    /// The indexes of the bases that both its mates have, if neither has all.
+    overlap: Option<Range<usize>>,
 }
 
 /// One version of the window.
@@ -45,6 +47,10 @@ pub struct Haplotype {
     pub priors: SmallVec<[f64; 4]>,
     /// For each read, the decibels of the errors that it must have if it is a copy of this.
     pub misfits: Vec<u16>,
+    /// The bases that it has twice in a row, by [long duplications](duplication).
+    pub duplicated: usize,
+    /// The reads that fit either copy, and so had twice the chance to be sequenced.
+    pub doubled_reads: Vec<usize>,
 }
 
 impl<'a> Candidates<'a> {
@@ -67,7 +73,13 @@ impl<'a> Candidates<'a> {
             this.costs.extend(costs.clone().map(|[cost, _]| cost));
             let expected_cost = costs.map(|[_, expected]| u32::from(expected)).sum::<u32>() / 16;
             let diagonals = spelling.diagonals.clone();
-            this.reads.push(Excerpt { read: index, expected_cost, bases, diagonals });
+            let Range { start, end } = read.overlap();
+            let [start, end] =
+                [start, end].map(|position| (position - diagonals[0]).max(0) as usize);
+            let overlap =
+                (read.span.start < read.overlap().start && 0 < start && end < bases.len())
+                    .then_some(start..end);
+            this.reads.push(Excerpt { read: index, expected_cost, bases, diagonals, overlap });
         }
         this.add(pile.reference.get(this.span.clone()).to_vec());
         this
@@ -90,9 +102,25 @@ impl<'a> Candidates<'a> {
         }
         let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };
         let shifts = shifts(&events);
-        let misfits = self.reads.iter().map(|read| self.place(read, &bases, &shifts).0).collect();
+        let mut misfits: Vec<_> =
+            self.reads.iter().map(|read| self.place(read, &bases, &shifts).0).collect();
+        let (duplicated, mut doubled_reads) =
+            (duplication::bases(&events, self.reference), Vec::new());
+        for (index, read) in self.reads.iter().enumerate().filter(|_| duplicated > 0) {
+            let all = self.placements(read, 0..read.bases.len(), &bases, &shifts);
+            let best: SmallVec<[_; 4]> = all.filter(|it| it.0 == misfits[index]).collect();
+            doubled_reads.extend(best.iter().any(|it| it.1 != best[0].1).then_some(index));
+            misfits[index] = misfits[index].min(self.misfit_apart(read, &bases, &shifts));
+        }
         let priors = events.iter().map(|event| event.prior(self.reference)).collect();
-        self.haplotypes.push(Haplotype { bases, events, priors, misfits });
+        self.haplotypes.push(Haplotype {
+            bases,
+            events,
+            priors,
+            misfits,
+            duplicated,
+            doubled_reads,
+        });
     }
 
     /// A read's bases, and the cost of each if it is wrong.
@@ -129,21 +157,49 @@ impl<'a> Candidates<'a> {
 
     /// The least misfit of a read on a haplotype, and the offset at which it has that.
     fn place(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> (u16, usize) {
-        let (bases, costs) = (&self.bases[read.bases.clone()], &self.costs[read.bases.clone()]);
         let mut best = (u16::MAX, 0);
-        for diagonal in &read.diagonals {
-            for shift in shifts {
-                if let Ok(offset) = usize::try_from(diagonal - self.span.start + shift)
-                    && let Some(faced) = haplotype.get(offset..offset + bases.len())
-                {
-                    best = best.min((mismatch_cost(bases, costs, faced), offset));
-                }
-                if best.0 == 0 {
-                    return best;
-                }
+        for placement in self.placements(read, 0..read.bases.len(), haplotype, shifts) {
+            best = best.min(placement);
+            if best.0 == 0 {
+                break;
             }
         }
         best
+    }
+
+    /// The misfit of a merged read's mates, each placed on its own. Mates from the two copies of a
+    /// duplication seem to overlap, and once merged they look like a read that crosses a single copy.
+    fn misfit_apart(&self, read: &Excerpt, haplotype: &[u8], shifts: &[i32]) -> u16 {
+        let Some(overlap) = &read.overlap else { return u16::MAX };
+        let misfit = |mate| {
+            let all = self.placements(read, mate, haplotype, shifts);
+            all.map(|(misfit, _)| misfit).min().unwrap_or(u16::MAX)
+        };
+        misfit(0..overlap.end).saturating_add(misfit(overlap.start..read.bases.len()))
+    }
+
+    /// Each way to lay `part` of a read on a haplotype: its misfit, and its offset.
+    fn placements(
+        &self,
+        read: &Excerpt,
+        part: Range<usize>,
+        haplotype: &[u8],
+        shifts: &[i32],
+    ) -> impl Iterator<Item = (u16, usize)> {
+        let [bases, costs] =
+            [&self.bases, &self.costs].map(|all| &all[read.bases.clone()][part.clone()]);
+        let origin = self.span.start - part.start as i32;
+        let offsets = read
+            .diagonals
+            .iter()
+            .flat_map(move |diagonal| shifts.iter().map(move |shift| diagonal - origin + shift));
+        offsets.filter_map(move |offset| {
+            let offset = usize::try_from(offset).ok()?;
+            Some((
+                mismatch_cost(bases, costs, haplotype.get(offset..offset + bases.len())?),
+                offset,
+            ))
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 use super::{
     alignment,
     candidates::{Candidates, Haplotype},
+    duplication,
     event::Event,
 };
 use crate::{
@@ -34,7 +35,9 @@ impl Diplotypes {
             let each = tables.iter().zip(scales);
             best + phred(each.map(|(table, (_, share))| share * chance(table[pair] - best)).sum())
         };
-        Self { haplotypes: fits.len(), likelihoods: (0..tables[0].len()).map(mix).collect(), slips }
+        let mut likelihoods: Vec<_> = (0..tables[0].len()).map(mix).collect();
+        duplication::count_reads(candidates, pile, &mut likelihoods);
+        Self { haplotypes: fits.len(), likelihoods, slips }
     }
 
     /// Each pair of haplotypes, with its Phred-scaled likelihood times its prior.
@@ -107,6 +110,9 @@ fn fits(candidates: &Candidates, pile: &Pile) -> Vec<Vec<f64>> {
         let belief = (OUTLIER + read.expected_cost).saturating_sub(best).min(MOST_BELIEF);
         let floor = ratio(belief.min(pile.reads[read.read].mapping_quality.into()));
         fits.iter_mut().zip(misfits).for_each(|(fits, it)| fits.push(ratio(it - best) + floor));
+    }
+    for (fits, haplotype) in fits.iter_mut().zip(haplotypes) {
+        haplotype.doubled_reads.iter().for_each(|&read| fits[read] *= 2.0);
     }
     fits
 }

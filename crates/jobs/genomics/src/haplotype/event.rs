@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use super::alignment::{self, Gap};
+use super::{
+    alignment::{self, Gap},
+    duplication,
+};
 use crate::{
     allele::{self, Allele, Kind},
     pile::Reference,
@@ -91,6 +94,7 @@ impl Event {
     /// The odds against it in decibels, before any read is seen.
     pub fn prior(&self, reference: &Reference) -> f64 {
         prior::decibels(&self.allele, reference.from(self.position))
+            + duplication::odds_against_difference(self, reference)
     }
 
     /// Whether a VCF can have it: its bases are known, and lie in one contig.

@@ -6,6 +6,7 @@
 use super::{
     candidates::{Candidates, Haplotype},
     diplotypes::{Diplotypes, SECOND_COPY},
+    duplication,
 };
 use crate::{
     allele::{Allele, Kind},
@@ -27,8 +28,9 @@ pub fn sites(
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
     places.dedup();
+    let order = duplication::likeliest_first(&candidates.haplotypes, &posteriors);
     let weigh = |(position, kind)| {
-        let locus = Locus::new(candidates, position, kind, slippage);
+        let locus = Locus::new(candidates, &order, position, kind, slippage);
         Some((position, locus.site(&locus.likelihoods(&posteriors), candidates, pile)?))
     };
     places.into_iter().filter_map(weigh).collect()
@@ -53,18 +55,32 @@ struct Locus<'a> {
 }
 
 impl<'a> Locus<'a> {
-    fn new(candidates: &'a Candidates, position: i32, kind: Kind, slippage: &Slippage) -> Self {
+    /// A long duplication is spelt as in the first haplotype of `order` that has one of its length.
+    /// Too few reads tell its spellings apart for each to be an allele.
+    fn new(
+        candidates: &'a Candidates,
+        order: &[usize],
+        position: i32,
+        kind: Kind,
+        slippage: &Slippage,
+    ) -> Self {
         let Candidates { haplotypes, reference, .. } = candidates;
         let mut alleles = vec![(&Allele::Reference, 0.0)];
         let mut index = |haplotype: &'a Haplotype| {
             let mut events = haplotype.events.iter().zip(&haplotype.priors);
             let (event, &prior) = events.find(|(event, _)| event.site() == (position, kind))?;
-            alleles.iter().position(|(known, _)| **known == event.allele).or_else(|| {
+            let is_same = |known: &Allele| {
+                *known == event.allele
+                    || (known.change() == event.change()
+                        && duplication::source(event, reference).is_some())
+            };
+            alleles.iter().position(|(known, _)| is_same(known)).or_else(|| {
                 alleles.push((&event.allele, prior));
                 Some(alleles.len() - 1)
             })
         };
-        let carried = haplotypes.iter().map(|haplotype| index(haplotype).unwrap_or(0)).collect();
+        let mut carried = vec![0; haplotypes.len()];
+        order.iter().for_each(|&it| carried[it] = index(&haplotypes[it]).unwrap_or(0));
         let indels = alleles.iter().filter(|(allele, _)| allele.change() != 0);
         let repeats = indels.map(|(allele, _)| Repeat::of(allele, reference.from(position + 1)));
         let slips = repeats.map(|repeat| phred(slippage.chance(repeat, -(repeat.unit as i32))));
@@ -135,8 +151,15 @@ impl<'a> Locus<'a> {
     /// The reads that show each allele, and the number that show one or cover the site.
     fn supports(&self, candidates: &Candidates, pile: &Pile) -> (Vec<Support>, u32) {
         let (mut supports, mut depth) = (vec![Support::default(); self.alleles.len()], 0);
+        // The same duplication may be spelt at another site, which does not make its reads unclear.
+        let is_long =
+            |(allele, _): &(&Allele, f64)| allele.inserted().len() >= duplication::SHORTEST;
+        let has_long = self.alleles.iter().any(is_long);
+        let is_rival = |&(haplotype, &allele): &(&Haplotype, &usize)| {
+            !has_long || haplotype.duplicated == 0 || allele != 0
+        };
         for (index, excerpt) in candidates.reads.iter().enumerate() {
-            let each = candidates.haplotypes.iter().zip(&self.carried);
+            let each = candidates.haplotypes.iter().zip(&self.carried).filter(is_rival);
             let misfits = each.map(|(haplotype, &allele)| (haplotype.misfits[index], allele));
             let (least, allele) = misfits.clone().min().unwrap_or_default();
             let is_clear =

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{
     allele::Allele,
     errors::{Slippage, phred},
-    haplotype::Event,
+    haplotype::{Event, duplication},
     pile::{Pile, Reference},
     read::packed::{Call, Gap},
     repeat::Repeat,
@@ -58,6 +58,8 @@ pub fn ambit(event: &Event, reference: &Reference) -> Range<i32> {
     });
     let right = resemblance(|step| reference.at(end + step) == reference.at(end + step - shift));
     let (start, end) = (event.position - left, end + right + 1);
+    let copied = duplication::source(event, reference).unwrap_or(start..end);
+    let (start, end) = (start.min(copied.start), end.max(copied.end));
 
     // A read that ends in a neighbouring repeat cannot show how long that is, nor so where the gap is.
     let repeat_beyond = |edge: i32, direction: i32| {

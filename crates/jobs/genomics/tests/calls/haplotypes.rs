@@ -137,3 +137,27 @@ fn an_error_in_the_one_read_that_crosses_a_long_insertion_is_outvoted() {
     cohort.add_lane("a", &[reads]);
     assert_eq!(changes(&cohort), [(1500, 32, "0/1".into())]);
 }
+
+/// Mates from the two copies seem to overlap, and no read crosses both copies.
+#[test]
+fn a_tandem_duplication_is_homozygous_or_heterozygous_as_surely_as_the_reads_can_tell() {
+    for (genotype, duplicated_chromosomes) in [("1/1", 2), ("0/1", 1)] {
+        let (mut cohort, mut rng) = (Cohort::new(&[33_000], &[]), Rng::with_seed(1));
+        let copy = |step: usize| (2500 * step, 0, &cohort.genome[2500 * step..][..100 + 5 * step]);
+        let edits: Vec<Edit> = (1..=12).map(copy).collect();
+        let chromosomes = [&edits[..], &[]].map(|edits| cohort.chromosome(0..33_000, edits));
+        let mut fragments = Vec::new();
+        for bases in [&chromosomes[0], &chromosomes[2 - duplicated_chromosomes]] {
+            let fragment = |_| &bases[rng.usize(..bases.len() - 400)..][..rng.usize(200..400)];
+            fragments.extend((0..bases.len() / 10).map(fragment));
+        }
+        cohort.sequence("a", &fragments);
+        let records = cohort.call(Builtin, "");
+        let calls = records.iter().map(|record| record[9].split(':').collect::<Vec<_>>());
+        let wrong: Vec<_> = calls.filter(|call| call[0] != genotype).collect();
+        assert_eq!(records.len(), 12, "{records:?}");
+        // A doubtful call leans towards two copies.
+        assert!(wrong.len() <= if genotype == "1/1" { 0 } else { 6 }, "{wrong:?}");
+        assert!(wrong.iter().all(|call| call[3].parse::<u8>().unwrap() < 20), "{wrong:?}");
+    }
+}

@@ -1,0 +1,140 @@
+//! Tandem duplications that are too long for most reads to cross.
+//!
+//! Such a haplotype has every stretch that the reference has, and one more: the junction of its two
+//! copies. So no read speaks for the reference, and only the *number* of reads tells one duplicated
+//! chromosome from two. Reads are taken to start at random, as densely as they do on either side.
+
+use std::{f64::consts::LOG10_E, ops::Range};
+
+use super::{
+    candidates::{Candidates, Haplotype},
+    event::Event,
+};
+use crate::{
+    allele::Allele,
+    evidence::genotypes,
+    pile::{Pile, Reference},
+};
+
+/// Enough reads cross a shorter duplication to tell its genotype.
+pub const SHORTEST: usize = 40;
+
+/// The share of a duplication's further reads that are seen. Others are lost when their mates seem
+/// to overlap. It is set a little low, so that a doubtful homozygote is not called heterozygous.
+const YIELD: f64 = 0.67;
+
+/// The most SNPs that are tried in a first copy.
+const MOST_SNPS: usize = 4;
+
+/// The density of reads is measured over this many positions on each side of a window.
+const FLANK: i32 = 1000;
+
+/// The stretch of the reference that `event` copies, nine bases in ten at least, if it is long.
+pub fn source(event: &Event, reference: &Reference) -> Option<Range<i32>> {
+    let inserted = Some(event.allele.inserted()).filter(|bases| bases.len() >= SHORTEST)?;
+    let (start, length) = (event.position + 1, inserted.len() as i32);
+    // A difference between the copies keeps an insertion from moving to their start. It then begins
+    // with what follows it in the reference, and ends with what comes before it.
+    let matches = |position: i32, shift: i32| {
+        i32::from(inserted[(position - start) as usize] == reference.at(position - shift))
+    };
+    let mut copied: i32 = (start..start + length).map(|position| matches(position, length)).sum();
+    let mut best = (copied, start);
+    for position in start..start + length {
+        copied += matches(position, 0) - matches(position, length);
+        best = best.max((copied, position + 1));
+    }
+    let (copied, end) = best;
+    (10 * copied >= 9 * length).then_some(end - length..end)
+}
+
+/// The bases that `events` add by long duplications.
+pub fn bases(events: &[Event], reference: &Reference) -> usize {
+    events.iter().filter_map(|event| source(event, reference)).map(|source| source.len()).sum()
+}
+
+/// Other spellings of each duplication among `events`: an exact copy, and one whose first copy alone
+/// has one of `snps`. Assembly rests on the few reads at the junction, and may get either wrong.
+pub fn respellings(events: &[Event], snps: &[Event], reference: &Reference) -> Vec<Vec<Event>> {
+    let mut all = Vec::new();
+    for event in events {
+        let Some(source) = source(event, reference) else { continue };
+        let mut add = |bases: Vec<u8>, moved: Option<&Event>| {
+            let others = events.iter().filter(|&other| other != event && Some(other) != moved);
+            let insertion = Event { position: source.start - 1, allele: Allele::Insertion(bases) };
+            let mut respelt: Vec<_> = others.cloned().chain([insertion]).collect();
+            respelt.sort_unstable();
+            all.push(respelt);
+        };
+        let exact = reference.get(source.clone());
+        add(exact.to_vec(), None);
+        let first_copy =
+            if event.position + 1 == source.start { event.allele.inserted() } else { exact };
+        for snp in snps.iter().filter(|snp| source.contains(&snp.position)).take(MOST_SNPS) {
+            let mut bases = first_copy.to_vec();
+            if let (Allele::Base(base), Some(old)) =
+                (&snp.allele, bases.get_mut((snp.position - source.start) as usize))
+            {
+                *old = *base;
+                add(bases, Some(snp));
+            }
+        }
+    }
+    all
+}
+
+/// The odds in decibels against `event`'s being an inexact duplication, if it is one.
+pub fn odds_against_difference(event: &Event, reference: &Reference) -> f64 {
+    let is_exact = |source| reference.get(source) == event.allele.inserted();
+    if source(event, reference).is_none_or(is_exact) { 0.0 } else { 30.0 }
+}
+
+/// Adds what the number of reads says to the Phred-scaled `likelihoods` of each pair of haplotypes.
+pub fn count_reads(candidates: &Candidates, pile: &Pile, likelihoods: &mut [f64]) {
+    let Candidates { haplotypes, span, .. } = candidates;
+    if haplotypes.iter().all(|haplotype| haplotype.duplicated == 0) {
+        return;
+    }
+    // Each further base of a chromosome costs the chance that no read starts there.
+    let cost = 10.0 * LOG10_E * YIELD * density(pile, span) / 2.0;
+    let pairs = || genotypes(haplotypes.len()).map(|pair| pair.map(|it| haplotypes[it].duplicated));
+    let copies = |pair: [usize; 2]| pair.iter().filter(|&&bases| bases > 0).count();
+    let mut best = [f64::MAX; 3];
+    for (pair, likelihood) in pairs().zip(&mut *likelihoods) {
+        *likelihood += cost * (pair[0] + pair[1]) as f64;
+        best[copies(pair)] = best[copies(pair)].min(*likelihood);
+    }
+    // Depth varies more than chance would have it, so two copies are told from one half as surely.
+    for (_, likelihood) in pairs().zip(likelihoods).filter(|&(pair, _)| copies(pair) == 2) {
+        *likelihood += (best[1] - best[2]) / 2.0;
+    }
+}
+
+/// The indexes of `haplotypes`: first those without a duplication, then the others from the likeliest
+/// down, each judged as the only spelling in its pair.
+pub fn likeliest_first(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)]) -> Vec<usize> {
+    let is_duplicated = |index: usize| haplotypes[index].duplicated > 0;
+    let mut best = vec![f64::MAX; haplotypes.len()];
+    for &([a, b], posterior) in posteriors {
+        for (this, other) in [(a, b), (b, a)] {
+            if !is_duplicated(this) {
+                best[this] = f64::MIN;
+            } else if this == other || !is_duplicated(other) {
+                best[this] = best[this].min(posterior);
+            }
+        }
+    }
+    let mut order: Vec<_> = (0..haplotypes.len()).collect();
+    order.sort_by(|&a, &b| best[a].total_cmp(&best[b]));
+    order
+}
+
+/// The reads that start at each position beside `span`, where there are any.
+fn density(pile: &Pile, span: &Range<i32>) -> f64 {
+    let (mut reads, mut positions) = (0, 0);
+    for flank in [span.start - FLANK..span.start, span.end..span.end + FLANK] {
+        positions += flank.clone().filter(|&position| pile.depth(position) > 0).count();
+        reads += pile.over(flank.clone()).filter(|(_, it)| flank.contains(&it.span.start)).count();
+    }
+    reads as f64 / positions.max(1) as f64
+}

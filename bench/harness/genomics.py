@@ -27,6 +27,12 @@ def read_sheet(sheet):
     return samples
 
 
+def write_sheet(sheet, rows):
+    """`rows` has each sample's two files, with a comma between them."""
+    lines = "".join(f"{sample},{sample},1,{files}\n" for sample, files in rows.items())
+    sheet.write_text("patient,sample,lane,fastq_1,fastq_2\n" + lines)
+
+
 def score(logstep, calls, cohort, *options):
     """Scores `calls` against the truth in the folder `cohort`."""
     files = ["--truth", cohort / "truth.vcf.gz", "--reference", cohort / "ref.fa"]

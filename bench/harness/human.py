@@ -1,4 +1,4 @@
-"""Real human sequence: chromosome 20, and errors on it against a truth."""
+"""Real human sequence: chromosomes 20 and X, and errors on 20 against a truth."""
 
 import gzip
 import shutil
@@ -22,9 +22,18 @@ def add_data_option(parser):
 
 def chr20(path):
     """Writes GRCh37's chromosome 20 to `path`, with its .fai."""
-    tools.need_packages("vt-examples", *spike.PACKAGES)
-    files = tools.run("dpkg", "-L", "vt-examples").split()
-    source = next(file for file in files if file.endswith("/20.fa.gz"))
+    return _unpack("vt-examples", "20.fa.gz", path)
+
+
+def chr_x(path):
+    """The same for the first 70 Mb of its X."""
+    return _unpack("smalt-examples", "hs37chrXtrunc.fa.gz", path)
+
+
+def _unpack(package, name, path):
+    tools.need_packages(package, *spike.PACKAGES)
+    files = tools.run("dpkg", "-L", package).split()
+    source = next(file for file in files if file.endswith(f"/{name}"))
     with gzip.open(source) as text, open(path, "wb") as copy:
         shutil.copyfileobj(text, copy)
     tools.run("samtools", "faidx", path)

@@ -14,6 +14,8 @@ pub mod named;
 pub mod notes;
 pub mod packs;
 mod publish;
+#[cfg(test)]
+mod tests;
 pub mod writer;
 
 use std::{collections::BTreeSet, path::PathBuf};

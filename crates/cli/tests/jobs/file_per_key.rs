@@ -14,6 +14,9 @@ struct FilePerKey {
     name: String,
     #[arg(long, default_value_t = 20)]
     keys: u8,
+    /// Also write this many copies of each key, and join the parts into one file
+    #[arg(long)]
+    joined: Option<usize>,
     #[arg(long)]
     forget_to_finish: bool,
     #[command(flatten)]
@@ -26,7 +29,8 @@ impl Job for FilePerKey {
     }
 
     fn plan(&self) -> Result<Plan> {
-        Ok(Plan::new(100))
+        let layout = self.joined.map_or(Layout::Parts, |_| Layout::Joined("joined".into()));
+        Ok(Plan { layout, ..Plan::new(100) })
     }
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
@@ -37,6 +41,7 @@ impl Job for FilePerKey {
         while let Some(mut values) = pairs.next_key()? {
             let key = values.key()[0];
             writeln!(out, "{key}")?;
+            out.write_all(&vec![key; self.joined.unwrap_or(0)])?;
             let mut file = cx.create_output(&self.name.replace("KEY", &key.to_string()))?;
             while let Some(value) = values.next_value()? {
                 file.write_all(value)?;

@@ -49,9 +49,23 @@ fn a_name_used_twice_or_outside_the_output_is_refused() {
 }
 
 #[test]
-fn the_nodes_publish_an_output_of_many_files_and_leave_no_work_behind() {
+fn an_output_of_many_files_leaves_no_work_behind() {
     let job = Job::new().args(["file_per_key", "--keys", "100"]);
     job.start_hosts(&[2, 3], "--threads 2").into_iter().for_each(|it| it.wait().assert_success());
     job.sh("seq 0 99 >all; for key in $(cat all); do cat out/keys/$key/tasks; done | cmp - all");
     assert_eq!(job.sh("find out -type f -links +1; find out.state -name '*.part'"), "");
+}
+
+#[test]
+fn a_file_that_many_nodes_join_has_the_serial_checksum_and_no_record_grows_with_it() {
+    let largest_record = |bytes_a_key: &str| {
+        let job = Job::new().args(["file_per_key", "--joined", bytes_a_key]);
+        job.run("--serial").assert_success();
+        job.sh("mv out serial");
+        job.run("--nodes 3 --threads 2").assert_success();
+        job.sh("logstep verify out && cmp out/checksums.tsv serial/checksums.tsv");
+        job.sh("stat -c %s out.state/log/[0-9]* | sort -n | tail -n 1").trim().parse().unwrap()
+    };
+    let (small, large): (usize, usize) = (largest_record("1"), largest_record("7000001"));
+    assert!(large < small + 100, "{small} and {large} bytes");
 }

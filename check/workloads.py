@@ -135,7 +135,7 @@ class Files(Stream):
         self.arguments = ["stream", "--input", folder / "tree", f"@{folder / 'list'}"]
         self.arguments += ["--whole-files"] if whole else ["--task-size", size // 60]
         self.arguments += ["--map", logged(mapper, 0.4, mapper_log), "--reduce", reducer]
-        self.arguments += rng.choice([[], ["--keep-going"], ["--cell-size", 2]])
+        self.arguments += rng.choice([[], ["--keep-going"]])
 
         # Under --whole-files, a file's last line ends with the file.
         ended = {p: t + b"\n" * (whole and t[-1:] not in b"\n") for p, t in texts.items()}
@@ -198,7 +198,6 @@ class Formats(Call):
             old = ["--samples", cohort / "old.csv", "--output", folder / "old"]
             run(binary, *call, *old, "--nodes", 2, "--threads", 1)
             self.arguments += ["--reuse", folder / "old"]
-        self.arguments += rng.choice([[], [], ["--cell-size", 1], ["--cell-size", 2]])
 
     @staticmethod
     def program(binary):

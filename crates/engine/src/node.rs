@@ -3,7 +3,7 @@
 //! Its event loop only handles ticks and routes shuffles. All calls into the job and to storage are
 //! on other threads, so a node that is busy or whose storage has stalled still answers.
 //!
-//! What it does alone outlives epochs ([`mapper`], [`map_output`], [`resumable`]). What it is doing
+//! What it does alone outlives epochs ([`mapper`], [`map_output`]). What it is doing
 //! with others does not ([`member`], [`steps`], [`leader`]): a new epoch simply drops it.
 
 mod blocking;
@@ -27,7 +27,6 @@ mod pair_reader;
 mod parking;
 mod pending_writes;
 mod reducer;
-mod resumable;
 mod runtime;
 mod saved_pieces;
 mod steps;

@@ -108,12 +108,6 @@ impl Placement {
         index.map_or_else(|| address.ip().to_string(), |index| self.names[index].clone())
     }
 
-    /// The place in the roster of each host of a view.
-    pub fn places_of(&self, view: &View) -> impl Iterator<Item = usize> {
-        let places: std::collections::HashMap<_, _> = self.roster.iter().zip(0..).collect();
-        view.hosts.iter().map(move |host| places.get(&host.address).copied().unwrap_or(0))
-    }
-
     /// The other hosts that a view lacks, as a Slurm hostlist.
     pub fn missing_from(&self, view: &View) -> String {
         let members = view.hosts.iter().map(|host| host.address);

@@ -1,6 +1,6 @@
 //! The options that say where and how a job runs. None of them changes its answer.
 
-use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use clap::{Args, Command, FromArgMatches, value_parser};
 use logstep_api::size::{format_size, parse_size};
@@ -58,14 +58,6 @@ pub struct ClusterOptions {
     /// The shuffle's rounds: auto, one radix for all, a list such as 8x32x32, gateways, or direct
     #[arg(long, value_name = "RADIX", default_value = "auto")]
     pub radix: Radix,
-
-    /// Give each group of tasks, such as a patient, to a cell of about this many hosts
-    ///
-    /// Cells shuffle and reduce side by side, so a fault or a slow host holds up only one. A group
-    /// should fit in its cell's memory and be mapped there within --save-every. By default every
-    /// group is shared among all hosts.
-    #[arg(long, value_name = "HOSTS")]
-    pub cell_size: Option<NonZeroUsize>,
 
     /// How much finished work may stay unsaved
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]

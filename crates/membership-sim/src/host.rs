@@ -390,7 +390,6 @@ async fn errand(
             epoch_log
                 .open(
                     EpochRecord {
-                        cells: Vec::new(),
                         view,
                         launch,
                         missing: <_>::default(),

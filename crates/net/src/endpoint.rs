@@ -181,7 +181,7 @@ fn socket_options(channel: Channel, patience: Duration) -> SocketOptions {
         // The allgather has few links, and needs a window that fits the network.
         buffer_bytes: (channel != Channel::Allgather).then_some(BUFFER_BYTES),
         // Each epoch closes every shuffle link. A reset leaves none of them in TIME_WAIT.
-        reset_on_close: matches!(channel, Channel::Shuffle | Channel::CellShuffle),
+        reset_on_close: channel == Channel::Shuffle,
         ..SocketOptions::default()
     }
 }

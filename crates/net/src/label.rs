@@ -28,8 +28,6 @@ pub enum Channel {
     Tree,
     /// Blocks and credits, between nodes.
     Shuffle,
-    /// The same, between the nodes of one cell.
-    CellShuffle,
     /// Cursors, between the tasks of a sequence and their broker.
     Handover,
 }

@@ -17,7 +17,7 @@ use logstep_io::time::{Interval, interval};
 use tokio::sync::mpsc;
 
 use self::{dialer::Dialer, sockets::Sockets};
-use crate::{BrokenLink, Channel, Endpoint, LinkError, frame::HEADER_BYTES};
+use crate::{BrokenLink, Endpoint, LinkError, frame::HEADER_BYTES};
 
 /// One node's links for the shuffles of one epoch.
 ///
@@ -54,13 +54,6 @@ impl Mesh {
             sockets: Sockets::default(),
             topology,
         })
-    }
-
-    /// Keeps its links apart from those of another mesh of the same epoch.
-    #[must_use]
-    pub fn on_channel(mut self, channel: Channel) -> Self {
-        self.dialer.channel = channel;
-        self
     }
 
     /// The routes.

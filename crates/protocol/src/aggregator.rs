@@ -13,17 +13,16 @@ mod branch;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, iter, mem, ops::Range, time::Duration};
+use std::{iter, mem, ops::Range, time::Duration};
 
 use branch::{Branch, Turn};
 use logstep_collective::{tree::FAN_OUT, view::Rank};
 use logstep_store::ranges::RangeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cells::{Cell, Cells};
 use crate::message::{
-    orders::{Assignment, CellShare, Orders, ToChild},
-    report::{Demand, Report},
+    orders::{Assignment, Orders, ToChild},
+    report::Report,
 };
 
 /// The least time for which each level of the tree waits for a report that is due.
@@ -56,13 +55,6 @@ impl Aggregator {
             due: Some(Duration::ZERO),
             pause: Duration::ZERO,
         }
-    }
-
-    /// Lets it pass each cell's tasks and steps to that cell's nodes alone.
-    #[must_use]
-    pub fn with_cells(mut self, cells: &Cells) -> Self {
-        self.branches.iter_mut().for_each(|branch| branch.cells = cells.places_of(&branch.ranks));
-        self
     }
 
     /// Takes the report of the child with this index.
@@ -115,8 +107,7 @@ impl Aggregator {
             }
         };
         let message_for = |(branch, assignment): (&mut Branch, _)| {
-            let commands: Vec<_> =
-                commands.iter().filter_map(|command| branch.pass(command)).collect();
+            let commands: Vec<_> = commands.iter().map(|command| branch.pass(command)).collect();
             match assignment {
                 Some(assignment) => {
                     Some(ToChild::Orders(Orders { sequence, assignment, commands }))
@@ -128,45 +119,16 @@ impl Aggregator {
     }
 
     fn split_assignment(&mut self, whole: Assignment) -> Vec<Option<Assignment>> {
-        let Assignment { mut accepted, now, ahead, reserve, decided, cells, pace } = whole;
-        let now = self.share_by_cell(now, &cells, |demand| demand.now);
-        let ahead = self.share_by_cell(ahead, &cells, |demand| demand.ahead);
+        let Assignment { mut accepted, now, ahead, reserve, decided, pace } = whole;
+        let now = share_out(now, &self.branches, |branch| branch.demand().now);
+        let ahead = share_out(ahead, &self.branches, |branch| branch.demand().ahead);
         let reserve = share_out(reserve, &self.branches, Branch::reserve);
         let answer = |(branch, ((now, ahead), reserve)): (&mut Branch, _)| {
-            let dealt = RangeSet::plus(&now, &ahead);
-            let own = |cell: &Cell| {
-                let whole = cells.get(cell)?;
-                Some((*cell, CellShare { tasks: whole.tasks.within(&dealt), ..*whole }))
-            };
-            let cells = branch.cells.keys().filter_map(own).collect();
-            let share = Assignment { now, ahead, reserve, cells, pace, ..Assignment::default() };
+            let share = Assignment { now, ahead, reserve, pace, ..Assignment::default() };
             branch.answer(share, &mut accepted, &decided)
         };
-        self.branches
-            .iter_mut()
-            .zip(iter::zip(iter::zip(now, ahead), reserve))
-            .map(answer)
-            .collect()
-    }
-
-    /// Shares each cell's tasks among that cell's nodes, and the remaining tasks among all nodes.
-    fn share_by_cell(
-        &self,
-        mut tasks: RangeSet,
-        cells: &BTreeMap<Cell, CellShare>,
-        asked: fn(Demand) -> u64,
-    ) -> Vec<RangeSet> {
-        let mut shares = vec![RangeSet::default(); self.branches.len()];
-        let of_cells = cells.iter().map(|(&cell, share)| (Some(cell), Some(&share.tasks)));
-        for (cell, its_tasks) in of_cells.chain([(None, None)]) {
-            let own = its_tasks.map_or_else(|| tasks.clone(), |own| tasks.within(own));
-            let parts = share_out(own, &self.branches, |branch| asked(branch.demand(cell)));
-            for (share, part) in shares.iter_mut().zip(parts) {
-                tasks.remove(&part);
-                share.add(&part);
-            }
-        }
-        shares
+        let shares = iter::zip(iter::zip(now, ahead), reserve);
+        self.branches.iter_mut().zip(shares).map(answer).collect()
     }
 }
 

@@ -12,7 +12,6 @@
 //! [`handle_outcome`]: Coordinator::handle_outcome
 
 mod ages;
-mod cell_waves;
 mod damage;
 mod decisions;
 mod effect;
@@ -30,18 +29,12 @@ mod tests;
 mod throttle;
 mod wave;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use cell_waves::CellWaves;
 pub use effect::{Effect, Outcome};
 use health::Health;
 pub use health::Renewal;
 use logstep_api::Stage;
-use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 pub use members::Members;
 pub use pacing::Losses;
@@ -54,13 +47,12 @@ use throttle::Throttle;
 use wave::Wave;
 
 use crate::{
-    cells::Cells,
     message::{
         orders::{Command, Orders, Step, WriteId},
         record::Halt,
-        report::{Answer, Demand, Report, Resumable, add_resumable},
+        report::{Answer, Demand, Report},
     },
-    saved::{files::Change, ledger::Ledger, manifest::ManifestId, progress::Progress},
+    saved::{files::Change, ledger::Ledger, progress::Progress},
 };
 
 /// The job fails once damaged files have been reported more often than this in one epoch.
@@ -79,7 +71,7 @@ pub struct Coordinator {
     members: Members,
     save_every: Duration,
     /// The work that is durable. A change that is being committed is not in it yet, so no save or
-    /// cluster-wide wave starts during a commit.
+    ///  wave starts during a commit.
     ledger: Ledger,
     /// The ledger's counts of saved work, as shown to the user.
     announced: Progress,
@@ -90,14 +82,8 @@ pub struct Coordinator {
     save: Option<Save>,
     /// When a save last ended without the silent nodes.
     last_partial_save: Option<Duration>,
-    /// What the whole cluster is doing. While that is anything, cells start no wave.
+    /// What the whole cluster is doing.
     work: Activity,
-    cells: CellWaves,
-    /// Whether cells must wait, because the whole cluster's last activity may not be committed yet.
-    cells_wait: bool,
-    /// Waves that were still reducing when an earlier epoch ended. Each stays here until all its
-    /// nodes have reported it.
-    resumable: BTreeMap<ManifestId, Resumable>,
     /// The answers of the nodes that have done their share in publishing.
     publishing: Option<Answer>,
     /// Whether the output is sealed. While it is, nothing may be added to the log.
@@ -158,9 +144,6 @@ impl Coordinator {
             save: None,
             last_partial_save: None,
             work: Activity::Nothing,
-            cells: CellWaves::default(),
-            cells_wait: false,
-            resumable: BTreeMap::new(),
             publishing: None,
             is_sealed: false,
             changes: VecDeque::new(),
@@ -181,12 +164,6 @@ impl Coordinator {
         };
         coordinator.settle();
         coordinator
-    }
-
-    /// Runs the first stage's waves in these cells.
-    #[must_use]
-    pub fn with_cells(self, cells: &Cells, view: &View) -> Self {
-        Self { cells: CellWaves::new(cells, view, self.ledger.shape()), ..self }
     }
 
     /// Takes the history of lost hosts, to keep waves short if losses are frequent. `now` is on the
@@ -252,11 +229,6 @@ impl Coordinator {
         }
         self.handle_save(&mut report, now);
         self.handle_step(report.step, now);
-        self.cells.handle_claims(&report.cells, &report.silent, self.ledger.shape());
-        for (cell, report) in report.cells {
-            self.handle_cell_step(cell, report.step, now);
-        }
-        add_resumable(&mut self.resumable, report.resumable);
         self.drain_until =
             (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
     }
@@ -266,19 +238,16 @@ impl Coordinator {
         self.sequence += 1;
         self.commands.extend(self.health.poll_orders().map(Command::Health));
         let is_worthwhile = self.ending.is_some() || !self.health.is_renewing();
-        self.resume_waves(now);
         if self.is_settled() && self.unseen_forget.is_none() && is_worthwhile {
             self.start_work(now);
             self.start_save(now);
         }
-        self.start_cell_waves(now);
         if self.ending.is_none() {
             self.plan(now);
         }
         let mut assignment = self.scheduler.poll_assignment(
             self.ledger.shape(),
             self.planner.sequences(),
-            &mut self.cells,
             self.ending.is_some(),
         );
         assignment.pace.relief_due = self.is_relief_due();
@@ -377,9 +346,6 @@ impl Coordinator {
             Activity::Staging(_) | Activity::Assembling(_) | Activity::Over => {
                 "writing the output".to_owned()
             }
-            _ if self.cells.at_work() > 0 => {
-                format!("mapping, and reducing in {} cells", self.cells.at_work())
-            }
             _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
             _ if self.planner.sources_left() > 0 => {
                 format!("mapping, with {} sources still to list", self.planner.sources_left())
@@ -398,8 +364,7 @@ impl Coordinator {
     /// wait.
     pub fn is_busy(&self) -> bool {
         match &self.work {
-            Activity::Nothing => !self.is_settled() && self.cells.at_work() == 0,
-            Activity::Wave(wave) => !wave.outlives_epoch(),
+            Activity::Nothing => !self.is_settled(),
             _ => true,
         }
     }
@@ -416,7 +381,6 @@ impl Coordinator {
         self.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));
         let saved = self.ledger.saved_tasks();
         self.scheduler.handle_saved(self.planner.tasks(), &saved);
-        self.cells.handle_saved(&self.ledger);
         self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {

@@ -13,7 +13,6 @@ pub mod aggregator;
 pub mod attempt_history;
 pub mod broker;
 pub mod budget;
-pub mod cells;
 pub mod coordinator;
 pub mod file_names;
 pub mod health_check;

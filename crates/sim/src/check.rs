@@ -299,7 +299,6 @@ impl Checker {
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);
-            attempts::note_epoch();
             let is_lone = epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
             self.sole_node_on = epoch.contains(": 1 node on").then(|| machines::of(pid));
             self.lone.extend(is_lone.then(|| machines::of(pid)));

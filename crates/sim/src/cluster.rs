@@ -1,6 +1,6 @@
 //! The commands that a user starts: one on each of some machines, all with the same options.
 
-use std::{num::NonZero, ops::Range, path::Path, rc::Rc, time::Duration};
+use std::{ops::Range, path::Path, rc::Rc, time::Duration};
 
 use logstep_engine::ClusterOptions;
 
@@ -50,16 +50,15 @@ impl Cluster {
             save_every: Duration::from_millis(chance::among([100, 500, 2000, 60_000])),
             suspect_after,
             start_wait: chance::among([suspect_after, 3 * suspect_after]),
-            cell_size: NonZero::new(chance::among([0, 0, 1, 2])),
             task_timeout: chance::one_in(4).then_some(Duration::from_secs(90)),
             keep_going: chance::one_in(4),
             ..ClusterOptions::default()
         };
         let nodes = machines.clone().map(|_| chance::among([1, 1, 2, 2, 3])).collect();
-        let ClusterOptions { memory, threads, radix, save_every, cell_size, .. } = &options;
+        let ClusterOptions { memory, threads, radix, save_every, .. } = &options;
         note!(
             Events,
-            "{nodes:?} nodes: {memory:?} bytes, {threads:?} threads, radix {radix}, cells of {cell_size:?}, \
+            "{nodes:?} nodes: {memory:?} bytes, {threads:?} threads, radix {radix},  \
              saves every {save_every:?}, suspects after {suspect_after:?}"
         );
         Self { machines, job: job.clone(), options, nodes }

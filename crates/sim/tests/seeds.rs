@@ -17,7 +17,6 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
     for corner in [
         "phases announced",
         "epochs",
-        "reducers that outlived an epoch",
         "spill files",
         "large files",
         "files damaged",

@@ -9,14 +9,11 @@ use logstep_collective::{
 };
 use logstep_io::{fs, sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
-use logstep_protocol::{
-    cells::Cell,
-    message::{
-        heartbeat::Heartbeat,
-        local::Ending,
-        record::{EpochRecord, ExcludedHost, Halt},
-        waiting::Waiting,
-    },
+use logstep_protocol::message::{
+    heartbeat::Heartbeat,
+    local::Ending,
+    record::{EpochRecord, ExcludedHost, Halt},
+    waiting::Waiting,
 };
 use logstep_store::{
     log::{LogError, Protocol},
@@ -199,14 +196,8 @@ impl LogClient {
             Some(ExcludedHost { host, reason: exclusion.reason.clone() })
         };
         let excluded = view.excluded.iter().filter_map(named).collect();
-        let cell_size = self.workload.options().cell_size;
-        let cells = self.placement.as_ref().zip(cell_size).map(|(placement, size)| {
-            let cell_of = |index| Cell::of_host(index, placement.roster.len(), size.get());
-            placement.places_of(&view).map(cell_of).collect()
-        });
         match launch.map(|launch| EpochRecord {
             view,
-            cells: cells.unwrap_or_default(),
             launch,
             missing,
             excluded,

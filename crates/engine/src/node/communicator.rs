@@ -1,17 +1,16 @@
-//! The nodes that take a wave's steps together, which are the whole cluster or one cell.
+//! The nodes that take a wave's steps together.
 
 use std::{sync::Arc, time::Duration};
 
 use logstep_collective::view::{NodeId, Rank, View};
-use logstep_net::{BrokenLink, Channel, Endpoint, Mesh};
-use logstep_protocol::{budget::Budget, cells::Cell};
+use logstep_net::{BrokenLink, Endpoint, Mesh};
+use logstep_protocol::budget::Budget;
 
 use super::node_state::NodeState;
 
 /// One node's place among them, and its links for their shuffles.
 pub struct Communicator {
-    pub cell: Option<Cell>,
-    /// By rank. A cell counts its own ranks from 0.
+    /// By rank.
     pub nodes: Arc<[NodeId]>,
     pub me: Rank,
     pub mesh: Mesh,
@@ -29,7 +28,7 @@ impl Communicator {
     pub fn open(
         node_state: &NodeState,
         endpoint: &Endpoint,
-        (view, cell): (&View, Option<Cell>),
+        view: &View,
         patience: Duration,
     ) -> Option<Self> {
         let me = view.rank_of(node_state.id)?;
@@ -39,8 +38,7 @@ impl Communicator {
         let mesh =
             Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience);
         let mesh = mesh.map_err(|too_small| node_state.fail(&too_small.into())).ok()?;
-        let mesh = if cell.is_some() { mesh.on_channel(Channel::CellShuffle) } else { mesh };
-        Some(Self { cell, nodes: view.node_ids().collect(), me, mesh })
+        Some(Self { nodes: view.node_ids().collect(), me, mesh })
     }
 
     /// The nodes that it has links to.

@@ -12,7 +12,6 @@ use latency_probe::LatencyProbe;
 use logstep_collective::view::Epoch;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
-    cells::Cells,
     coordinator::{Coordinator, Effect, Members, Outcome, Renewal},
     message::{
         health::Work,
@@ -81,7 +80,7 @@ impl Leader {
     }
 
     /// Waits for the plan and reads the log, if it has not yet. Should that fail, the launch ends.
-    pub async fn get_ready(&mut self, cells: &Cells) {
+    pub async fn get_ready(&mut self) {
         let Some(mut committer) = self.committer.take_if(|_| self.coordinator.is_none()) else {
             return;
         };
@@ -107,7 +106,6 @@ impl Leader {
         let (losses, now) = node_state.losses.lock().read();
         self.coordinator = Some(
             Coordinator::new(members, ledger, node_state.spec.options.save_every)
-                .with_cells(cells, committer.view())
                 .after(&losses, now)
                 .reading(task_bytes)
                 .keeping_going(node_state.spec.options.keep_going),

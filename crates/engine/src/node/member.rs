@@ -11,16 +11,14 @@ use logstep_io::{
 use logstep_net::{Endpoint, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
-    cells::{Cell, Cells},
     message::{
         health::{HealthOrders, Work},
         local::ToHost,
         orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
-        report::{Answer, CellReport, Report, Resumable},
+        report::{Answer, Report},
         usage::{Usage, add_counters},
     },
-    saved::manifest::ManifestId,
 };
 use logstep_store::ranges::RangeSet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -58,22 +56,16 @@ pub async fn take_part(
 ) {
     let view = &opening.view;
     let Some(me) = view.rank_of(node_state.id) else { return pending().await };
-    let resumable = node_state.resumable.handle_epoch(&opening);
     node_state.losses.lock().handle_epoch(view);
-    node_state.enter(view.epoch, resumable.is_some());
+    node_state.enter(view.epoch);
     // Wait a little longer than a host does, so that a paused node is reported first by its own
     // host.
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     let mut tree = Tree::open(&endpoint, view, me, patience);
-    let cells = Cells::new(view, &opening.cells);
-    let cell = cells.place_of(me).map(|(cell, _)| cell);
-    let open = |view, cell| Communicator::open(&node_state, &endpoint, (view, cell), patience);
-    let cell_view = cell.map(|cell| cells.view_of(cell, view));
-    let (mut in_cluster, mut in_cell) =
-        (open(view, None), cell_view.as_ref().and_then(|view| open(view, cell)));
-    let neighbours = in_cluster.iter().chain(&in_cell).flat_map(Communicator::peers);
+    let mut communicator = Communicator::open(&node_state, &endpoint, view, patience);
+    let neighbours = communicator.iter().flat_map(Communicator::peers);
     let peers: BTreeSet<_> =
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
     node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
@@ -87,12 +79,8 @@ pub async fn take_part(
         runtime: &runtime,
         view,
         me,
-        cell,
-        resumable,
-        step_in_cell: false,
         started: Instant::now(),
-        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after)
-            .with_cells(&cells),
+        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after),
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
@@ -105,13 +93,10 @@ pub async fn take_part(
         counters: Counters::new(),
     };
     let stepping = async {
-        let Some(in_cluster) = &mut in_cluster else { return Ok(()) };
-        in_cluster.connect().await?;
-        if let Some(in_cell) = &mut in_cell {
-            in_cell.connect().await?;
-        }
+        let Some(communicator) = &mut communicator else { return Ok(()) };
+        communicator.connect().await?;
         let steps = Steps::new(runtime.wait().await.clone(), opening.clone());
-        steps.serve(in_cluster, in_cell.as_mut(), ordered, answers).await
+        steps.serve(communicator, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
     let reporting = async {
@@ -120,7 +105,7 @@ pub async fn take_part(
             report_break(&node_state, view.epoch, first).await;
         }
     };
-    let _ = tokio::join!(member.tick(&mut tree, &cells, &breaks), stepping, reporting);
+    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
     pending().await
 }
 
@@ -140,9 +125,6 @@ struct Member<'a> {
     runtime: &'a RuntimeSlot,
     view: &'a View,
     me: Rank,
-    cell: Option<Cell>,
-    /// A reduce that is still running from an earlier epoch, to be named in the first report.
-    resumable: Option<(ManifestId, Resumable)>,
     started: Instant,
     aggregator: Aggregator,
     leader: Option<Leader>,
@@ -153,8 +135,6 @@ struct Member<'a> {
     not_before: Duration,
     orders: UnboundedSender<Order>,
     steps: Awaited,
-    /// Whether the last step was its cell's alone.
-    step_in_cell: bool,
     /// The latest save. The leader has given up on any before it.
     save: (WriteId, Awaited),
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
@@ -172,9 +152,9 @@ struct Awaited {
 
 impl Member<'_> {
     /// Sends reports up and passes orders down. Returns only if this node's host has died.
-    async fn tick(mut self, tree: &mut Tree, cells: &Cells, breaks: &UnboundedSender<Break>) {
+    async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<Break>) {
         if let Some(leader) = &mut self.leader {
-            leader.get_ready(cells).await;
+            leader.get_ready().await;
         }
         loop {
             let is_ready = self.has_nothing_to_wait_for();
@@ -222,8 +202,7 @@ impl Member<'_> {
             share.inspect(|share| tree.send_down(child, share));
         }
         let (sequence, commands) = match own {
-            Some(ToChild::Orders(Orders { sequence, mut assignment, commands })) => {
-                assignment.pace.relief_due |= assignment.cells.values().any(|cell| cell.relief_due);
+            Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
                 let NodeState { mapper, map_output, .. } = &**self.node_state;
                 mapper.with_task_queue(|task_queue, now| {
                     map_output.release(&task_queue.handle_assignment(&assignment, now));
@@ -266,12 +245,7 @@ impl Member<'_> {
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
         let save = self.save.1.take();
-        let mut step = self.steps.take();
-        let of_cell = self.cell.map(|cell| {
-            let step = if self.step_in_cell { mem::take(&mut step) } else { Answer::default() };
-            let claimed = claims.finished.plus(&claims.inherited);
-            (cell, CellReport { claimed, demand: claims.demand, fullest, step })
-        });
+        let step = self.steps.take();
         Report {
             claims,
             seen: self.seen,
@@ -280,8 +254,6 @@ impl Member<'_> {
             save_id: self.save.0,
             saving: self.save.1.under_way.into(),
             step,
-            cells: of_cell.into_iter().collect(),
-            resumable: self.resumable.take().into_iter().collect(),
             listed: self.lister.take_results(),
             fullest,
             loading: u32::from(!loaded),
@@ -306,11 +278,6 @@ impl Member<'_> {
                         map_output.release(&task_queue.handle_saved(&saved))
                     });
                     map_output.release_copies(&consumed);
-                    if let Some(runtime) = self.runtime.get() {
-                        let tasks_of =
-                            |groups: &_| runtime.plan.shape.units_of(Stage::FIRST, groups);
-                        self.node_state.resumable.handle_consumed(&consumed, tasks_of);
-                    }
                 }
                 Command::List(batches) => {
                     for (_, batch) in batches {
@@ -333,13 +300,12 @@ impl Member<'_> {
                         map_output.counted_in(&mapper.held().within(&tasks)),
                     );
                 }
-                Command::Step(step) => self.start_step(step, false),
-                Command::CellStep(_, step) => self.start_step(step, true),
+                Command::Step(step) => self.start_step(step),
             }
         }
     }
 
-    fn start_step(&mut self, step: Step, in_cell: bool) {
+    fn start_step(&mut self, step: Step) {
         let NodeState { mapper, map_output, .. } = &**self.node_state;
         let tasks = match &step {
             Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
@@ -347,9 +313,7 @@ impl Member<'_> {
         };
         let unsaved =
             if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-        let is_answered = !matches!(step, Step::Abandon);
-        let is_sent = self.orders.send(Order { step, in_cell, tasks, unsaved }).is_ok();
-        (self.steps.under_way, self.step_in_cell) = (is_sent && is_answered, in_cell);
+        self.steps.under_way = self.orders.send(Order { step, tasks, unsaved }).is_ok();
     }
 
     fn obey_health(&mut self, HealthOrders { retries, examine, standing }: HealthOrders) {

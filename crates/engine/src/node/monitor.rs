@@ -44,8 +44,6 @@ pub struct Monitor {
     timeout: Option<Duration>,
     /// Whether a wave or a save has moved anything since the last report.
     has_moved: AtomicBool,
-    /// Whether a reducer has taken a pair since then.
-    has_reduced: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -59,7 +57,6 @@ struct State {
     has_worked: bool,
     last_report: Option<Instant>,
     last_move: Option<Instant>,
-    last_reduced: Option<Instant>,
     harmless_silence: Duration,
     /// For the next report.
     failures: Vec<Failure>,
@@ -74,8 +71,6 @@ struct Entry {
     /// The context, if this is a call into the job.
     cx: Option<Context>,
     has_timed_out: bool,
-    /// Whether it began in an earlier epoch. What else moves on the node then says nothing of it.
-    is_carried: bool,
 }
 
 /// Work that is under way, until this is dropped.
@@ -96,8 +91,8 @@ pub struct Call<'a> {
 impl Monitor {
     pub fn new(config: &NodeConfig, host: HostLine, timeout: Option<Duration>) -> Arc<Self> {
         let (node, host_name) = (config.id, config.host_name.clone());
-        let (has_moved, has_reduced, state) = Default::default();
-        Arc::new(Self { node, host_name, host, timeout, has_moved, has_reduced, state })
+        let (has_moved, state) = Default::default();
+        Arc::new(Self { node, host_name, host, timeout, has_moved, state })
     }
 
     /// Starts to track some of the engine's own work.
@@ -122,22 +117,11 @@ impl Monitor {
         }
     }
 
-    /// Notes that a reducer has taken a pair.
-    #[inline]
-    pub fn note_reduced(&self) {
-        if !self.has_reduced.load(Relaxed) {
-            self.has_reduced.store(true, Relaxed);
-        }
-    }
-
-    /// Only map tasks outlive an epoch, and reducers if they `go_on`. Whatever else is stuck is no
-    /// longer waited for.
-    pub fn handle_epoch(&self, epoch: Epoch, go_on: bool) {
+    /// Only map tasks outlive an epoch. Whatever else is stuck is no longer waited for.
+    pub fn handle_epoch(&self, epoch: Epoch) {
         let mut state = self.state.lock();
         state.epoch = epoch;
-        let stays = |work: &Work| work.is_map() || (go_on && matches!(work, Work::Reduce(_)));
-        state.running.retain(|_, entry| stays(&entry.attempt.work));
-        state.running.values_mut().for_each(|entry| entry.is_carried = true);
+        state.running.retain(|_, entry| entry.attempt.work.is_map());
     }
 
     pub fn handle_milestone(&self, milestone: Milestone) {
@@ -161,11 +145,10 @@ impl Monitor {
         }
         // Time in which this node was paused, or out of touch, is no stall.
         if state.last_report.replace(Instant::now()).is_some_and(|last| last.elapsed() > PAUSE) {
-            (state.last_move, state.last_reduced) = (state.last_report, state.last_report);
+            state.last_move = state.last_report;
         }
-        let has_reduced = self.has_reduced.swap(false, Relaxed);
-        if self.has_moved.swap(false, Relaxed) || has_reduced {
-            state.end_silence(has_reduced);
+        if self.has_moved.swap(false, Relaxed) {
+            state.end_silence();
         }
         HealthReport { delays: self.delays(state, me), ..report }
     }
@@ -221,10 +204,9 @@ impl Monitor {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
         state.next_serial += 1;
-        state.running.insert(
-            serial,
-            Entry { attempt, since: Instant::now(), cx, has_timed_out: false, is_carried: false },
-        );
+        state
+            .running
+            .insert(serial, Entry { attempt, since: Instant::now(), cx, has_timed_out: false });
         Watched { monitor: self.clone(), serial, is_call, has_mapped: false }
     }
 
@@ -280,20 +262,15 @@ impl Monitor {
 
 impl State {
     fn silence_of(&self, entry: &Entry) -> Duration {
-        let last_move = if entry.is_carried { self.last_reduced } else { self.last_move };
-        last_move.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+        self.last_move.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
     }
 
-    fn end_silence(&mut self, has_reduced: bool) {
+    fn end_silence(&mut self) {
         let reducers =
             self.running.values().filter(|it| matches!(it.attempt.work, Work::Reduce(_)));
-        let reducers = reducers.filter(|it| has_reduced || !it.is_carried);
         let longest = reducers.map(|entry| self.silence_of(entry)).max().unwrap_or_default();
         self.harmless_silence = self.harmless_silence.max(longest);
         self.last_move = Some(Instant::now());
-        if has_reduced {
-            self.last_reduced = self.last_move;
-        }
     }
 }
 
@@ -339,7 +316,7 @@ impl Drop for Watched {
     fn drop(&mut self) {
         let mut state = self.monitor.state.lock();
         if state.running.get(&self.serial).is_some_and(|it| !it.attempt.work.is_map()) {
-            state.end_silence(self.is_call);
+            state.end_silence();
         }
         state.running.remove(&self.serial);
         state.has_worked |= self.has_mapped;

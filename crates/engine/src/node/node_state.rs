@@ -25,8 +25,7 @@ use tokio::sync::Notify;
 
 use super::{
     handover::HandoverService, losses::LossHistory, map_output::MapOutputStore, mapper::Mapper,
-    monitor::Monitor, pending_writes::PendingWrites, resumable::ResumableSlot,
-    saved_pieces::OwnPieces,
+    monitor::Monitor, pending_writes::PendingWrites, saved_pieces::OwnPieces,
 };
 use crate::{
     JobSpec,
@@ -49,7 +48,6 @@ pub struct NodeState {
     pub handovers: HandoverService,
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
-    pub resumable: ResumableSlot,
     pub losses: Mutex<LossHistory>,
     pub checked_parts: CheckedParts,
     pub items: Arc<ItemTable>,
@@ -89,7 +87,6 @@ impl NodeState {
             ),
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
-            resumable: ResumableSlot::default(),
             losses: Mutex::new(LossHistory::new()),
             checked_parts: CheckedParts::default(),
             items: Arc::new(ItemTable::new(files::listings(&spec.state))),
@@ -111,10 +108,10 @@ impl NodeState {
         self.to_host.tell(message);
     }
 
-    pub fn enter(&self, epoch: Epoch, reducers_go_on: bool) {
+    pub fn enter(&self, epoch: Epoch) {
         self.epoch.store(epoch.0, Relaxed);
         self.mapper.handle_epoch();
-        self.monitor.handle_epoch(epoch, reducers_go_on);
+        self.monitor.handle_epoch(epoch);
     }
 
     /// A name for a new file of this node's own.

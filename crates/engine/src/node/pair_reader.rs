@@ -116,7 +116,7 @@ impl PairSource for PairReader<'_> {
     fn advance(&mut self) -> Result<()> {
         self.cx.check_wanted()?;
         if let Some(monitor) = &self.monitor {
-            monitor.note_reduced();
+            monitor.note_progress();
         }
         match self.place {
             Place::Before => self.place = Place::Within,

@@ -103,7 +103,7 @@ impl Reduction<'_> {
 
     /// Calls `Job::chain` on a delivery of a stage that is not the last, and returns the next
     /// stage's pairs.
-    pub fn chain_all(&self, mut delivery: Delivery) -> Result<LocalRuns> {
+    fn chain_all(&self, mut delivery: Delivery) -> Result<LocalRuns> {
         let mut chained = LocalRuns::default();
         if !delivery.pieces.is_empty() {
             delivery.bound_fan_in(self.runtime)?;

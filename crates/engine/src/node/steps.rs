@@ -1,6 +1,6 @@
 //! A node's part in waves and in assembling the output, one step after another.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Stage, parallel};
@@ -11,29 +11,25 @@ use logstep_protocol::{
         health::Work,
         orders::{AssemblyOp, PublishOp, Step, WriteId},
         record::EpochRecord,
-        report::{Answer, Damage, Resumable},
+        report::{Answer, Damage},
         splitters::Splitters,
     },
-    saved::manifest::{Manifest, ManifestId, Scan},
+    saved::manifest::{Manifest, Scan},
 };
 use logstep_store::{
     ranges::RangeSet,
     run::{self, KeyRange, Resolution},
 };
-use tokio::sync::{
-    SetOnce,
-    mpsc::{self, UnboundedReceiver, UnboundedSender},
-};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
-    inbox, local_runs,
+    inbox,
     map_output::LocalRuns,
     node_state::NodeState,
     outbox::Outbox,
     reducer::{Delivery, Reduction},
-    resumable::ResumableReduce,
     runtime::JobRuntime,
     saved_pieces::Share,
 };
@@ -45,8 +41,6 @@ use crate::{
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
 pub struct Order {
     pub step: Step,
-    /// Whether only the node's cell takes it.
-    pub in_cell: bool,
     pub tasks: RangeSet,
     pub unsaved: LocalRuns,
 }
@@ -78,8 +72,7 @@ impl Steps {
     /// Answers each order, until a link fails.
     pub async fn serve(
         mut self,
-        cluster: &mut Communicator,
-        mut cell: Option<&mut Communicator>,
+        peers: &mut Communicator,
         mut orders: UnboundedReceiver<Order>,
         answers: UnboundedSender<Answer>,
     ) -> Result<(), Break> {
@@ -87,16 +80,14 @@ impl Steps {
         loop {
             let order = tokio::select! {
                 order = orders.recv() => order,
-                broken = cluster.watch() => return Err(broken),
-                Some(broken) = async { Some(cell.as_mut()?.watch().await) } => return Err(broken),
+                broken = peers.watch() => return Err(broken),
             };
-            let Some(Order { step, in_cell, tasks, unsaved }) = order else { return Ok(()) };
-            let peers = cell.as_deref_mut().filter(|_| in_cell).unwrap_or(&mut *cluster);
+            let Some(Order { step, tasks, unsaved }) = order else { return Ok(()) };
             let watched = runtime.node_state.monitor.watch(work_of(&step));
             let is_reduce = work_of(&step) == Work::Store;
             let answer = match step {
                 Step::Survey { stage, keys, manifests, scans, .. } => {
-                    self.abandon();
+                    (self.outbox, self.delivery) = (None, None);
                     match self.saved_share(manifests, scans, peers.nodes.clone()).await {
                         Ok(saved) => self.survey(stage, keys, tasks, unsaved, saved).await,
                         Err(errors) => {
@@ -114,19 +105,8 @@ impl Steps {
                     let shuffled = self.shuffle(peers, splitters, giants, bytes_per_pair).await;
                     shuffled.map_err(|link| peers.blame(link))?
                 }
-                Step::Reduce { write_id, even_if_empty, resumable: None } => {
+                Step::Reduce { write_id, even_if_empty } => {
                     self.reduce(write_id, even_if_empty).await
-                }
-                Step::Reduce { write_id, resumable: Some(groups), .. } => {
-                    match self.start_resumable(write_id, groups, peers) {
-                        Ok(wave) => self.finish_resumable(wave, write_id).await,
-                        Err(error) => Err(error),
-                    }
-                }
-                Step::Resume { wave, write_id } => self.finish_resumable(wave, write_id).await,
-                Step::Abandon => {
-                    self.abandon();
-                    continue;
                 }
                 Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
                 Step::Publish(ops) => Ok(self.publish(ops).await),
@@ -245,74 +225,6 @@ impl Steps {
         .await
     }
 
-    /// Starts a reduce that goes on if the epoch ends.
-    fn start_resumable(
-        &mut self,
-        write_id: WriteId,
-        groups: RangeSet,
-        peers: &Communicator,
-    ) -> Result<ManifestId> {
-        let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
-        let (runtime, epoch) = (self.runtime.clone(), self.opening.view.epoch);
-        let wave = ManifestId { epoch, write_id };
-        let reduce = Arc::new(ResumableReduce {
-            wave,
-            summary: Resumable {
-                groups,
-                cell: peers.cell,
-                nodes: peers.nodes.len() as u32,
-                present: 1,
-            },
-            nodes: peers.nodes.clone(),
-            cx: runtime.context(),
-            load: delivery.bytes(),
-            result: SetOnce::new(),
-            _parked: mem::take(&mut self.parked),
-        });
-        runtime.node_state.resumable.keep(reduce.clone(), self.opening.clone());
-        drop(blocking(move || {
-            let reduction = Reduction {
-                runtime: &runtime,
-                cx: &reduce.cx,
-                epoch,
-                write_id,
-                even_if_empty: false,
-            };
-            let chained = reduction.chain_all(delivery);
-            let _ = reduce
-                .result
-                .set(chained.map_err(|error| failed(&runtime.node_state, [error]).into()));
-        }));
-        Ok(wave)
-    }
-
-    /// Waits for that reduce, and saves its result. A node that had no part in it has none.
-    async fn finish_resumable(&mut self, wave: ManifestId, write_id: WriteId) -> Result<Answer> {
-        let (runtime, epoch) = (self.runtime.clone(), self.opening.view.epoch);
-        let mut answer = Answer::using(RangeSet::default());
-        if let Some(reduce) = runtime.node_state.resumable.get(wave) {
-            let chained = match reduce.result.wait().await {
-                Ok(chained) => chained.clone(),
-                Err(failure) => {
-                    if reduce.cx.is_cancelled() {
-                        self.cx.cancel();
-                    }
-                    return Ok(Answer::clone(failure));
-                }
-            };
-            let save =
-                move || local_runs::save(chained, Stage::FIRST.next(), epoch, write_id, &runtime);
-            (answer.saved_runs, answer.loads) = (blocking(save).await?, vec![reduce.load]);
-        }
-        Ok(answer)
-    }
-
-    /// Lets go of whatever is left of the last wave.
-    fn abandon(&mut self) {
-        (self.outbox, self.delivery) = (None, None);
-        self.runtime.node_state.resumable.cancel();
-    }
-
     async fn assemble(
         &mut self,
         write_id: WriteId,
@@ -380,7 +292,7 @@ fn is_storage_error(error: &anyhow::Error) -> bool {
 fn work_of(step: &Step) -> Work {
     match step {
         Step::Shuffle { .. } => Work::Shuffle,
-        Step::Reduce { .. } | Step::Resume { .. } => Work::Store,
+        Step::Reduce { .. } => Work::Store,
         Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
         _ => Work::Plan,
     }

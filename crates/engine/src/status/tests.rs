@@ -39,7 +39,6 @@ fn epoch(epoch: u32, port: u16) -> Record {
         nodes: vec![Node { serial: 0, port: 0 }, Node { serial: 1, port: 0 }],
     };
     Record::Epoch(EpochRecord {
-        cells: Vec::new(),
         view: View::new(Epoch(epoch), vec![host]),
         launch: Launch { id: 9, unix_ms: 0, settings: Vec::new(), tasks: 100, shared: Vec::new() },
         missing: "h[2-3]".into(),

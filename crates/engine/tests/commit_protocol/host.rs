@@ -146,7 +146,7 @@ fn view(epoch: Epoch, leader: u64) -> View {
 }
 
 fn epoch_record(view: View) -> EpochRecord {
-    let (settings, shared, cells, missing, excluded) = Default::default();
+    let (settings, shared, missing, excluded) = Default::default();
     let launch = Launch { id: 0, unix_ms: 0, settings, tasks: TASKS, shared };
-    EpochRecord { view, cells, launch, missing, excluded, unix_ms: 0 }
+    EpochRecord { view, launch, missing, excluded, unix_ms: 0 }
 }

@@ -14,7 +14,6 @@ const CONCURRENT_DIALS: usize = 16;
 pub(super) struct Dialer {
     endpoint: Endpoint,
     epoch: Epoch,
-    pub channel: Channel,
     me: Rank,
     patience: Duration,
     /// The peers still to dial, taken from the end.
@@ -39,16 +38,7 @@ impl Dialer {
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
         let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());
         let to_answer = to_answer.into_iter().map(|peer| peer.0.into()).collect();
-        Self {
-            endpoint,
-            epoch,
-            channel: Channel::Shuffle,
-            me,
-            patience,
-            to_dial,
-            dialling: JoinSet::new(),
-            to_answer,
-        }
+        Self { endpoint, epoch, me, patience, to_dial, dialling: JoinSet::new(), to_answer }
     }
 
     /// The next link to open, until all are. It is cancel safe.
@@ -59,7 +49,7 @@ impl Dialer {
             self.dial(peer, id, address);
         }
         let awaited = |label: &Label| {
-            (label.epoch, label.channel) == (self.epoch, self.channel)
+            (label.epoch, label.channel) == (self.epoch, Channel::Shuffle)
                 && self.to_answer.contains(&label.from)
         };
         tokio::select! {
@@ -74,7 +64,7 @@ impl Dialer {
 
     fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
         let from = self.me.0.into();
-        let label = Label { epoch: self.epoch, channel: self.channel, from };
+        let label = Label { epoch: self.epoch, channel: Channel::Shuffle, from };
         let (endpoint, patience) = (self.endpoint.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = endpoint.dial(address, Some(identity(id)), label, patience).await;

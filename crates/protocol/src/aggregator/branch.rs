@@ -1,11 +1,10 @@
 //! What a node knows of one branch of the tree, from the traffic that passes it.
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
-use crate::cells::Cell;
 use crate::message::{
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
@@ -16,8 +15,6 @@ use crate::message::{
 #[derive(Debug)]
 pub struct Branch {
     pub ranks: Range<u32>,
-    /// The cells of its nodes, and their ranks in each.
-    pub cells: BTreeMap<Cell, Range<u32>>,
     pub turn: Turn,
     /// The part of its last report that describes a state, which is repeated while the next is
     /// late.
@@ -25,8 +22,8 @@ pub struct Branch {
     /// The tasks that it has been dealt or has claimed, less those that it was told are saved. They
     /// include every task that it queues, runs or holds.
     tasks: RangeSet,
-    /// The groups that it has pairs of, in the current wave of the cluster and of each cell.
-    groups: BTreeMap<Option<Cell>, RangeSet>,
+    /// The groups that it has pairs of, in the current wave.
+    groups: RangeSet,
 }
 
 /// Where a branch is in its round of report and answer.
@@ -43,13 +40,13 @@ pub enum Turn {
     /// Its report will be part of the next sum.
     Reported(Box<Report>),
     /// Its report is part of a sum that has yet to be answered.
-    Summed { finished: RangeSet, demand: BTreeMap<Option<Cell>, Demand> },
+    Summed { finished: RangeSet, demand: Demand },
 }
 
 impl Branch {
     pub fn new(ranks: Range<u32>) -> Self {
-        let (cells, levels, tasks, groups) = Default::default();
-        Self { ranks, cells, turn: Turn::Unheard, levels, tasks, groups }
+        let (levels, tasks, groups) = Default::default();
+        Self { ranks, turn: Turn::Unheard, levels, tasks, groups }
     }
 
     /// What the branch contributes to the sum that is being made: its report, or a stand-in if that
@@ -68,10 +65,9 @@ impl Branch {
         self.levels.clone()
     }
 
-    /// What it asked for in the last sum: in all, or for the nodes of one cell.
-    pub fn demand(&self, cell: Option<Cell>) -> Demand {
-        let Turn::Summed { demand, .. } = &self.turn else { return Demand::default() };
-        demand.get(&cell).copied().unwrap_or_default()
+    /// What it asked for in the last sum.
+    pub fn demand(&self) -> Demand {
+        if let Turn::Summed { demand, .. } = self.turn { demand } else { Demand::default() }
     }
 
     /// The reserve that it last asked for, which it may be using while it is late.
@@ -99,32 +95,23 @@ impl Branch {
     }
 
     fn note(&mut self, report: Report) -> Report {
-        let Report { claims, step, cells, .. } = &report;
-        let by_cell = cells.iter().map(|(&cell, it)| (Some(cell), it.demand, &it.step));
-        let mut demand = BTreeMap::new();
-        for (cell, asked, step) in by_cell.chain([(None, claims.demand, step)]) {
-            demand.insert(cell, asked);
-            self.groups.entry(cell).or_default().add(&step.groups);
-        }
-        self.turn = Turn::Summed { finished: claims.finished.clone(), demand };
+        let Report { claims, step, .. } = &report;
+        self.groups.add(&step.groups);
+        self.turn = Turn::Summed { finished: claims.finished.clone(), demand: claims.demand };
         self.levels = report.levels();
         self.tasks.add(&claims.inherited);
         report
     }
 
-    /// Its part of a command, unless that is for a cell in which it has no node.
-    pub fn pass(&mut self, command: &Command) -> Option<Command> {
-        Some(match command {
+    /// Its part of a command.
+    pub fn pass(&mut self, command: &Command) -> Command {
+        match command {
             Command::Settle { saved, consumed } => {
                 let saved = self.tasks.within(saved);
                 self.tasks.remove(&saved);
                 Command::Settle { saved, consumed: consumed.clone() }
             }
-            Command::Step(step) => Command::Step(self.pass_step(step, None, self.ranks.clone())),
-            Command::CellStep(cell, step) => {
-                let ranks = self.cells.get(cell)?.clone();
-                Command::CellStep(*cell, self.pass_step(step, Some(*cell), ranks))
-            }
+            Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Health(orders) => {
                 let retries = addressed(&self.ranks, &orders.retries);
                 retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));
@@ -135,11 +122,11 @@ impl Branch {
             Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(_) => {
                 command.clone()
             }
-        })
+        }
     }
 
-    fn pass_step(&mut self, step: &Step, cell: Option<Cell>, ranks: Range<u32>) -> Step {
-        let own_groups = self.groups.entry(cell).or_default();
+    fn pass_step(&mut self, step: &Step) -> Step {
+        let Self { ranks, groups: own_groups, .. } = self;
         match step {
             Step::Survey { stage, keys, unsaved, manifests, scans } => {
                 *own_groups = RangeSet::default();
@@ -148,7 +135,7 @@ impl Branch {
                     keys: keys.clone(),
                     unsaved: self.tasks.within(unsaved),
                     manifests: manifests.clone(),
-                    scans: addressed(&ranks, scans),
+                    scans: addressed(ranks, scans),
                 }
             }
             Step::Sample(Scope { stage, groups, keys }, resolution) => {
@@ -157,15 +144,15 @@ impl Branch {
                 Step::Sample(Scope { stage: *stage, groups, keys }, *resolution)
             }
             Step::Shuffle { splitters, bytes_per_pair, giants } => Step::Shuffle {
-                splitters: splitters.needed_by(&ranks, own_groups),
+                splitters: splitters.needed_by(ranks, own_groups),
                 bytes_per_pair: *bytes_per_pair,
                 giants: giants.clone(),
             },
-            Step::Reduce { .. } | Step::Resume { .. } | Step::Abandon => step.clone(),
-            Step::Verify(damage) => Step::Verify(addressed(&ranks, damage)),
-            Step::Publish(ops) => Step::Publish(addressed(&ranks, ops)),
+            Step::Reduce { .. } => step.clone(),
+            Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
+            Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
             Step::Assemble { write_id, assembly } => {
-                Step::Assemble { write_id: *write_id, assembly: addressed(&ranks, assembly) }
+                Step::Assemble { write_id: *write_id, assembly: addressed(ranks, assembly) }
             }
         }
     }

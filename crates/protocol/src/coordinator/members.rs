@@ -26,7 +26,6 @@ pub struct Members {
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
     slow: BTreeSet<Rank>,
-    is_cell: bool,
     /// Ranks on which work has failed.
     avoided: RangeSet,
     hosts: Vec<MemberHost>,
@@ -61,7 +60,6 @@ impl Members {
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: BTreeSet::new(),
-            is_cell: false,
             avoided: RangeSet::default(),
             has_absentees: false,
             may_exclude_slow: view.room_for_slow_exclusions() > 0,
@@ -145,22 +143,6 @@ impl Members {
 
     pub(super) fn set_avoided(&mut self, ranks: RangeSet) {
         self.avoided = ranks;
-    }
-
-    /// Treats these members as a cell with these `ranks` in the `whole` cluster, and copies from
-    /// there which of them are to be left out of waves.
-    pub(super) fn follow(&mut self, whole: &Self, ranks: &RangeSet) {
-        let places = ranks.iter().map(|rank| Rank(rank as u32)).zip((0..).map(Rank));
-        let able: BTreeSet<_> = whole.able().collect();
-        self.slow = places.filter(|(rank, _)| !able.contains(rank)).map(|(_, own)| own).collect();
-        if self.slow.len() == self.threads.len() {
-            self.slow.clear();
-        }
-        self.is_cell = true;
-    }
-
-    pub(super) fn is_cell(&self) -> bool {
-        self.is_cell
     }
 
     pub(super) fn has_slow(&self) -> bool {

@@ -8,7 +8,7 @@ use std::{mem, ops::Range, time::Duration};
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
-use super::{Members, ages::Ages, cell_waves::CellWaves, sequences::Sequences};
+use super::{Members, ages::Ages, sequences::Sequences};
 use crate::{
     message::{
         orders::{Assignment, Pace, Supply},
@@ -127,7 +127,6 @@ impl Scheduler {
         &mut self,
         shape: &Shape,
         sequences: &[Range<u64>],
-        cells: &mut CellWaves,
         closed: bool,
     ) -> Assignment {
         let task_time = self.task_time();
@@ -141,19 +140,15 @@ impl Scheduler {
         let demand = if closed { Demand::default() } else { self.demand };
         let begun = shape.groups_fed_by(Stage::FIRST, &self.held.plus(&self.contested));
         let begun = shape.units_of(Stage::FIRST, &begun);
-        let mut choose = |among: &RangeSet, count, asked: fn(Demand) -> u64| match cells.is_on() {
-            true => cells.deal(among.clone(), count, asked, &begun, shape),
-            false => lowest(among, count, &begun),
-        };
         let sequences = Sequences(sequences);
         let startable = sequences.startable(&self.pending, &self.done(), demand.now);
-        let now = choose(&startable, demand.now, |demand| demand.now);
+        let now = lowest(&startable, demand.now, &begun);
         self.pending.remove(&now);
         // If tasks are long, keep the last ones out of the queues, so that they go to whichever
         // threads come free first. That costs each a tick's delay.
         let kept = if task_time.is_some_and(|time| time < 2 * pause) { 0 } else { self.threads };
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
-        let ahead = choose(&sequences.queueable(&self.pending), ahead, |demand| demand.ahead);
+        let ahead = lowest(&sequences.queueable(&self.pending), ahead, &begun);
         self.pending.remove(&ahead);
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.
@@ -170,15 +165,7 @@ impl Scheduler {
         let decided = self.contested.within(&self.done());
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
-        Assignment {
-            accepted: mem::take(&mut self.accepted),
-            now,
-            ahead,
-            reserve,
-            decided,
-            cells: cells.poll_shares(),
-            pace,
-        }
+        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
     }
 
     /// The `count` pending tasks that will be dealt last. A node that is out of touch can run them

@@ -3,22 +3,19 @@
 use std::{iter, mem, time::Duration};
 
 use logstep_api::Stage;
-use logstep_store::{
-    ranges::RangeSet,
-    run::{KeyRange, Resolution},
-};
+use logstep_store::{ranges::RangeSet, run::Resolution};
 
 use super::{Members, pacing::Limit, splitters};
 use crate::{
     message::{
         orders::{Scope, Step, WriteId},
-        report::{Answer, Resumable},
+        report::Answer,
         splitters::Splitters,
     },
     saved::{
         files::{Reduced, WaveMeasures},
         ledger::Ledger,
-        manifest::{Manifest, ManifestId, Scan},
+        manifest::{Manifest, Scan},
     },
     shape::Shape,
 };
@@ -42,9 +39,6 @@ pub struct Wave {
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
     partial: bool,
-    /// Whether its reduce can outlive the epoch. That holds for whole groups of a first stage that
-    /// is not the last.
-    resumable: bool,
     limit: Option<Limit>,
     /// The key at which the next wave goes on, if this one ends within a group.
     until: Option<Vec<u8>>,
@@ -62,8 +56,6 @@ pub enum Next {
     Step(Step),
     Commit(Box<Reduced>),
     AuditFailed(&'static str),
-    /// The wave is dropped, and its groups are left to another.
-    Abandon,
 }
 
 #[derive(Clone, Copy)]
@@ -72,8 +64,6 @@ enum Kind {
     Sample,
     Shuffle,
     Reduce,
-    /// Finishing a reduce that began in an earlier epoch, on this many nodes.
-    Resume(u32),
 }
 
 impl Wave {
@@ -100,10 +90,9 @@ impl Wave {
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
         // A piece written in this epoch is sent by its writer, which is still a member. Pieces of
-        // earlier epochs, and any in a cell's wave, may lack their writer, so nodes share out the
+        // earlier epochs may lack their writer, so nodes share out the
         // search for those.
-        let earlier =
-            manifests.iter().filter(|it| members.is_cell() || it.id.epoch < members.epoch());
+        let earlier = manifests.iter().filter(|it| it.id.epoch < members.epoch());
         let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
         let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
 
@@ -117,9 +106,6 @@ impl Wave {
                 step: Kind::Survey,
                 scope,
                 partial: false,
-                resumable: stage == Stage::FIRST
-                    && !ledger.shape().is_last(stage)
-                    && ledger.open(stage).is_none(),
                 limit: None,
                 until: None,
                 unsaved,
@@ -132,45 +118,12 @@ impl Wave {
         )
     }
 
-    /// Takes over a wave whose nodes are all still reducing it.
-    pub fn resume(
-        (wave, Resumable { groups, nodes, .. }): (ManifestId, Resumable),
-        write_id: WriteId,
-        unsaved: RangeSet,
-        now: Duration,
-    ) -> (Self, Step) {
-        let resumed = Self {
-            answers: Answer::default(),
-            step: Kind::Resume(nodes),
-            scope: Scope { stage: Stage::FIRST, groups, keys: KeyRange::ALL },
-            partial: false,
-            resumable: true,
-            limit: None,
-            until: None,
-            unsaved,
-            pieces: 0,
-            write_id,
-            since: now,
-            measures: WaveMeasures { nodes, ..WaveMeasures::default() },
-        };
-        (resumed, Step::Resume { wave, write_id })
-    }
-
     /// Limits the wave to less than memory allows. The limit applies only to a stage with a single
     /// group, all of whose pairs are saved: elsewhere a partial wave would force an extra save, or
     /// the groups already keep waves small.
     pub fn limited_to(self, limit: Option<Limit>, shape: &Shape) -> Self {
         let is_one_stored_group = self.unsaved.is_empty() && !shape.has_prefix(self.scope.stage);
         Self { limit: limit.filter(|_| is_one_stored_group), ..self }
-    }
-
-    pub fn groups(&self) -> &RangeSet {
-        &self.scope.groups
-    }
-
-    /// Whether it would go on in a new epoch that has all its nodes.
-    pub fn outlives_epoch(&self) -> bool {
-        self.resumable && matches!(self.step, Kind::Reduce | Kind::Resume(_))
     }
 
     pub fn is_partial(&self) -> bool {
@@ -190,7 +143,7 @@ impl Wave {
         let doing = match self.step {
             Kind::Survey | Kind::Sample => "planning",
             Kind::Shuffle => "shuffling",
-            Kind::Reduce | Kind::Resume(_) => "reducing",
+            Kind::Reduce => "reducing",
         };
         let (stage, waiting) =
             (self.scope.stage.next().0, nodes.saturating_sub(self.answers.nodes));
@@ -236,15 +189,10 @@ impl Wave {
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
                 self.write_id = write_id.advance();
-                let resumable = self.resumable.then(|| self.scope.groups.clone());
-                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty, resumable })
+                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty })
             }
-            Kind::Resume(nodes) if answers.loads.len() != nodes as usize => Next::Abandon,
-            Kind::Reduce | Kind::Resume(_) => {
-                let Answer { saved_runs, mut parts, loads, .. } = answers;
-                if matches!(self.step, Kind::Resume(_)) {
-                    self.measure(loads);
-                }
+            Kind::Reduce => {
+                let Answer { saved_runs, mut parts, .. } = answers;
                 parts.sort_by_key(|part| part.place);
                 let measures = WaveMeasures { reducing: took, ..mem::take(&mut self.measures) };
                 let (stage, groups, until) =
@@ -274,7 +222,6 @@ impl Wave {
             let whole = self.scope.groups.within(&(0..cut_group).into());
             if whole.is_empty() {
                 (self.scope.groups, self.partial) = (cut_group.into(), true);
-                self.resumable = false;
                 (self.scope.keys.to, self.until) = (Some(end.clone()), Some(end));
             } else {
                 self.scope.keys.to = shape.keys_of(stage, &whole).to;

@@ -3,7 +3,6 @@
 //! Every set and list in them holds only what concerns the nodes that they are for.
 
 use std::{
-    collections::BTreeMap,
     ops::Range,
     path::PathBuf,
     time::{Duration, SystemTime},
@@ -19,13 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{health::HealthOrders, report::Damage, splitters::Splitters};
 pub use crate::file_names::WriteId;
-use crate::{
-    cells::Cell,
-    saved::{
-        files::{Body, Content},
-        listing::{Batch, Listing},
-        manifest::{Manifest, ManifestId, Scan},
-    },
+use crate::saved::{
+    files::{Body, Content},
+    listing::{Batch, Listing},
+    manifest::{Manifest, ManifestId, Scan},
 };
 
 /// What a node sends to a child.
@@ -63,19 +59,8 @@ pub struct Assignment {
     /// Tasks that have been accepted from some node, so that any other attempt at them is to be
     /// cancelled.
     pub decided: RangeSet,
-    /// Which of the tasks are for which cell, if there are cells.
-    pub cells: BTreeMap<Cell, CellShare>,
     /// The same for every node.
     pub pace: Pace,
-}
-
-/// The part of an assignment that is about one cell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct CellShare {
-    /// The tasks that are dealt to its nodes.
-    pub tasks: RangeSet,
-    /// As [`Pace::relief_due`], for a wave of this cell.
-    pub relief_due: bool,
 }
 
 /// How the map is going over the whole cluster.
@@ -132,8 +117,6 @@ pub enum Command {
     Save(WriteId),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
-    /// The same for the nodes of one cell alone. Its ranks are the cell's own.
-    CellStep(Cell, Step),
     /// Report what the job counted in these tasks, which are about to be saved.
     Count(RangeSet),
     /// Deal with failures and delays.
@@ -174,18 +157,7 @@ pub enum Step {
         write_id: WriteId,
         /// Whether to call the reducer though there are no pairs.
         even_if_empty: bool,
-        /// The wave's groups, if the reduce is to outlive the epoch.
-        resumable: Option<RangeSet>,
     },
-    /// Finish the reduce of a wave of an earlier epoch, and make the result durable.
-    Resume {
-        /// The name that its result was to have.
-        wave: ManifestId,
-        /// Names the files.
-        write_id: WriteId,
-    },
-    /// Let go of a wave that will not be finished. This is not answered.
-    Abandon,
     /// Help to publish a sealed output. The answer says only whether all went well.
     Publish(Vec<(Rank, PublishOp)>),
     /// Fill the folder that will become the output.

@@ -8,10 +8,7 @@ use logstep_store::{ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
-use crate::{
-    cells::Cell,
-    saved::{entry::Entry, ledger::Ledger, progress::Progress},
-};
+use crate::saved::{entry::Entry, ledger::Ledger, progress::Progress};
 
 /// One entry of the log. Each is created only if its number is free, so whoever appends one has
 /// seen all that came before.
@@ -32,8 +29,6 @@ pub enum Record {
 pub struct EpochRecord {
     /// Its members.
     pub view: View,
-    /// The cell of each host of the view, if there are cells.
-    pub cells: Vec<Cell>,
     /// What they work on. It is carried from epoch to epoch for as long as any host survives.
     pub launch: Launch,
     /// The hosts that were named at the start and are not members, as a Slurm hostlist.

@@ -1,6 +1,6 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::{cmp::Ordering, collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{cmp::Ordering, fmt, path::PathBuf, time::Duration};
 
 use logstep_collective::{
     router::Audit,
@@ -14,12 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{health::HealthReport, usage::Usage};
 use crate::{
-    cells::Cell,
     file_names::WriteId,
     saved::{
         files::{Content, SavedPart, SavedRuns},
         listing::BatchResult,
-        manifest::ManifestId,
     },
 };
 
@@ -44,10 +42,6 @@ pub struct Report {
     pub saving: u32,
     /// From nodes that have finished the current step of a wave or of the output.
     pub step: Answer,
-    /// What the nodes of each cell have to say, if there are cells.
-    pub cells: BTreeMap<Cell, CellReport>,
-    /// Waves of earlier epochs that they are still reducing. Only an epoch's first report has any.
-    pub resumable: BTreeMap<ManifestId, Resumable>,
     /// Batches of sources that they have listed.
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
@@ -62,32 +56,6 @@ pub struct Report {
     pub health: HealthReport,
     /// Resources used, for the job's final report.
     pub usage: Usage,
-}
-
-/// The part of a report that the leader needs cell by cell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct CellReport {
-    /// The tasks that they have finished or inherited.
-    pub claimed: RangeSet,
-    /// The tasks that they ask for.
-    pub demand: Demand,
-    /// How full of unsaved pairs the fullest node is, in percent.
-    pub fullest: u8,
-    /// From nodes that have finished the current step of the cell's wave.
-    pub step: Answer,
-}
-
-/// A wave whose reduce has outlived its epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Resumable {
-    /// Its groups, which are of the first stage.
-    pub groups: RangeSet,
-    /// Its cell, unless it was of the whole cluster.
-    pub cell: Option<Cell>,
-    /// How many nodes it had.
-    pub nodes: u32,
-    /// How many of those nodes are covered by this report.
-    pub present: u32,
 }
 
 /// What some nodes have done with their map tasks, and what they want.
@@ -150,7 +118,7 @@ pub struct Answer {
     pub sent: Audit,
     /// What they received.
     pub received: Audit,
-    /// The bytes that each received. In a resumed reduce, those that had no part in it give none.
+    /// The bytes that each received.
     pub loads: Vec<u64>,
     /// The pairs that they made durable.
     pub saved_runs: SavedRuns,
@@ -213,10 +181,6 @@ impl Report {
         }
         self.saving = self.saving.saturating_add(other.saving);
         self.step.add(other.step, seed);
-        for (cell, report) in other.cells {
-            self.cells.entry(cell).or_default().add(report, seed);
-        }
-        add_resumable(&mut self.resumable, other.resumable);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
         self.loading = self.loading.saturating_add(other.loading);
@@ -224,15 +188,6 @@ impl Report {
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);
         self.usage.add(other.usage);
-    }
-}
-
-impl CellReport {
-    fn add(&mut self, other: Self, seed: u64) {
-        self.claimed.add(&other.claimed);
-        self.demand.add(other.demand);
-        self.fullest = self.fullest.max(other.fullest);
-        self.step.add(other.step, seed);
     }
 }
 
@@ -293,18 +248,6 @@ impl Answer {
         self.damaged.extend(other.damaged);
         self.sound.extend(other.sound);
         self.failure = self.failure.take().or(other.failure);
-    }
-}
-
-/// Counts the nodes that are present in each wave.
-pub fn add_resumable(
-    sum: &mut BTreeMap<ManifestId, Resumable>,
-    more: BTreeMap<ManifestId, Resumable>,
-) {
-    for (id, wave) in more {
-        let count =
-            |known: &mut Resumable| known.present = known.present.saturating_add(wave.present);
-        sum.entry(id).and_modify(count).or_insert(wave);
     }
 }
 

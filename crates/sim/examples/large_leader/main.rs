@@ -182,8 +182,8 @@ fn view_of(epoch: Epoch, hosts: u32) -> View {
 fn opening(view: View) -> EpochRecord {
     let launch =
         Launch { id: LAUNCH, unix_ms: 0, settings: Vec::new(), tasks: 0, shared: Vec::new() };
-    let (cells, missing, excluded, unix_ms) = Default::default();
-    EpochRecord { view, cells, launch, missing, excluded, unix_ms }
+    let (missing, excluded, unix_ms) = Default::default();
+    EpochRecord { view, launch, missing, excluded, unix_ms }
 }
 
 /// A source and a group for each wave, as the nodes would list them.

@@ -51,8 +51,6 @@ pub enum Mishap {
 #[derive(Default)]
 struct Record {
     attempts: Vec<Attempt>,
-    /// How many have been announced.
-    epochs: u64,
     next_map: Option<Mishap>,
     next_reduce: Option<Mishap>,
     bad_task: Option<(u64, Mishap)>,
@@ -65,11 +63,6 @@ thread_local!(static RECORD: RefCell<Record> = RefCell::default());
 /// Every attempt so far, by its number.
 pub fn all() -> Vec<Attempt> {
     RECORD.with_borrow(|record| record.attempts.clone())
-}
-
-/// Notes that an epoch has been announced.
-pub fn note_epoch() {
-    RECORD.with_borrow_mut(|record| record.epochs += 1);
 }
 
 /// The tasks that chance has made go wrong as often as a bad one must.
@@ -117,8 +110,6 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     } else {
         Event::MapStarted(pid)
     });
-    let epochs = || RECORD.with_borrow(|record| record.epochs);
-    let first_epoch = epochs();
     let mut left = time * (1 + machines::health(machine).processor_drag);
     loop {
         let step = left.min(HEED_EVERY);
@@ -129,10 +120,6 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
             break;
         }
     }
-    trace::count(
-        "reducers that outlived an epoch",
-        (call == Call::Reduce && epochs() > first_epoch).into(),
-    );
     ensure!(!machines::health(machine).fails_tasks, "a library is missing");
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),

@@ -108,7 +108,7 @@ impl Spec {
         if chance::one_in(100) {
             Self { value_bytes: GIANT_VALUE_BYTES, combines: false, ..giant }
         } else if chance::one_in(12) {
-            // Many groups and long reducers, so that cells work side by side and epochs end mid-wave.
+            // Many groups and long reducers, so that  epochs end mid-wave.
             let groups = (0..tasks.max(1)).step_by(4).collect();
             let (task_time, reduce_time) = (Duration::from_millis(500), Duration::from_secs(1));
             Self { groups, stages: 2, task_time, reduce_time, ..usual }

@@ -1,4 +1,4 @@
-//! When waves start, in the whole cluster and in cells, and what follows each of their steps.
+//! When waves start, and what follows each of their steps.
 
 use std::{mem, time::Duration};
 
@@ -6,16 +6,11 @@ use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
 use crate::{
-    cells::Cell,
     coordinator::{
         Activity, Coordinator, Effect, audit_failed,
         wave::{Next, Wave},
     },
-    message::{
-        orders::{Command, Step},
-        record::Halt,
-        report::Answer,
-    },
+    message::{orders::Command, record::Halt, report::Answer},
     saved::files::Change,
 };
 
@@ -26,7 +21,6 @@ impl Coordinator {
                 self.changes.push_back(change);
             }
             Activity::Nothing if self.health.is_judging(now) || self.must_save_first(now) => {}
-            Activity::Nothing if self.cells.at_work() > 0 => {}
             Activity::Nothing if self.ledger.is_finished() && self.planner.sources_left() == 0 => {
                 let write_id = self.write_id.advance();
                 self.effect = Some(Effect::PrepareOutput { write_id });
@@ -64,57 +58,7 @@ impl Coordinator {
         self.planner.unfinished(&self.scheduler.done().plus(self.health.bad_tasks())).is_empty()
     }
 
-    /// Takes over the waves of earlier epochs whose nodes are all here, and all still reducing.
-    pub(in crate::coordinator) fn resume_waves(&mut self, now: Duration) {
-        let whole: Vec<_> = self.resumable.extract_if(.., |_, it| it.present == it.nodes).collect();
-        for (id, resumable) in whole {
-            let taken = self.ledger.reduced(Stage::FIRST).plus(&self.cells.groups_at_work());
-            let is_free = match resumable.cell {
-                Some(_) => self.may_cells_start(),
-                None => self.may_cells_start() && self.is_settled() && self.cells.at_work() == 0,
-            };
-            if !is_free || resumable.groups.meets(&taken) {
-                continue;
-            }
-            let (cell, write_id) = (resumable.cell, self.write_id.advance());
-            let tasks = self.ledger.shape().units_of(Stage::FIRST, &resumable.groups);
-            let (wave, step) =
-                Wave::resume((id, resumable), write_id, self.scheduler.held().within(&tasks), now);
-            match cell {
-                Some(cell) => self.commands.extend(self.cells.resume(cell, wave, step)),
-                None => {
-                    self.commands.push(Command::Step(step));
-                    (self.work, self.last_wave) = (Activity::Wave(Box::new(wave)), Some(now));
-                }
-            }
-        }
-    }
-
-    pub(in crate::coordinator) fn start_cell_waves(&mut self, now: Duration) {
-        let is_idle = matches!(self.work, Activity::Nothing) && self.unseen_forget.is_none();
-        self.cells_wait = !is_idle || (self.cells_wait && !self.is_settled());
-        // If the whole cluster has a wave due, the cells finish theirs and wait for it.
-        let is_cluster_due = || self.silent == 0 && self.ripe_groups(now).is_some();
-        let is_held_back = self.health.is_judging(now) || self.must_save_first(now);
-        if self.cells.is_on() && self.may_cells_start() && !is_held_back && !is_cluster_due() {
-            let (is_over, pacing) = (self.is_map_over(), &self.pacing);
-            let is_due =
-                |last: Duration, fullest| is_over || pacing.is_wave_due(now - last, fullest, now);
-            let (complete, held) = (self.complete_groups(Stage::FIRST), self.scheduler.held());
-            let work = (&self.ledger, held, &self.members);
-            self.commands.extend(self.cells.start_waves(&complete, is_due, work, now));
-        }
-    }
-
-    fn may_cells_start(&self) -> bool {
-        matches!(self.work, Activity::Nothing)
-            && !self.cells_wait
-            && self.ending.is_none()
-            && !self.health.is_renewing()
-            && self.ledger.open(Stage::FIRST).is_none()
-    }
-
-    /// The groups for the whole cluster to reduce now, if any.
+    /// The groups to reduce now, if any.
     fn ripe_groups(&self, now: Duration) -> Option<(Stage, RangeSet)> {
         let since_a_wave = match self.last_wave {
             Some(start) => now - start,
@@ -127,9 +71,7 @@ impl Coordinator {
                 return Some((stage, group.into()));
             }
             let groups = self.complete_groups(stage);
-            let left_to_cells = stage == Stage::FIRST
-                && self.cells.groups(self.scheduler.held(), shape).covers(&groups);
-            (is_due && !groups.is_empty() && !left_to_cells).then_some((stage, groups))
+            (is_due && !groups.is_empty()).then_some((stage, groups))
         })
     }
 
@@ -193,7 +135,6 @@ impl Coordinator {
                         }
                     }
                     Next::AuditFailed(what) => self.halt(audit_failed(what)),
-                    Next::Abandon => self.commands.push(Command::Step(Step::Abandon)),
                 }
             }
             _ => {
@@ -201,24 +142,6 @@ impl Coordinator {
                     Some(Effect::Seal { files: answers.assembled, progress: self.progress() });
                 self.work = Activity::Over;
             }
-        }
-    }
-
-    pub(in crate::coordinator) fn handle_cell_step(
-        &mut self,
-        cell: Cell,
-        answer: Answer,
-        now: Duration,
-    ) {
-        if answer.failure.is_some() {
-            return self.handle_step(answer, now);
-        }
-        match self.cells.handle_step(cell, answer, &self.ledger, &mut self.write_id, now) {
-            Some(Next::Step(step)) => self.commands.push(Command::CellStep(cell, step)),
-            Some(Next::Commit(reduced)) => self.changes.push_back(Change::Reduced(reduced)),
-            Some(Next::AuditFailed(what)) => self.halt(audit_failed(what)),
-            Some(Next::Abandon) => self.commands.push(Command::CellStep(cell, Step::Abandon)),
-            None => {}
         }
     }
 }

@@ -208,7 +208,7 @@ impl Health {
 
     fn tend_tasks(&mut self, scheduler: &mut Scheduler, members: &Members, now: Duration) {
         let done = scheduler.done();
-        self.tasks.settle(&done, members, now);
+        self.tasks.settle(&done, &self.suspects, members, now);
         scheduler.withhold(&self.tasks.failed());
         let is_doubted = |host| self.suspects.is_doubted(host);
         self.orders.retries.extend(self.tasks.poll_retries(scheduler, members, is_doubted, now));

@@ -4,7 +4,10 @@
 //! down. So once such a task has succeeded on another host, the suspect host runs it again, as a
 //! *trial*. The host is excluded only if it fails that too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use logstep_collective::view::{Exclusion, HostId, Rank};
 use logstep_store::ranges::RangeSet;
@@ -136,6 +139,12 @@ impl Suspects {
             }
         }
         findings
+    }
+
+    /// Whether several different tasks have failed there, with no success since.
+    pub fn fails_everything(&self, host: HostId) -> bool {
+        let failures = self.streaks.get(&host).into_iter().flat_map(|it| &it.failures);
+        failures.map(task_of).collect::<BTreeSet<_>>().len() >= LONG_STREAK
     }
 
     pub fn is_doubted(&self, host: HostId) -> bool {

@@ -8,6 +8,7 @@ use std::{
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 
+use super::suspects::Suspects;
 use crate::{
     coordinator::{Members, scheduler::Scheduler},
     message::health::{Cause, Failure, Mode, Retry, Work},
@@ -20,9 +21,8 @@ const ERRORS: usize = 4;
 /// may have an outside cause.
 const CRASHES: usize = 5;
 
-/// A task must fail on three hosts to fail for good. But if the other hosts keep giving it back,
-/// this many failures are enough.
-const ATTEMPTS: usize = 12;
+/// A task must fail on this many hosts, or on all, to fail for good.
+const HOSTS: usize = 3;
 
 /// The pause after each successive failure, in milliseconds. The last two are reached only during
 /// an outage, when all tasks fail.
@@ -78,6 +78,7 @@ impl FailedTasks {
             let case = self.unsettled.entry(task).or_insert_with(new_case);
             let pause = match failure.cause {
                 Cause::Error => PAUSES[case.failures.len().min(PAUSES.len() - 1)],
+                _ if case.failures.len() > CRASHES => PAUSES[PAUSES.len() - 1],
                 Cause::Crash { .. } if case.crashes().next().is_some() => TIME_TO_SAVE,
                 _ => PAUSES[0],
             };
@@ -89,7 +90,13 @@ impl FailedTasks {
     }
 
     /// Stops tracking tasks that are done, and marks as bad those that have failed too often.
-    pub fn settle(&mut self, done: &RangeSet, members: &Members, now: Duration) {
+    pub fn settle(
+        &mut self,
+        done: &RangeSet,
+        suspects: &Suspects,
+        members: &Members,
+        now: Duration,
+    ) {
         if self.done_count.replace(done.len()).is_some_and(|before| before < done.len()) {
             self.last_success = Some(now);
         }
@@ -107,7 +114,9 @@ impl FailedTasks {
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
             let error_limit = if is_outage(case) { PAUSES.len() + 1 } else { ERRORS };
-            std::mem::take(&mut case.has_news) && case.is_hopeless(error_limit, members)
+            std::mem::take(&mut case.has_news)
+                && case.is_exhausted(error_limit)
+                && case.is_at_fault(suspects, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
@@ -189,13 +198,19 @@ impl FailedTasks {
 }
 
 impl Case {
-    fn is_hopeless(&self, error_limit: usize, members: &Members) -> bool {
+    fn is_exhausted(&self, error_limit: usize) -> bool {
         let crashes = self.crashes().count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
-        let is_exhausted =
-            self.failures.len() - crashes >= error_limit || crashes >= CRASHES && has_crashed_alone;
-        let has_been_round = self.host_names().len() >= members.hosts().len().min(3);
-        is_exhausted && (has_been_round || self.failures.len() >= ATTEMPTS)
+        self.failures.len() - crashes >= error_limit || crashes >= CRASHES && has_crashed_alone
+    }
+
+    /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and
+    /// others are too busy to try it, then it waits for the others, however long that takes.
+    fn is_at_fault(&self, suspects: &Suspects, members: &Members) -> bool {
+        let fails_everything = |it: &Failure| suspects.fails_everything(it.node.host);
+        self.host_names().len() >= members.hosts().len().min(HOSTS)
+            && (!self.failures.iter().all(fails_everything)
+                || members.hosts().iter().all(|host| suspects.is_doubted(host.id)))
     }
 
     /// The task's name and its error message.

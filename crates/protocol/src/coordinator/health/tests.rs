@@ -113,6 +113,17 @@ fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
 }
 
 #[test]
+fn a_task_is_never_bad_while_it_has_failed_only_on_sick_hosts() {
+    for sick in 1..HOSTS {
+        let mut bench = Bench::new();
+        for attempt in 0..150 {
+            bench.fail(attempt / 3 % sick, shared(attempt % 3));
+            assert_eq!(bench.health.fatal(&bench.members, false), None, "{sick} sick hosts");
+        }
+    }
+}
+
+#[test]
 fn a_host_is_excluded_only_once_it_fails_a_task_that_has_succeeded_elsewhere() {
     let mut bench = Bench::new();
     let trials = bench.raise_suspicion();

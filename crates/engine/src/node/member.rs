@@ -235,6 +235,9 @@ impl Member<'_> {
         let node_state = self.node_state;
         let (fullest, loaded) = (node_state.map_output.fullness(), self.runtime.initialized());
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
+            if task_queue.is_wedged(now) {
+                node_state.tell_host(ToHost::Stuck);
+            }
             let hungry =
                 loaded && !self.is_drained && !(fullest >= FULL && task_queue.pace().relief_due);
             task_queue.poll_claims(self.me, hungry, now)

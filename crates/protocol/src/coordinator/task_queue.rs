@@ -34,6 +34,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// The least time that a slow node leaves the last tasks to faster nodes.
 const DEFERENCE: Duration = Duration::from_secs(10);
 
+/// A batch that has been cancelled and has run this long is taken to be hung.
+const HUNG_AFTER: Duration = Duration::from_secs(20);
+
 /// The time from suspecting a leader to the next leader's first orders, with some to spare.
 const RECOVERY_TIME: Duration = Duration::from_secs(3);
 
@@ -144,6 +147,18 @@ impl TaskQueue {
     /// Whether a task waits for a thread.
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty() || !self.retries.is_empty() || self.may_use_reserve()
+    }
+
+    /// Whether a retry is kept from running only by hung batches, whose tasks have been done
+    /// elsewhere. A thread cannot be killed, so the node has to be replaced: the retry may need this
+    /// very host, to tell a bad task from a sick host.
+    pub fn is_wedged(&self, now: Duration) -> bool {
+        let is_hung = |it: &Running| !it.revoked.is_empty() && now - it.since > HUNG_AFTER;
+        let is_blocked = |retry: &Retry| match retry.mode {
+            Mode::Alone => !self.running.is_empty(),
+            Mode::Shared | Mode::Trial => self.free_threads() == 0,
+        };
+        self.retries.front().is_some_and(is_blocked) && self.running.iter().all(is_hung)
     }
 
     /// How the map is going elsewhere.

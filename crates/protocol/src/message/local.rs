@@ -110,7 +110,7 @@ pub enum ToHost {
     CannotRecord(Halt),
     /// An attempt has failed. The host keeps the failure for later leaders.
     Failed(Failure),
-    /// A call has run out of time and does not heed its cancellation, so the node must be replaced.
+    /// A call that is no longer wanted does not heed its cancellation, so the node must be replaced.
     Stuck,
     /// The leader asks for a new epoch, in which to do failed work again.
     Renew {

@@ -6,6 +6,7 @@
 mod bits;
 mod codec;
 mod coverage;
+pub mod doubt;
 mod findings;
 mod observation;
 mod site;
@@ -14,6 +15,7 @@ pub mod weight;
 use std::ops::Range;
 
 pub use self::{
+    coverage::Coverage,
     findings::Findings,
     observation::{Locus, Observation, Plain},
     site::{Site, Support, genotype_index, genotypes},
@@ -31,6 +33,9 @@ pub struct Evidence {
     pub stray_gaps: Vec<StrayGap>,
     /// Of the reads that are surely placed, and of the others.
     pub depth: [Vec<Step>; 2],
+    /// The offsets at which stretches start and end, in turn, where one chromosome may be unseen.
+    /// The last may run on to the window's end. The sites' likelihoods allow for this already.
+    pub doubt_borders: Vec<u32>,
 }
 
 /// A mismatch in one read, which looks like an error unless another sample has the allele.
@@ -96,6 +101,11 @@ impl Evidence {
     pub fn strays_at(&self, offset: u32) -> impl Iterator<Item = &Stray> {
         let first = self.strays.partition_point(|stray| stray.offset < offset);
         self.strays[first..].iter().take_while(move |stray| stray.offset == offset)
+    }
+
+    /// Whether one of the sample's chromosomes may be unseen at `offset`.
+    pub fn is_doubtful(&self, offset: u32) -> bool {
+        self.doubt_borders.partition_point(|&border| border <= offset) % 2 == 1
     }
 
     /// The reads over `offset`.

@@ -21,7 +21,10 @@ mod sites;
 use std::ops::Range;
 
 pub use self::{assembly::assemble, event::Event};
-use self::{candidates::Candidates, diplotypes::Diplotypes};
+use self::{
+    candidates::{Candidates, Excerpt},
+    diplotypes::Diplotypes,
+};
 use crate::{errors::ErrorModel, evidence::Site, pile::Pile};
 
 /// A stretch of the reference whose variants must be weighed together.
@@ -43,6 +46,8 @@ pub struct Verdict {
     pub sites: Vec<(i32, Site)>,
     /// The indexes of the reads that best fit a haplotype with a gap, whose mismatches mean nothing.
     pub realigned: Vec<usize>,
+    /// Those of them that fit it well.
+    pub explained: Vec<usize>,
 }
 
 impl Window {
@@ -88,7 +93,8 @@ impl Window {
         }
         Verdict {
             sites: sites::sites(&candidates, &diplotypes, pile, &model.slippage),
-            realigned: realigned(&candidates),
+            realigned: realigned(&candidates, u32::MAX),
+            explained: realigned(&candidates, realignment::MISFIT),
         }
     }
 }
@@ -130,9 +136,12 @@ fn add_neighbours(candidates: &mut Candidates, pair: [usize; 2], common: &[Event
     }
 }
 
-fn realigned(Candidates { reads, haplotypes, .. }: &Candidates) -> Vec<usize> {
-    let is_gapped = |&(index, _): &(usize, _)| {
+/// The reads that best fit a haplotype with a gap, with less than `misfit` beyond their usual errors.
+fn realigned(Candidates { reads, haplotypes, .. }: &Candidates, misfit: u32) -> Vec<usize> {
+    let is_gapped = |&(index, read): &(usize, &Excerpt)| {
         let best = haplotypes.iter().min_by_key(|haplotype| haplotype.misfits[index]);
+        let best = best
+            .filter(|it| u32::from(it.misfits[index]).saturating_sub(read.expected_cost) < misfit);
         best.is_some_and(|best| best.events.iter().any(|event| event.change() != 0))
     };
     reads.iter().enumerate().filter(is_gapped).map(|(_, excerpt)| excerpt.read).collect()

@@ -10,7 +10,10 @@ use logstep_align::Genome;
 
 pub use self::{reference::Reference, spelling::Spelling};
 use crate::{
-    read::packed::{Body, Call, Gap, Gaps, Marks},
+    read::{
+        Mate,
+        packed::{Body, Call, Gap, Gaps, Marks},
+    },
     sieve::Kept,
 };
 
@@ -37,6 +40,7 @@ pub struct Read {
     /// At least 2.
     pub mapping_quality: u8,
     pub sure: bool,
+    pub mate_is_astray: bool,
     /// That of a matching base which is not poor.
     pub quality: u8,
     pub probe: u8,
@@ -78,6 +82,7 @@ impl Pile {
             clips,
             mapping_quality: envelope.mapping_quality.max(2),
             sure: envelope.is_sure(),
+            mate_is_astray: envelope.mate == Mate::Astray,
             quality: body.quality,
             probe: body.probe,
             turn: body.turn,
@@ -168,6 +173,21 @@ impl Pile {
             Side::Left => Call(calls[calls.len() - 1 - step]),
             Side::Right => Call(calls[step]),
         })
+    }
+
+    /// Whether a read is surely placed, and enough of the first bases of a clip are good for it to
+    /// tell of a variant.
+    pub fn has_telling_clip(&self, read: &Read, side: Side) -> bool {
+        const GOOD_BASES: usize = 6;
+        let good = || self.clip(read, side).take(2 * GOOD_BASES).filter(|it| it.quality() >= 15);
+        usize::from(read.clips[side as usize]) >= GOOD_BASES
+            && read.sure
+            && good().count() >= GOOD_BASES
+    }
+
+    /// A bound on the number of a read's mismatches, which costs nothing to get.
+    pub fn most_mismatches(&self, read: &Read) -> usize {
+        (read.parts[2] - read.parts[1]) as usize / 2
     }
 
     pub fn mismatches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {

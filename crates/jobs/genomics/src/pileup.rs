@@ -3,9 +3,11 @@
 //! There is no walk over every base of every read. Depth comes from the reads' ends, and candidates
 //! from their differences. The error rates are learnt from those differences (`training`). Then a
 //! SNP that stands alone is weighed in its column (`snp`), and anything harder in a window of
-//! haplotypes (`windows`). What is left is saved as strays.
+//! haplotypes (`windows`). What is left is saved as strays. Last come the stretches where a
+//! chromosome may be unseen (`shadows`).
 
 mod indel;
+mod shadows;
 mod snp;
 mod training;
 mod windows;
@@ -17,6 +19,7 @@ use logstep_align::Genome;
 
 use self::{
     indel::Indel,
+    shadows::Shadows,
     snp::{Column, Columns},
     training::Training,
 };
@@ -25,7 +28,7 @@ use crate::{
     errors::ErrorModel,
     evidence::{Findings, Stray, StrayGap},
     grid::Regions,
-    haplotype::{Event, Verdict, Window},
+    haplotype::{Event, Verdict},
     pile::Pile,
     sieve::Kept,
 };
@@ -44,12 +47,13 @@ pub struct Pileup<'a> {
     done: i32,
     training: Training,
     columns: Columns,
+    shadows: Shadows,
 }
 
 impl<'a> Pileup<'a> {
     pub fn new(genome: &'a Genome) -> Self {
-        let (origin, pile, done, training, columns) = Default::default();
-        Self { genome, origin, pile, done, training, columns }
+        let (origin, pile, done, training, columns, shadows) = Default::default();
+        Self { genome, origin, pile, done, training, columns, shadows }
     }
 
     /// Weighs the region at `origin`, whose reads `sift` hands over.
@@ -64,6 +68,7 @@ impl<'a> Pileup<'a> {
         self.weigh_until(REGIONS.size as i32, findings);
         self.pile.drop_before(i32::MAX);
         findings.coverage.settle();
+        findings.doubts = self.shadows.doubts(&findings.coverage);
         Ok(())
     }
 
@@ -91,7 +96,18 @@ impl<'a> Pileup<'a> {
         let indels = Indel::all(&self.pile);
         let model = self.training.learn(&self.pile, span.clone(), &self.columns, &indels);
         self.pile.limit_quality(model.calibration.usual);
-        Batch { pile: &self.pile, columns: &self.columns, indels, model, span }.weigh(findings);
+        // Each read casts its shadow in one batch, even if it starts outside the region.
+        let is_new = |start| {
+            (span.start == 0 || span.start <= start) && (start < end || end == REGIONS.size as i32)
+        };
+        let batch =
+            Batch { pile: &self.pile, columns: &self.columns, indels, model, span: span.clone() };
+        let explained = batch.weigh(findings);
+        for (index, read) in
+            self.pile.reads.iter().enumerate().filter(|(_, it)| is_new(it.span.start))
+        {
+            self.shadows.cast(&self.pile, read, explained[index]);
+        }
     }
 }
 
@@ -115,18 +131,23 @@ struct Batch<'a> {
 }
 
 impl Batch<'_> {
-    fn weigh(&self, findings: &mut Findings) {
+    /// Also says of each read whether it fits a haplotype with a gap, which explains any clip.
+    fn weigh(&self, findings: &mut Findings) -> Vec<bool> {
+        let mut explained = vec![false; self.pile.reads.len()];
         let snps = self.plausible_snps();
         let mut done = self.span.start;
         for window in windows::find(self.pile, &self.indels, &snps, &self.model.slippage) {
             let own = window.span.start.max(done)..window.span.end.min(self.span.end);
             if !own.is_empty() {
                 self.weigh_columns(done..own.start, &snps, findings);
-                self.weigh_window(&window, own.clone(), findings);
+                let verdict = window.weigh(self.pile, &self.model);
+                verdict.explained.iter().for_each(|&read| explained[read] = true);
+                self.report(verdict, own.clone(), findings);
                 done = own.end;
             }
         }
         self.weigh_columns(done..self.span.end, &snps, findings);
+        explained
     }
 
     fn plausible_snps(&self) -> Vec<Event> {
@@ -167,9 +188,9 @@ impl Batch<'_> {
         }
     }
 
-    /// Weighs `window`, and reports the part of it that is `own`.
-    fn weigh_window(&self, window: &Window, own: Range<i32>, findings: &mut Findings) {
-        let Verdict { sites, realigned } = window.weigh(self.pile, &self.model);
+    /// Reports the part of a window that is `own`.
+    fn report(&self, verdict: Verdict, own: Range<i32>, findings: &mut Findings) {
+        let Verdict { sites, realigned, .. } = verdict;
         for column in self.columns.within(own.clone()) {
             if !sites.iter().any(|(at, site)| (*at, site.kind) == (column.position(), Kind::Snp)) {
                 self.add_strays(column, &realigned, findings);

@@ -37,8 +37,18 @@ pub struct Envelope {
     /// The positions that it covers.
     pub length: u16,
     pub mapping_quality: u8,
-    /// Two if it is a pair of mates, merged.
-    pub reads: u8,
+    pub mate: Mate,
+}
+
+/// What became of a read's mate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mate {
+    /// It has none, or nothing is amiss with it.
+    Apart,
+    /// The two are merged into one.
+    Merged,
+    /// It is unmapped or in the wrong place, though most of its lane's pairs are proper.
+    Astray,
 }
 
 /// Where a read that has been written belongs among the others.
@@ -67,7 +77,12 @@ impl Aligned<'_> {
 
     fn envelope(&self) -> Envelope {
         let length = (self.hit.end - self.hit.start) as u16;
-        Envelope { molecule: self.molecule(), length, mapping_quality: self.hit.quality, reads: 1 }
+        Envelope {
+            molecule: self.molecule(),
+            length,
+            mapping_quality: self.hit.quality,
+            mate: Mate::Apart,
+        }
     }
 
     /// Duplicates begin at the same base, and so do their mates, whatever was clipped.
@@ -85,6 +100,11 @@ impl Envelope {
     /// Splits a pair's value into its envelope and its body.
     pub fn open(value: &[u8]) -> Result<(Self, &[u8])> {
         Ok(postcard::take_from_bytes(value)?)
+    }
+
+    /// The reads that it stands for.
+    pub fn reads(self) -> u8 {
+        1 + u8::from(self.mate == Mate::Merged)
     }
 
     /// Whether the read very likely comes from where it was put.

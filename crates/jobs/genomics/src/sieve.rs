@@ -69,9 +69,9 @@ impl<'a> Sieve<'a> {
             // A read that was sent to two regions counts in the one where it starts.
             let window = usize::try_from(start).ok().map(|start| start / WINDOW);
             if let Some(arrivals) = window.and_then(|window| self.arrivals.get_mut(window)) {
-                *arrivals = arrivals.saturating_add(envelope.reads.into());
-                self.tally.sifted += u64::from(envelope.reads);
-                self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads);
+                *arrivals = arrivals.saturating_add(envelope.reads().into());
+                self.tally.sifted += u64::from(envelope.reads());
+                self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads());
                 let first = origin + start as u64;
                 let targeted = self.study.targeted(first..first + u64::from(envelope.length));
                 self.tally.aligned_bases += u64::from(new) * targeted;

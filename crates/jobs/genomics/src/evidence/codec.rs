@@ -29,6 +29,7 @@ impl Evidence {
             },
         );
         write_list(&mut out, &self.stray_gaps, |gap| gap.offset, write_stray_gap);
+        write_list(&mut out, &self.doubt_borders, |&border| border, |_, _| {});
         for steps in &self.depth {
             let mut depth = 0;
             write_list(
@@ -54,6 +55,7 @@ impl Evidence {
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
         })?;
         read_list(&mut bits, &mut self.stray_gaps, read_stray_gap)?;
+        read_list(&mut bits, &mut self.doubt_borders, |_, border| Ok(border))?;
         self.depth.iter_mut().try_for_each(|steps| {
             let mut depth = 0u16;
             read_list(&mut bits, steps, |bits, offset| {

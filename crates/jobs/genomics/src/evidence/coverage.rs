@@ -37,6 +37,22 @@ impl Coverage {
         }
     }
 
+    /// The mean depth over `span`, once settled. Outside the region it is 0.
+    pub fn mean(&self, span: Range<i32>) -> u32 {
+        let size = self.cells.len() as i32 - 1;
+        let [start, end] = [span.start, span.end].map(|offset| offset.clamp(0, size) as usize);
+        let sum: u32 = self.cells[start..end].iter().map(total).sum();
+        sum / (end - start).max(1) as u32
+    }
+
+    /// The depth where nothing is lost: the upper quartile of the positions that have reads.
+    pub fn usual(&self) -> u32 {
+        let cells = self.cells[self.touched.clone().unwrap_or_default()].iter().step_by(64);
+        let mut depths: Vec<_> = cells.map(total).filter(|&depth| depth > 0).collect();
+        depths.sort_unstable();
+        depths.get(depths.len() * 3 / 4).copied().unwrap_or(0)
+    }
+
     /// The windows of the region that may have reads.
     pub fn windows(&self) -> Range<usize> {
         self.touched.as_ref().map_or(0..0, |span| span.start / WINDOW..span.end.div_ceil(WINDOW))
@@ -69,4 +85,8 @@ impl Coverage {
             self.cells[touched.start..=touched.end].fill([0; 2]);
         }
     }
+}
+
+fn total(&[sure, unsure]: &[i16; 2]) -> u32 {
+    sure.saturating_add(unsure).max(0) as u32
 }

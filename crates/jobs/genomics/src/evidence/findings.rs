@@ -1,10 +1,10 @@
 //! What a caller found in one sample's region, and its cutting into windows.
 
-use std::iter::Peekable;
+use std::{iter::Peekable, ops::Range};
 
 use anyhow::Result;
 
-use super::{Evidence, Site, Stray, StrayGap, coverage::Coverage};
+use super::{Evidence, Site, Stray, StrayGap, coverage::Coverage, doubt};
 use crate::grid::WINDOW;
 
 /// Offsets count from the region's start. What lies in a window without coverage is dropped.
@@ -17,13 +17,15 @@ pub struct Findings {
     pub strays: Vec<Stray>,
     /// By offset.
     pub stray_gaps: Vec<StrayGap>,
+    /// Where one chromosome may be unseen. In order, and apart.
+    pub doubts: Vec<Range<u32>>,
     evidence: Evidence,
 }
 
 impl Findings {
     pub fn new(region_size: u64) -> Self {
-        let (sites, strays, stray_gaps, evidence) = Default::default();
-        Self { coverage: Coverage::new(region_size), sites, strays, stray_gaps, evidence }
+        let (sites, strays, stray_gaps, doubts, evidence) = Default::default();
+        Self { coverage: Coverage::new(region_size), sites, strays, stray_gaps, doubts, evidence }
     }
 
     /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.
@@ -44,12 +46,23 @@ impl Findings {
             take_window(window, &mut sites, &mut evidence.sites, |site| &mut site.offset);
             take_window(window, &mut strays, &mut evidence.strays, |stray| &mut stray.offset);
             take_window(window, &mut gaps, &mut evidence.stray_gaps, |gap| &mut gap.offset);
+            let (start, end) = ((window * WINDOW) as u32, ((window + 1) * WINDOW) as u32);
+            let doubts = self.doubts.iter().filter(|span| span.start < end && start < span.end);
+            let borders = doubts.flat_map(|span| [span.start.max(start), span.end]);
+            evidence.doubt_borders = borders.filter(|&it| it < end).map(|it| it - start).collect();
+            for index in 0..evidence.sites.len() {
+                if evidence.is_doubtful(evidence.sites[index].offset) {
+                    let Site { alleles, likelihoods, .. } = &mut evidence.sites[index];
+                    doubt::allow_for_unseen_chromosome(alleles.len(), likelihoods);
+                }
+            }
             self.coverage.steps(window, &mut evidence.depth);
             if evidence.depth.iter().any(|steps| !steps.is_empty()) {
                 emit((origin / WINDOW as u64) as u32 + window as u32, evidence)?;
             }
         }
         self.coverage.clear();
+        self.doubts.clear();
         Ok(())
     }
 }

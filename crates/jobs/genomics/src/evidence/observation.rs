@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Depth, Evidence, Site, Support, Weight, genotype_index, genotypes, weight};
+use super::{Depth, Evidence, Site, Support, Weight, doubt, genotype_index, genotypes, weight};
 use crate::{
     allele::{Allele, Kind},
     errors::chance,
@@ -40,6 +40,7 @@ pub struct Observation {
 pub struct Plain {
     depth: u32,
     crossing: Depth,
+    is_doubtful: bool,
 }
 
 impl Locus {
@@ -162,7 +163,7 @@ impl Evidence {
     fn depths(&self, offset: u32, locus: &Locus) -> Plain {
         let at = self.depth_at(offset);
         let crossing = if locus.reach == 0 { at } else { self.depth_across(offset, locus.reach) };
-        Plain { depth: at.sure + at.unsure, crossing }
+        Plain { depth: at.sure + at.unsure, crossing, is_doubtful: self.is_doubtful(offset) }
     }
 
     /// Where the reads were not weighed, every one that crosses the locus and is not a stray shows
@@ -194,13 +195,16 @@ impl Evidence {
         }
 
         let strays: u32 = weights.iter().map(|weight| weight.reads).sum();
-        let Plain { depth, crossing } = self.depths(offset, locus);
+        let Plain { depth, crossing, is_doubtful } = self.depths(offset, locus);
         let matching = (crossing.sure + crossing.unsure).saturating_sub(strays);
         let doubtful = crossing.unsure.min(matching);
         weights[0] +=
             Depth { sure: matching - doubtful, unsure: doubtful }.weight_across(locus.reach);
 
-        let likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
+        let mut likelihoods: SmallVec<[u16; 10]> = weight::likelihoods(&weights).collect();
+        if is_doubtful {
+            doubt::allow_for_unseen_chromosome(weights.len(), &mut likelihoods);
+        }
         let supports =
             weights.iter().map(|weight| Support { reads: weight.reads, ..Support::default() });
         Observation::new(depth.max(strays), numbers.into_iter().zip(supports), &likelihoods)

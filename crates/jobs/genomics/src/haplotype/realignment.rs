@@ -22,7 +22,7 @@ pub fn explain_misfits(candidates: &mut Candidates, pair: [usize; 2]) {
 }
 
 /// More than one wrong base costs, in decibels.
-const MISFIT: u32 = 65;
+pub const MISFIT: u32 = 65;
 const MOST_READS: usize = 6;
 
 /// Each end of a read is placed by this many bases, in at most so many ways.

@@ -96,13 +96,8 @@ fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage)
 
 /// Assembles wherever several reads are clipped on `side` at about one place.
 fn around_clips(pile: &Pile, side: Side) -> Vec<Window> {
-    /// A clip tells of a variant only if so many of its first bases are good.
-    const GOOD_BASES: usize = 6;
-    let length = |read: &Read| usize::from(read.clips[side as usize]);
-    let is_telling = |read: &&Read| {
-        let good = || pile.clip(read, side).take(2 * GOOD_BASES).filter(|it| it.quality() >= 15);
-        length(read) >= GOOD_BASES && read.sure && good().count() >= GOOD_BASES
-    };
+    let length = |read: &Read| read.clips[side as usize];
+    let is_telling = |read: &&Read| pile.has_telling_clip(read, side);
     let mut clipped: Vec<&Read> = pile.reads.iter().filter(is_telling).collect();
     clipped.sort_by_key(|read| read.edge(side));
 

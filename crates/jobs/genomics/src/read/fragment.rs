@@ -1,6 +1,6 @@
 //! Turns the one or two reads of a molecule into the one or two segments that stand for it.
 
-use super::{Aligned, Envelope, adapter, mates, segment::Segment};
+use super::{Aligned, Envelope, Mate, adapter, mates, segment::Segment};
 use crate::grid::LONGEST_SPAN;
 
 /// Holds the segments of one molecule after another.
@@ -41,7 +41,7 @@ impl Fragment {
                 && mates::merge([forward, reverse], first_is_forward, &mut self.merged)
             {
                 let mapping_quality = a.quality.max(b.quality);
-                let envelope = Envelope { mapping_quality, reads: 2, ..envelope(left) };
+                let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
                 return [Some((&mut self.merged, envelope)), None];
             }
             mates::separate(forward, reverse);
@@ -54,7 +54,10 @@ impl Fragment {
 const STRAY_MAPPING_QUALITY: u8 = 15;
 
 fn envelope(read: &Aligned, trusts_improper: bool) -> Envelope {
-    let stray = read.number.is_some() && !read.hit.proper && !trusts_improper;
-    let mapping_quality = read.hit.quality.min(if stray { STRAY_MAPPING_QUALITY } else { u8::MAX });
-    Envelope { mapping_quality, ..read.envelope() }
+    let envelope = read.envelope();
+    if read.number.is_none() || read.hit.proper || trusts_improper {
+        return envelope;
+    }
+    let mapping_quality = envelope.mapping_quality.min(STRAY_MAPPING_QUALITY);
+    Envelope { mapping_quality, mate: Mate::Astray, ..envelope }
 }

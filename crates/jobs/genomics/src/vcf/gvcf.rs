@@ -56,18 +56,22 @@ impl<'a> Gvcf<'a> {
         let origin = grid::window_start(window);
         self.extend(origin, Confidence::default())?;
         let strays = evidence.strays.iter().map(|stray| stray.offset);
-        let mut doubtful: Vec<_> =
-            strays.chain(evidence.sites.iter().map(|site| site.offset)).collect();
-        doubtful.sort_unstable();
-        doubtful.dedup();
-        let mut doubtful = doubtful.into_iter().peekable();
+        let sites = evidence.sites.iter().map(|site| site.offset);
+        let mut special: Vec<_> =
+            strays.chain(sites).chain(evidence.doubt_borders.iter().copied()).collect();
+        special.sort_unstable();
+        special.dedup();
+        let mut special = special.into_iter().peekable();
         for (run, depth) in evidence.depth_runs(0..WINDOW as u32) {
-            let plain = Confidence::of_matching(depth);
-            while let Some(offset) = doubtful.next_if(|&offset| offset < run.end) {
-                self.extend(origin + u64::from(offset), plain)?;
+            // That of the positions which come just before `end`.
+            let plain = |end: u32| {
+                Confidence::of_matching(depth, evidence.is_doubtful(end.saturating_sub(1)))
+            };
+            while let Some(offset) = special.next_if(|&offset| offset < run.end) {
+                self.extend(origin + u64::from(offset), plain(offset))?;
                 self.add_position(origin, offset, evidence)?;
             }
-            self.extend(origin + u64::from(run.end), plain)?;
+            self.extend(origin + u64::from(run.end), plain(run.end))?;
         }
         Ok(())
     }
@@ -84,7 +88,7 @@ impl<'a> Gvcf<'a> {
         file.finish()
     }
 
-    /// Takes a position where some read differs from the reference.
+    /// Takes a position where some read differs from the reference, or where doubt starts or ends.
     fn add_position(&mut self, origin: u64, offset: u32, evidence: &Evidence) -> Result<()> {
         let position = origin + u64::from(offset);
         let Some((_, ploidy)) = self.stretch(position).filter(|(span, _)| span.contains(&position))

@@ -75,3 +75,45 @@ fn only_the_targets_are_covered() {
         ["1101-1150 <NON_REF> 0/0+", "1301-1400 <NON_REF> 0/0+", "4001-4010 <NON_REF> 0/0"];
     assert_eq!(outline(&cohort, "a"), expected.map(|span| format!("c0 {span}")));
 }
+
+/// The GQ of the block that has `position`.
+fn quality_at(cohort: &Cohort, sample: &str, position: usize) -> u8 {
+    let records = cohort.records(&format!("out/samples/{sample}.g.vcf.gz"));
+    let block = records.iter().rfind(|it| it[1].parse::<usize>().unwrap() <= position).unwrap();
+    block[9].split(':').nth(2).unwrap().parse().unwrap()
+}
+
+#[test]
+fn nothing_is_sure_of_the_reference_where_a_chromosomes_reads_are_lost() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), fastrand::Rng::with_seed(1));
+    let foreign: String = (0..3000).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])).collect();
+    for edits in [&[(8000, 3000, foreign.as_str())][..], &[]] {
+        let bases = cohort.chromosome(0..20_000, edits);
+        let fragment = |_| &bases[rng.usize(..19_600)..][..rng.usize(250..400)];
+        cohort.sequence("divergent", &(0..3000).map(fragment).collect::<Vec<_>>());
+    }
+    for place in [4000, 9500] {
+        cohort.tile("carrier", place - 300..place + 300, &[(place, 1, cohort.other_base(place))]);
+    }
+    let records = cohort.call(Builtin, "--gvcf");
+    let qualities =
+        [4000, 8100, 9500, 10_900, 15_000].map(|at| quality_at(&cohort, "divergent", at));
+    assert_eq!(qualities.map(|it| it.min(50)), [50, 10, 10, 10, 50]);
+
+    let quality = |position: &str| {
+        let record = records.iter().find(|record| record[1] == position).unwrap();
+        record[9].split(':').nth(3).unwrap().parse::<u8>().unwrap()
+    };
+    assert!(quality("4001") == 99 && quality("9501") < 20, "{records:?}");
+}
+
+#[test]
+fn reads_that_fit_two_places_prove_the_reference_at_neither() {
+    let copy = Cohort::new(&[3000], &[]).genome[500..1500].to_owned();
+    let mut cohort = Cohort::new(&[5000], &[(3000, &copy)]);
+    for span in [0..2000, 0..2000, 2501..4500, 2501..4500] {
+        cohort.tile("a", span, &[]);
+    }
+    cohort.call(Builtin, "--gvcf");
+    assert_eq!([250, 1000].map(|at| quality_at(&cohort, "a", at).min(50)), [50, 10]);
+}

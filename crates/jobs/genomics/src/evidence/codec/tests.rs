@@ -47,6 +47,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         sites: offsets(rng).into_iter().map(|offset| site(offset, rng)).collect(),
         strays: offsets(rng).into_iter().map(|offset| stray(offset, rng)).collect(),
         depth: [steps(rng), steps(rng)],
+        doubt_borders: offsets(rng),
     }
 }
 

@@ -10,7 +10,7 @@ use logstep_align::Genome;
 use super::{Writer, fields::Fields};
 use crate::{
     allele::{Allele, BASES, Kind},
-    evidence::{Depth, Evidence, Locus, Weight, genotypes},
+    evidence::{Depth, Evidence, Locus, Weight, doubt, genotypes},
     genotype::Call,
     study::Ploidy,
 };
@@ -45,9 +45,11 @@ pub fn definitions() -> String {
 
 impl Confidence {
     /// Where every read shows the reference.
-    pub fn of_matching(depth: Depth) -> Self {
+    pub fn of_matching(depth: Depth, is_doubtful: bool) -> Self {
         let Weight { reads, two_copies, one_copy } = depth.weight();
-        let against = [two_copies - one_copy, two_copies];
+        let most =
+            if is_doubtful { u32::from(doubt::FOR_REFERENCE) * Weight::DECIBEL } else { u32::MAX };
+        let against = [(two_copies - one_copy).min(most), two_copies];
         Self {
             depth: reads,
             against: against.map(|units| (units + Weight::DECIBEL / 2) / Weight::DECIBEL),

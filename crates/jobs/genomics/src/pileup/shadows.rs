@@ -1,0 +1,99 @@
+//! Finds the stretches where one of a sample's chromosomes may be unseen.
+//!
+//! The reads of a chromosome that is far from the reference are clipped, placed elsewhere or not
+//! placed at all. Those that are left all agree, and would seem to prove a homozygote. But the lost
+//! reads leave signs at the edges of their stretch, and each sign casts a shadow over where they
+//! would lie. A stretch is doubtful if enough shadows fall on it, and so is a dip in depth beside it.
+
+use std::ops::Range;
+
+use super::REGIONS;
+use crate::{
+    evidence::Coverage,
+    pile::{Pile, Read, Side},
+};
+
+/// The shadows on one region.
+#[derive(Default)]
+pub struct Shadows {
+    /// Each position at which their weight changes, and by how much.
+    changes: Vec<(i32, i32)>,
+}
+
+/// How far a chromosome is taken to stay unseen beyond a read that fits badly.
+const NEAR: i32 = 150;
+
+/// How far beyond a read its lost mate may lie.
+const MATE: i32 = 400;
+
+/// A read fits badly if one in so many of its bases is a good one that differs from the reference.
+const BASES_PER_MISMATCH: usize = 14;
+
+/// Shadows must weigh this much, and half the depth. A few chimeras or bad tails meet by chance.
+const LEAST_WEIGHT: i32 = 8;
+
+/// A dip has at most this share of the usual depth, in percent.
+const DIP: u32 = 65;
+
+/// A dip is followed in steps, each judged by the mean depth of the positions ahead.
+const STEP: i32 = 128;
+const AHEAD: i32 = 384;
+
+impl Shadows {
+    /// Takes the signs of a read, once. `is_explained` says that it fits a haplotype with a gap.
+    pub fn cast(&mut self, pile: &Pile, read: &Read, is_explained: bool) {
+        let Range { start, end } = read.span;
+        for (side, beyond) in [(Side::Left, start - NEAR..start), (Side::Right, end..end + NEAR)] {
+            if !is_explained && pile.has_telling_clip(read, side) {
+                self.add(beyond, 2);
+            }
+        }
+        if read.mate_is_astray {
+            let is_reverse = read.is_reverse_at(start);
+            self.add(if is_reverse { start - MATE..start } else { end..end + MATE }, 1);
+        }
+        let is_many = |mismatches: usize| mismatches * BASES_PER_MISMATCH >= read.span.len();
+        let good_mismatches = || pile.mismatches(read).filter(|it| it.1.quality() >= 20).count();
+        if is_many(pile.most_mismatches(read)) && is_many(good_mismatches()) {
+            self.add(start - NEAR..end + NEAR, 1);
+        } else if !read.sure {
+            // Where reads fit another place as well, those with a variant may all have gone there.
+            self.add(start..end, 1);
+        }
+    }
+
+    fn add(&mut self, span: Range<i32>, weight: i32) {
+        self.changes.extend([(span.start, weight), (span.end, -weight)]);
+    }
+
+    /// The doubtful stretches of the region, in order and apart. Makes ready for the next region.
+    pub fn doubts(&mut self, coverage: &Coverage) -> Vec<Range<u32>> {
+        self.changes.sort_unstable();
+        let (mut doubts, mut weight, mut dip) = (Vec::<Range<i32>>::new(), 0, None);
+        for &[(start, change), (end, _)] in self.changes.array_windows() {
+            weight += change;
+            let Range { mut start, mut end } = start.max(0)..end.min(REGIONS.size as i32);
+            let done = doubts.last().map_or(0, |last| last.end);
+            if end <= start.max(done)
+                || weight < LEAST_WEIGHT
+                || 2 * weight < coverage.mean(start..end) as i32
+            {
+                continue;
+            }
+            let dip = *dip.get_or_insert_with(|| coverage.usual() * DIP / 100);
+            let is_dip = |span| (1..=dip).contains(&coverage.mean(span));
+            while start > done && is_dip(start - AHEAD..start) {
+                start -= STEP;
+            }
+            while is_dip(end..end + AHEAD) {
+                end += STEP;
+            }
+            match doubts.last_mut().filter(|last| start <= last.end) {
+                Some(last) => last.end = end,
+                None => doubts.push(start.max(0)..end),
+            }
+        }
+        self.changes.clear();
+        doubts.into_iter().map(|span| span.start as u32..span.end as u32).collect()
+    }
+}

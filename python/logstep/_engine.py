@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import secrets
 import shutil
@@ -13,6 +14,7 @@ import sysconfig
 import threading
 import time
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any, Iterator
 
 from ._errors import JobFailed
@@ -30,6 +32,15 @@ _WORKER_DEFAULTS = {
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
 }
+
+
+def _module_digest() -> str:
+    """Of this module's source, which decides what the bytes of saved keys and values mean."""
+    files = sorted(Path(__file__).parent.rglob("*.py"))
+    return hashlib.sha256(b"\0".join(file.read_bytes() for file in files)).hexdigest()[:16]
+
+
+_MODULE_DIGEST = _module_digest()
 
 
 class Workers:
@@ -76,7 +87,7 @@ def flags(options: dict[str, Any]) -> list[str]:
 
 def run_step(arguments: list[str]) -> None:
     """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
-    command = [_program(), "python-step", *arguments]
+    command = [_program(), "python-step", f"--module={_MODULE_DIGEST}", *arguments]
     started, said = time.monotonic(), []
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:
         with _forwarding_signals(engine) as signals:

@@ -13,6 +13,7 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
+mod checksum;
 mod context;
 mod handover;
 mod listing;
@@ -26,6 +27,7 @@ pub mod size;
 use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
+pub use checksum::Checksum;
 pub use context::{Context, Counters, LargePair, NodeContext};
 #[doc(hidden)]
 pub use handover::Handovers;

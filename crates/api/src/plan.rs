@@ -1,6 +1,7 @@
 //! How a job is cut up, and what its answer depends on.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     ops::Range,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use logstep_io::{
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, Source};
+use super::{Checksum, Layout, Source};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub struct Plan {
     pub settings: Vec<Setting>,
     /// Files that every host needs whole. Their names must differ. Storage serves each byte once.
     pub shared: Vec<PathBuf>,
+    /// What some of `shared` must hold. No call of the job runs before that has been checked. Saved
+    /// work then depends on such a file's checksum, and not on its date.
+    pub checksums: BTreeMap<PathBuf, Checksum>,
     /// How the parts become the output.
     pub layout: Layout,
     /// Any bytes that the job's calls need, such as a table of tasks. They get them from
@@ -78,6 +82,8 @@ pub struct Setting {
     pub value: String,
     /// See [`Setting::for_last_reduce`].
     pub last_reduce_only: bool,
+    /// See [`Setting::build`].
+    pub is_build: bool,
 }
 
 /// Tells one version of a file from another without reading it.
@@ -102,6 +108,7 @@ impl Plan {
             inputs: Vec::new(),
             settings: Vec::new(),
             shared: Vec::new(),
+            checksums: BTreeMap::new(),
             layout: Layout::Parts,
             data: Vec::new(),
         }
@@ -129,7 +136,14 @@ impl Input {
 impl Setting {
     /// A setting that all saved work depends on. The job refuses to resume with another value.
     pub fn new(name: &str, value: impl ToString) -> Self {
-        Self { name: name.to_owned(), value: value.to_string(), last_reduce_only: false }
+        let (name, value) = (name.to_owned(), value.to_string());
+        Self { name, value, last_reduce_only: false, is_build: false }
+    }
+
+    /// The digest of some of the job's code, as a build script makes it with `logstep-digest`. It
+    /// keeps a build that would answer otherwise from going on with this one's work.
+    pub fn build(code: &str, digest: &str) -> Self {
+        Self { is_build: true, ..Self::new(&format!("the build's {code} digest"), digest) }
     }
 
     /// Declares that only `reduce`, `header` and `finish` depend on the setting. An unfinished job

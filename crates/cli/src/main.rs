@@ -18,12 +18,13 @@ mod command {
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use logstep_genomics::digests;
 
 /// MapReduce for clusters without local disks.
 ///
 /// Run the same command on every host, or under srun or mpirun. Run it again to resume.
 #[derive(Parser)]
-#[command(name = "logstep", version, max_term_width = 100, after_help = EXIT_STATUS)]
+#[command(name = "logstep", version = version(), max_term_width = 100, after_help = EXIT_STATUS)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -50,6 +51,19 @@ Exit status:
   0      the output is committed
   75     stopped on request, with the work saved
   other  the cause is on stderr";
+
+/// Two builds go on from each other's work only where these digests of their code agree.
+fn version() -> String {
+    let digests = [
+        ("evidence", digests::EVIDENCE),
+        ("joint", digests::JOINT),
+        ("cram", digests::CRAM),
+        ("stream", logstep_stream::DIGEST),
+        ("python", logstep_python::DIGEST),
+    ];
+    let lines = digests.map(|(code, digest)| format!("\n{code} digest {digest}"));
+    format!("{}{}", env!("CARGO_PKG_VERSION"), lines.concat())
+}
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {

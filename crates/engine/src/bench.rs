@@ -166,7 +166,12 @@ impl Workload for Benchmark {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
         let share = |path: &PathBuf| {
             let stamp = FileStamp::of(path)?;
-            Ok(SharedFile { name: SHARED_NAME.into(), path: path::absolute(path)?, stamp })
+            Ok(SharedFile {
+                name: SHARED_NAME.into(),
+                path: path::absolute(path)?,
+                stamp,
+                checksum: None,
+            })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;
         Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared })

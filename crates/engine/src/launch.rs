@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{FileStamp, Input, Plan, Setting};
+use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{Launch, Sealed, SharedFile},
@@ -159,11 +159,15 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
     let mut shared = Vec::new();
     for (name, file) in name_shared_files(&plan)? {
         let (path, stamp) = (path::absolute(file)?, FileStamp::of(file)?);
-        let input = Input::file(&path, stamp, 0..plan.tasks);
+        let mut input = Input::file(&path, stamp, 0..plan.tasks);
+        let checksum = plan.checksums.get(file).cloned();
+        if let Some(Checksum { crc32, .. }) = checksum {
+            input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
+        }
         if !inputs.iter().any(|listed| listed.name == input.name && listed.tasks == input.tasks) {
             inputs.push(input);
         }
-        shared.push(SharedFile { name: name.to_owned(), path, stamp });
+        shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
     }
     let dependencies = Dependencies { shape: Shape::of(&plan)?, settings, inputs };
     Ok(Planned { plan, expanded, dependencies, shared })

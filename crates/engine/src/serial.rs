@@ -21,8 +21,8 @@ use std::{
 use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_api::{
-    Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId, WrittenPart,
-    parallel,
+    Checksum, Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId,
+    WrittenPart, parallel,
 };
 use logstep_io::sync::Mutex;
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
@@ -79,6 +79,9 @@ impl<'a> Serial<'a> {
             .with_context(|| format!("cannot create {}", shared.display()))?;
         for (name, file) in launch::name_shared_files(&plan)? {
             FileStamp::of(file)?;
+            if let Some(checksum) = plan.checksums.get(file) {
+                checksum.check(Checksum::crc32_of(file)?, file)?;
+            }
             symlink(path::absolute(file)?, shared.join(name)).with_context(|| {
                 format!("cannot link {} into {}", file.display(), shared.display())
             })?;

@@ -113,18 +113,33 @@ async fn load_and_serve(
     report: oneshot::Sender<Result<Loaded>>,
 ) {
     let began = Instant::now();
-    match load(files, &dir, peers).await {
-        Ok((mut allgather, tally)) => {
+    match load(files.clone(), &dir, peers).await {
+        Ok((mut allgather, replica, tally)) => {
             let loaded =
                 Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes, tally };
-            _ = report.send(Ok(loaded));
+            // Go on supplying even a damaged file, so that the other hosts find that out too.
+            _ = report.send(check(&files, &replica).map(|()| loaded));
             allgather.serve().await;
         }
         Err(error) => _ = report.send(Err(error)),
     }
 }
 
-async fn load(files: Vec<SharedFile>, dir: &Path, peers: Peers) -> Result<(Allgather, Tally)> {
+/// Fails if a file does not hold what the job says that it must.
+fn check(files: &[SharedFile], replica: &Replica) -> Result<()> {
+    for (index, file) in files.iter().enumerate() {
+        if let Some(checksum) = &file.checksum {
+            checksum.check(replica.crc32(index), &file.path)?;
+        }
+    }
+    Ok(())
+}
+
+async fn load(
+    files: Vec<SharedFile>,
+    dir: &Path,
+    peers: Peers,
+) -> Result<(Allgather, Arc<Replica>, Tally)> {
     let bytes = files.iter().fold(0, |sum, file| file.stamp.bytes.saturating_add(sum));
     MemoryLimit::of_this_machine().check_shared(bytes)?;
     let (memfds, paths): (_, Vec<_>) = files.iter().map(memory::create).collect::<Result<_>>()?;
@@ -146,5 +161,5 @@ async fn load(files: Vec<SharedFile>, dir: &Path, peers: Peers) -> Result<(Allga
         named = naming => named??,
         () = allgather.serve() => {}
     }
-    Ok((allgather, tally))
+    Ok((allgather, replica, tally))
 }

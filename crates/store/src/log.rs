@@ -53,6 +53,20 @@ pub enum LogError {
         /// The record's file.
         path: PathBuf,
     },
+    /// A record is sound, but of another version.
+    #[error(
+        "{} was written by another build of logstep, whose state folders have format {found}, and \
+         this build's have format {}: go on with that build, or start again with another --output \
+         and --state",
+        path.display(),
+        envelope::FORMAT
+    )]
+    Format {
+        /// The record's file.
+        path: PathBuf,
+        /// Its format's version.
+        found: u32,
+    },
 }
 
 impl Log {

@@ -9,7 +9,7 @@ use logstep_genomics::index::{self, Progress};
 /// Write the index that `call` needs, beside the reference
 ///
 /// It uses all cores, and says first how much memory it needs: about 11 GB for a human genome. An
-/// index that still fits is kept. Run it again after copying the folder, or each job will read the
+/// index that still fits, and is not damaged, is kept. Run it again after copying the folder, or each job will read the
 /// reference to make sure that it is the same.
 ///
 /// ALT contigs are those listed in REF.fa.alt, as for bwa. Each job reads that file afresh, so it

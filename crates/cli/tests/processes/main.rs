@@ -11,6 +11,7 @@ mod bad_input;
 mod bad_tasks;
 mod bam_input;
 mod bench;
+mod builds;
 mod call;
 mod cram;
 mod crashes;

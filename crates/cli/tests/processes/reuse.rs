@@ -87,8 +87,8 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
 
     job.sh("cp -rp old sound && printf x | dd of=old/evidence/00001.evidence bs=1 seek=3000 conv=notrunc");
     job.run("--nodes 1").assert_refused(&["old/evidence/00001.evidence", "checksum"]);
-    job.sh(r#"cp sound/evidence/* old/evidence && sed -i 's/version": "/&0/' old/evidence/manifest.json"#);
-    job.run("--nodes 1").assert_refused(&["--reuse old", "version was 0"]);
+    job.sh(r#"cp sound/evidence/* old/evidence && sed -i 's/evidence digest": "/&x/' old/evidence/manifest.json"#);
+    job.run("--nodes 1").assert_refused(&["--reuse old", "evidence digest was x"]);
     job.sh("cp sound/evidence/* old/evidence && sed -i '9y/AC/CA/' sim/ref.fa && logstep index sim/ref.fa");
     job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
     job.assert_no_output();

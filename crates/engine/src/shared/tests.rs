@@ -1,6 +1,6 @@
 use std::{io::Write, net::Ipv4Addr, process::Command};
 
-use logstep_api::FileStamp;
+use logstep_api::{Checksum, FileStamp};
 use logstep_collective::view::{Epoch, Host};
 use logstep_net::Secret;
 use tempfile::TempDir;
@@ -10,7 +10,7 @@ use super::*;
 fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
     let path = dir.path().join(name);
     fs::write(&path, content).unwrap();
-    SharedFile { name: name.to_owned(), stamp: FileStamp::of(&path).unwrap(), path }
+    SharedFile { name: name.to_owned(), stamp: FileStamp::of(&path).unwrap(), path, checksum: None }
 }
 
 fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles> {
@@ -56,6 +56,28 @@ async fn a_file_that_changed_after_planning_is_refused() {
     share(&dir, "index", b"after");
     let error = start(&dir, 1, vec![planned])[0].loaded().await.unwrap_err().to_string();
     assert!(error.contains("index changed while the job ran"), "{error}");
+}
+
+#[tokio::test]
+async fn every_host_checks_a_checksum_and_storage_serves_the_file_once() {
+    let dir = TempDir::new().unwrap();
+    let mut bytes: Vec<u8> = (0..1_500_001u32).flat_map(u32::to_le_bytes).collect();
+    let crc32 = Checksum::crc32_of(&share(&dir, "index", &bytes).path).unwrap();
+    let load = |bytes: &[u8]| {
+        let checksum = Some(Checksum { crc32, remedy: "make it again".into() });
+        let index = SharedFile { checksum, ..share(&dir, "index", bytes) };
+        start(&dir, 3, vec![share(&dir, "other", b"1"), index])
+    };
+    let mut read_bytes = 0;
+    for host in &mut load(&bytes) {
+        read_bytes += host.loaded().await.unwrap().storage_read_bytes;
+    }
+    assert_eq!(read_bytes, 1 + bytes.len() as u64);
+    bytes[5_000_000] ^= 1;
+    for host in &mut load(&bytes) {
+        let error = host.loaded().await.unwrap_err().to_string();
+        assert!(error.contains("index is damaged") && error.contains("make it again"), "{error}");
+    }
 }
 
 #[tokio::test]

@@ -74,7 +74,12 @@ pub fn write(
         anyhow::Ok(sync_dir(state)?)
     };
     write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp: FileStamp::of(&path)?, path })
+    Ok(SharedFile {
+        name: SHARED_NAME.to_owned(),
+        stamp: FileStamp::of(&path)?,
+        path,
+        checksum: None,
+    })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {

@@ -3,9 +3,13 @@
 //! The file is little-endian words: a header, the contigs' lengths, the runs of unknown bases, the
 //! soft-masked runs, then two bits a base. The contigs' names and comments follow.
 
-use std::{ops::Range, path::Path};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{files, mapping::Mapping, simd::prefetch, with_suffix};
 
@@ -33,8 +37,13 @@ pub struct Contig<'a> {
 impl Genome {
     /// Maps the sequence of the index at `prefix`.
     pub fn open(prefix: &Path) -> Result<Self> {
-        let path = with_suffix(prefix, files::SEQUENCE);
+        let path = Self::path(prefix);
         Self::parse(Mapping::open(&path)?).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    /// Its file in the index at `prefix`.
+    pub fn path(prefix: &Path) -> PathBuf {
+        with_suffix(prefix, files::SEQUENCE)
     }
 
     /// The number of bases.
@@ -46,6 +55,11 @@ impl Genome {
     pub fn known_bases(&self) -> u64 {
         let runs = self.file[self.unknown_runs.clone()].as_chunks().0.iter().map(read_run);
         self.size().saturating_sub(runs.map(|run| run.end.saturating_sub(run.start)).sum())
+    }
+
+    /// A checksum of all but the bases, which is all that it takes to know the contigs.
+    pub fn layout_checksum(&self) -> u64 {
+        xxh3_64_with_seed(&self.file[self.bases.end..], xxh3_64(&self.file[..self.bases.start]))
     }
 
     /// Every contig, in order.

@@ -26,12 +26,10 @@ use self::{
     templates::{Entry, Kind, Templates},
 };
 use crate::{
+    digests,
     fastq::{Reads, source},
     slice::Slice,
 };
-
-/// Raise it with any change to cursors or to the files of strays, so that old ones are ignored.
-const VERSION: u32 = 1;
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -162,7 +160,7 @@ impl Task<'_> {
     }
 
     fn id(&self, sequence: Sequence) -> Result<SequenceId> {
-        let identity = (VERSION, sequence, &self.path, self.stamp, self.slice.bytes);
+        let identity = (digests::EVIDENCE, sequence, &self.path, self.stamp, self.slice.bytes);
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }
 }

@@ -29,6 +29,7 @@ use crate::{
     align::{self, Crew, Router},
     bam, bcftools,
     cram::{Bin, Cram},
+    digests,
     fastq::{Reader, Reads},
     grid::{ReadKey, Regions},
     index::Dictionary,
@@ -138,7 +139,7 @@ impl Campaign {
 
 impl Job for Campaign {
     fn settings(&self) -> Vec<Setting> {
-        [self.options.settings(), vec![Setting::new("the caller's version", VERSION)]].concat()
+        [self.options.settings(), digests::settings(&self.options)].concat()
     }
 
     fn plan(&self) -> Result<Plan> {
@@ -230,7 +231,3 @@ impl fmt::Display for Caller {
         })
     }
 }
-
-/// Raise it with any change to what a sample's reads turn into, or to how that is saved, so that old
-/// work is neither resumed nor reused.
-const VERSION: u32 = 8;

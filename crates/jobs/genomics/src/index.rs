@@ -1,11 +1,13 @@
 //! The index beside a reference: writing it, and telling whether it still fits.
 //!
 //! A manifest, written last, vouches for the aligner's files and says what they were made from.
+//! It has their checksums, which the engine checks as it loads them.
 
 mod dictionary;
 mod fasta;
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
     panic,
@@ -15,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, IndexKind, builder, with_suffix};
-use logstep_api::FileStamp;
+use logstep_api::{Checksum, FileStamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -32,6 +34,10 @@ pub struct Manifest {
     pub fast_path: bool,
     /// The size of each of its files.
     pub file_bytes: Vec<u64>,
+    /// The CRC of each.
+    file_crc32s: Vec<u32>,
+    /// Lets the planner trust the contigs' names and lengths without reading their bases.
+    layout_checksum: u64,
     /// The number of contigs.
     pub contigs: usize,
     /// The number of bases.
@@ -57,7 +63,7 @@ pub fn build(reference: &Path) -> Result<Manifest> {
     build_with(reference, IndexKind::Fast, &mut |_| ())
 }
 
-/// Writes an index of this `kind` beside `reference`, unless the one there is that. A reference
+/// Writes an index of this `kind` beside `reference`, unless a sound one is there. A reference
 /// that is too large for the fast path gets a compact one.
 pub fn build_with(
     reference: &Path,
@@ -69,8 +75,9 @@ pub fn build_with(
     let unwritable = || format!("cannot write the index in {}", folder.display());
     let scratch = tempfile::Builder::new().prefix(".logstep-index-").tempdir_in(&folder);
 
-    let existing =
-        check(reference).ok().filter(|it| it.kind() == builder::possible_kind(it.bases, kind));
+    let existing = check(reference)
+        .ok()
+        .filter(|it| it.kind() == builder::possible_kind(it.bases, kind) && it.is_sound(reference));
     let manifest = match existing {
         Some(manifest) if manifest.reference == stamp => return Ok(manifest),
         // The folder was copied. A new stamp spares every later job from reading the reference.
@@ -92,13 +99,16 @@ pub fn build_with(
 pub fn check(reference: &Path) -> Result<Manifest> {
     let stamp = FileStamp::of(reference)?;
     let shown = reference.display();
-    let remedy = format!("run `logstep index {shown}`");
+    let remedy = remedy(reference);
     let path = with_suffix(reference, MANIFEST);
     let text = fs::read(&path).map_err(|error| {
         anyhow!("the index of {shown} is missing ({}: {error}): {remedy}", path.display())
     })?;
     let manifest = serde_json::from_slice::<Manifest>(&text).ok();
-    let manifest = manifest.filter(|manifest| manifest.format == FORMAT).with_context(|| {
+    let is_whole = |it: &Manifest| {
+        [it.file_bytes.len(), it.file_crc32s.len()] == [files(reference, it.kind()).len(); 2]
+    };
+    let manifest = manifest.filter(|it| it.format == FORMAT && is_whole(it)).with_context(|| {
         let path = path.display();
         format!("the index {path} is from an older or a newer version of logstep, or is damaged: {remedy}")
     })?;
@@ -110,6 +120,12 @@ pub fn check(reference: &Path) -> Result<Manifest> {
         let found = found.len();
         ensure!(found == expected, "{name} has {found} bytes, not {expected}: {remedy}");
     }
+    let genome = Genome::open(reference).map_err(|error| anyhow!("{error:#}: {remedy}"))?;
+    ensure!(
+        genome.layout_checksum() == manifest.layout_checksum,
+        "{} is damaged: {remedy}",
+        Genome::path(reference).display()
+    );
     let unchanged = stamp.bytes == manifest.reference.bytes
         && (same_time(stamp, manifest.reference) || digest(reference)? == manifest.digest);
     ensure!(unchanged, "the index of {shown} is stale, as the reference has changed: {remedy}");
@@ -153,13 +169,39 @@ fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
     kind.files(prefix).into_iter().chain([with_suffix(prefix, dictionary::SUFFIX)]).collect()
 }
 
+fn remedy(reference: &Path) -> String {
+    format!("run `logstep index {}`", reference.display())
+}
+
 impl Manifest {
+    /// What each file of the index beside `reference` must hold.
+    pub(crate) fn checksums(&self, reference: &Path) -> BTreeMap<PathBuf, Checksum> {
+        let checksum = |&crc32| Checksum { crc32, remedy: remedy(reference) };
+        files(reference, self.kind())
+            .into_iter()
+            .zip(self.file_crc32s.iter().map(checksum))
+            .collect()
+    }
+
+    /// Tells apart two indexes of one reference, such as two builds might write.
+    pub(crate) fn digest_of_files(&self) -> String {
+        let crc32s: Vec<_> = self.file_crc32s.iter().flat_map(|crc| crc.to_le_bytes()).collect();
+        format!("{:016x}", xxh3_64(&crc32s))
+    }
+
+    /// Reads all of the index.
+    fn is_sound(&self, reference: &Path) -> bool {
+        let mut checksums = self.checksums(reference).into_iter();
+        checksums.all(|(file, checksum)| Checksum::crc32_of(&file).ok() == Some(checksum.crc32))
+    }
+
     fn kind(&self) -> IndexKind {
         if self.fast_path { IndexKind::Fast } else { IndexKind::Compact }
     }
 }
 
 const MANIFEST: &str = ".logstep";
+/// The version of the aligner's files. A test fails if their bytes change and this does not.
 const FORMAT: u32 = 3;
 
 fn write_files(
@@ -187,6 +229,10 @@ fn write_files(
     })?;
     stamp.check(&File::open(reference)?, reference)?;
 
+    let layout_checksum = Genome::open(prefix)?.layout_checksum();
+    let file_crc32s =
+        files(prefix, kind).iter().map(|file| Checksum::crc32_of(file)).collect::<Result<_>>()?;
+
     // An old manifest must not vouch for a mix of old and new files.
     for old in
         [with_suffix(reference, MANIFEST)].into_iter().chain(files(reference, IndexKind::Fast))
@@ -205,7 +251,17 @@ fn write_files(
         file_bytes.push(file.metadata()?.len());
     }
     let fast_path = kind == IndexKind::Fast;
-    Ok(Manifest { format: FORMAT, reference: stamp, digest, fast_path, file_bytes, contigs, bases })
+    Ok(Manifest {
+        format: FORMAT,
+        reference: stamp,
+        digest,
+        fast_path,
+        file_bytes,
+        file_crc32s,
+        layout_checksum,
+        contigs,
+        bases,
+    })
 }
 
 fn write_manifest(manifest: &Manifest, draft: &Path, reference: &Path) -> Result<()> {

@@ -22,6 +22,7 @@ mod bam;
 mod bcftools;
 mod campaign;
 mod cram;
+pub mod digests;
 mod errors;
 mod evidence;
 pub mod fastq;

@@ -15,6 +15,7 @@ use logstep_align::Genome;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};
 
 pub use self::{gvcf::Gvcf, index::Tiles};
+use crate::digests;
 
 /// The empty BGZF block that ends a file.
 pub const END_OF_FILE: [u8; 28] =
@@ -41,6 +42,8 @@ impl<W: Write> Writer<W> {
         samples: impl Iterator<Item = &'s str>,
     ) -> io::Result<()> {
         writeln!(self.out, "##fileformat=VCFv4.2\n{definitions}")?;
+        writeln!(self.out, "##logstepEvidenceDigest={}", digests::EVIDENCE)?;
+        writeln!(self.out, "##logstepJointDigest={}", digests::JOINT)?;
         for contig in genome.contigs() {
             let (name, length) = (String::from_utf8_lossy(contig.name), contig.span.count());
             writeln!(self.out, "##contig=<ID={name},length={length}>")?;

@@ -22,6 +22,9 @@ use self::{
     worker::{Request, Workers},
 };
 
+/// The digest of this job's code. The Python module makes that of its own.
+pub const DIGEST: &str = env!("DIGEST");
+
 /// The state folder of a script's latest step, if `state` is a script's. Otherwise `state` itself.
 pub fn latest_step(state: &Path) -> PathBuf {
     let steps = (1..).map(|step| state.join(format!("step-{step}.state")));
@@ -46,6 +49,9 @@ pub struct Options {
     /// The digest of the reducer
     #[arg(long)]
     reduce: String,
+    /// The digest of the Python module
+    #[arg(long)]
+    module: String,
 }
 
 /// Maps and reduces with a script's functions.
@@ -65,7 +71,15 @@ impl Job for Step {
     fn settings(&self) -> Vec<Setting> {
         let named = self.options.setting.iter().filter_map(|setting| setting.split_once('='));
         let reduce = Setting::new("reduce", &self.options.reduce).for_last_reduce();
-        named.map(|(name, digest)| Setting::new(name, digest)).chain([reduce]).collect()
+        let builds = [
+            Setting::build("python", DIGEST),
+            Setting::build("Python module", &self.options.module),
+        ];
+        named
+            .map(|(name, digest)| Setting::new(name, digest))
+            .chain([reduce])
+            .chain(builds)
+            .collect()
     }
 
     fn plan(&self) -> Result<Plan> {

@@ -34,6 +34,9 @@ use serde::{Deserialize, Serialize};
 pub use crate::tasks::TaskSize;
 use crate::{lines::Splitter, scripts::Scripts, shell::Shell, table::Table, text::Parked};
 
+/// The digest of this job's code.
+pub const DIGEST: &str = env!("DIGEST");
+
 /// A job of shell commands.
 pub struct Stream {
     options: Options,
@@ -95,6 +98,7 @@ impl Job for Stream {
             command("--combine", &self.options.combine),
             command("--reduce", &self.options.reduce).for_last_reduce(),
             Setting::new("--task-size, --task-lines or --whole-files", self.options.task_size),
+            Setting::build("stream", DIGEST),
         ]
     }
 

@@ -2,6 +2,7 @@
 
 use std::{io, sync::OnceLock};
 
+use crc32fast::Hasher;
 use logstep_collective::swarm::Chunk;
 use logstep_io::fs::File;
 
@@ -45,6 +46,21 @@ impl Replica {
         &self.files
     }
 
+    /// The CRC-32 of the file at this index, once it is whole. It follows from the chunks'
+    /// checksums, so no byte is read.
+    pub fn crc32(&self, file: usize) -> u32 {
+        let mut whole = Hasher::new();
+        let stored = (0..self.chunks()).filter_map(|chunk| Some((chunk, self.find(Chunk(chunk))?)));
+        for (chunk, (place, checksum)) in stored.filter(|(_, (place, _))| place.file == file) {
+            // The checksum starts from the chunk's number. Combining is linear, so doing it again
+            // takes the number out.
+            let mut plain = Hasher::new_with_initial(chunk);
+            plain.combine(&Hasher::new_with_initial_len(checksum, place.bytes as u64));
+            whole.combine(&Hasher::new_with_initial_len(plain.finalize(), place.bytes as u64));
+        }
+        whole.finalize()
+    }
+
     pub(super) fn chunks(&self) -> u32 {
         self.places.len() as u32
     }
@@ -76,7 +92,7 @@ impl Replica {
 
 /// Covers a chunk's number too, so that sound bytes in the wrong place do not pass.
 pub(super) fn checksum(chunk: Chunk, bytes: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(chunk.0);
+    let mut hasher = Hasher::new_with_initial(chunk.0);
     hasher.update(bytes);
     hasher.finalize()
 }

@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{Label, Link, LinkError, Secret, frame::Cipher};
 
 /// Its last byte is the version of every protocol that runs over links.
-const MAGIC: [u8; 8] = *b"logstep\x02";
+const MAGIC: [u8; 8] = *b"logstep\x03";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::SystemTime};
 
-use logstep_api::{FileStamp, Setting, Table};
+use logstep_api::{Checksum, FileStamp, Setting, Table};
 use logstep_collective::view::View;
 use logstep_store::{ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,8 @@ pub struct SharedFile {
     pub path: PathBuf,
     /// The version that the job was planned with.
     pub stamp: FileStamp,
+    /// What it must hold, if the job knows.
+    pub checksum: Option<Checksum>,
 }
 
 /// Work that is durable.

@@ -1,9 +1,21 @@
-//! A record's file: a magic number, the envelope, and a checksum of both.
+//! A record's file: a line that names the format, the envelope, and a checksum of both.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-const MAGIC: &[u8] = b"logstep record 1\n";
+const MAGIC: &str = "logstep record ";
+
+/// The version of the state folder's format: of the records, and of the plans, manifests and runs,
+/// which are reached only through records. Raise it when any of them changes its layout or meaning.
+pub(super) const FORMAT: u32 = 2;
+
+/// Why some bytes are no envelope.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Unreadable {
+    Damaged,
+    /// They are sound, and in this other format.
+    Format(u32),
+}
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -17,16 +29,26 @@ pub(super) struct Envelope {
 
 impl Envelope {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("plain data serializes");
+        let first_line = format!("{MAGIC}{FORMAT}\n").into_bytes();
+        let mut bytes = postcard::to_extend(self, first_line).expect("plain data serializes");
         bytes.extend(xxh3_128(&bytes).to_le_bytes());
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (body, checksum) = bytes.split_last_chunk()?;
-        if xxh3_128(body) != u128::from_le_bytes(*checksum) {
-            return None;
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        match split(bytes).ok_or(Unreadable::Damaged)? {
+            (FORMAT, body) => postcard::from_bytes(body).map_err(|_| Unreadable::Damaged),
+            (other, _) => Err(Unreadable::Format(other)),
         }
-        postcard::from_bytes(body.strip_prefix(MAGIC)?).ok()
     }
+}
+
+/// The format and the body of a sound file. Every format must keep this much of the layout.
+fn split(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (checked, checksum) = bytes.split_last_chunk()?;
+    if xxh3_128(checked) != u128::from_le_bytes(*checksum) {
+        return None;
+    }
+    let mut lines = checked.strip_prefix(MAGIC.as_bytes())?.splitn(2, |&byte| byte == b'\n');
+    Some((str::from_utf8(lines.next()?).ok()?.parse().ok()?, lines.next()?))
 }

@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use super::{Appended, LogError, envelope::Envelope};
+use super::{
+    Appended, LogError,
+    envelope::{Envelope, Unreadable},
+};
 use crate::storage::Storage;
 
 /// The pauses between tries double from the first to the last: about ten seconds in all.
@@ -116,7 +119,10 @@ impl<S: Storage> Protocol<S> {
         let read = self.storage.read(&name(position)).await;
         let Some(bytes) = read.map_err(|cause| self.io(position, cause))? else { return Ok(None) };
         match Envelope::decode(&bytes) {
-            Some(envelope) if envelope.position == position => Ok(Some(envelope)),
+            Ok(envelope) if envelope.position == position => Ok(Some(envelope)),
+            Err(Unreadable::Format(found)) => {
+                Err(LogError::Format { path: self.path(position), found })
+            }
             _ => Err(LogError::Damaged { path: self.path(position) }),
         }
     }
@@ -165,7 +171,7 @@ impl LogError {
                     | StorageFull
                     | QuotaExceeded
             ),
-            Self::Damaged { .. } => false,
+            Self::Damaged { .. } | Self::Format { .. } => false,
         }
     }
 }

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use super::{envelope::Envelope, *};
+use super::{
+    envelope::{Envelope, Unreadable},
+    *,
+};
 
 fn log(dir: &tempfile::TempDir, writer: &str) -> Log {
     Log::open(&dir.path().join("state"), writer).unwrap()
@@ -69,14 +72,26 @@ fn a_damaged_or_misplaced_record_is_refused_by_name() {
 }
 
 #[test]
+fn a_record_in_another_format_is_refused_with_both_versions() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = log(&dir, "a");
+    log.append(0, b"first").unwrap();
+    let old = b"logstep record 1\nwhatever";
+    fs::write(log.path(0), [&old[..], &xxhash_rust::xxh3::xxh3_128(old).to_le_bytes()].concat())
+        .unwrap();
+    let error = log.read(0).unwrap_err().to_string();
+    assert!(error.contains("another build") && error.contains("format 1, and this"), "{error}");
+}
+
+#[test]
 fn every_flipped_bit_and_every_truncation_is_noticed() {
     let envelope = Envelope { position: 7, writer: "w".into(), attempt: 9, record: vec![1, 2, 3] };
     let bytes = envelope.encode();
-    assert_eq!(Envelope::decode(&bytes), Some(envelope));
+    assert_eq!(Envelope::decode(&bytes), Ok(envelope));
     for bit in 0..bytes.len() * 8 {
         let mut damaged = bytes.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        assert_eq!(Envelope::decode(&damaged), None);
-        assert_eq!(Envelope::decode(&bytes[..bit / 8]), None);
+        assert_eq!(Envelope::decode(&damaged), Err(Unreadable::Damaged));
+        assert_eq!(Envelope::decode(&bytes[..bit / 8]), Err(Unreadable::Damaged));
     }
 }

@@ -43,11 +43,13 @@ enum Likeness {
 }
 
 impl<'a> Catalogue<'a> {
-    /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is.
-    pub fn open(outputs: &'a [PathBuf], provenance: &Provenance) -> Result<Self> {
+    /// Fails if any of `outputs` was not made as `provenance` says that this campaign's evidence is,
+    /// or, with `needs_cram`, if it has CRAM files that this build would write otherwise.
+    pub fn open(outputs: &'a [PathBuf], provenance: &Provenance, needs_cram: bool) -> Result<Self> {
         let mut entries = Vec::new();
         for output in outputs {
             let manifest = Manifest::read(output, provenance)
+                .and_then(|manifest| if needs_cram { manifest.check_crams() } else { Ok(manifest) })
                 .with_context(|| format!("--reuse {}", output.display()))?;
             entries.extend(manifest.samples.into_iter().map(|entry| (output.as_path(), entry)));
         }

@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 use super::{FOLDER, Receipt};
 use crate::{
     cram::Checksums,
+    digests,
     sheet::Paths,
     study::{Provenance, Study},
 };
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    format: u32,
     made_with: Provenance,
     pub(super) samples: Vec<Entry>,
 }
@@ -31,9 +33,15 @@ pub(super) struct Entry {
 pub(super) struct CramEntry {
     pub read_groups: Vec<String>,
     pub checksums: Checksums,
+    /// That of the code that wrote it.
+    digest: String,
 }
 
 const NAME: &str = "manifest.json";
+
+/// The version of the folder's layout: of this file, and of the frames in the others. What the
+/// frames hold is covered by the evidence's digest.
+const FORMAT: u32 = 1;
 
 impl Manifest {
     /// The name and the bytes of the manifest of a campaign whose samples' files have these receipts.
@@ -49,13 +57,15 @@ impl Manifest {
             samples.push(Entry {
                 sample: sample.name.clone(),
                 paths: sample.paths,
-                cram: crams
-                    .get(&number)
-                    .map(|&checksums| CramEntry { read_groups: sample.lanes.clone(), checksums }),
+                cram: crams.get(&number).map(|&checksums| CramEntry {
+                    read_groups: sample.lanes.clone(),
+                    checksums,
+                    digest: digests::CRAM.into(),
+                }),
                 receipt,
             });
         }
-        let manifest = Self { made_with: study.provenance.clone(), samples };
+        let manifest = Self { format: FORMAT, made_with: study.provenance.clone(), samples };
         Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&manifest)?))
     }
 
@@ -64,6 +74,9 @@ impl Manifest {
         /// What every version's manifest has.
         #[derive(Deserialize)]
         struct Head {
+            /// The manifests that came before digests have none.
+            #[serde(default)]
+            format: u32,
             made_with: Provenance,
         }
         let path = output.join(FOLDER).join(NAME);
@@ -74,7 +87,14 @@ impl Manifest {
             )
         })?;
         let damaged = || format!("{} is damaged", path.display());
-        let Head { made_with } = serde_json::from_slice(&text).with_context(damaged)?;
+        let Head { format, made_with } = serde_json::from_slice(&text).with_context(damaged)?;
+        ensure!(
+            format == FORMAT,
+            "another build of logstep made it. Its evidence has format {format}, and this build \
+             (evidence digest {}) reads format {FORMAT}. Use the build that made it, or call these \
+             samples from their reads",
+            digests::EVIDENCE
+        );
         let difference = |(name, now): (&String, &String)| {
             let then = made_with.get(name).map_or("unknown", String::as_str);
             (then != now).then(|| format!("{name} was {then}, and is now {now}"))
@@ -87,5 +107,19 @@ impl Manifest {
             differences.join("; ")
         );
         serde_json::from_slice(&text).with_context(damaged)
+    }
+
+    /// Fails if any of its CRAM files was written by other code than this build's.
+    pub(super) fn check_crams(self) -> Result<Self> {
+        for CramEntry { digest, .. } in self.samples.iter().filter_map(|entry| entry.cram.as_ref())
+        {
+            ensure!(
+                digest == digests::CRAM,
+                "its CRAM files would not be those of a run from scratch: the build's cram digest \
+                 was {digest}, and is now {}. Use the build that made them, or leave out --cram",
+                digests::CRAM
+            );
+        }
+        Ok(self)
     }
 }

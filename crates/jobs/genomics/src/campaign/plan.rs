@@ -4,14 +4,14 @@ use std::path::Path;
 
 use anyhow::Result;
 use logstep_align::Genome;
-use logstep_api::{Input, Layout, Plan, Source};
+use logstep_api::{Input, Layout, Plan, Setting, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, Campaign, VERSION, work::Rows};
+use super::{Caller, Campaign, work::Rows};
 use crate::{
     Options,
     archive::Catalogue,
-    bcftools, cram, index,
+    bcftools, cram, digests, index,
     sheet::Sheet,
     study::{Provenance, Study},
 };
@@ -40,6 +40,7 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         stages: 2,
         inputs,
         shared: index::shared_files(reference),
+        checksums: manifest.checksums(reference),
         settings,
         layout: Layout::Joined(Campaign::VCF.into()),
         data: postcard::to_stdvec(&study)?,
@@ -56,6 +57,7 @@ fn evidence_inputs(
     let mut inputs = vec![
         Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
         Input::of_all_tasks("the index's fast path", index.fast_path),
+        Input::of_all_tasks("the index's digest", index.digest_of_files()),
         Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?),
     ];
     if caller == Caller::Bcftools {
@@ -66,16 +68,13 @@ fn evidence_inputs(
 
 fn provenance(inputs: &[Input], study: &Study, options: &Options) -> Result<Provenance> {
     let inputs = inputs.iter().map(|input| (input.name.clone(), input.version.clone()));
-    let settings = options.evidence_settings().map(|setting| (setting.name, setting.value));
-    let others = [
-        ("--targets".into(), study.describe_targets()?),
-        ("the evidence's version".into(), VERSION.to_string()),
-    ];
-    Ok(inputs.chain(settings).chain(others).collect())
+    let targets = Setting::new("--targets", study.describe_targets()?);
+    let settings = options.evidence_settings().into_iter().chain([targets, digests::evidence()]);
+    Ok(inputs.chain(settings.map(|setting| (setting.name, setting.value))).collect())
 }
 
 fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source>> {
-    let catalogue = Catalogue::open(&options.reuse, &study.provenance)?;
+    let catalogue = Catalogue::open(&options.reuse, &study.provenance, options.cram)?;
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
     let mut unused: Vec<_> = options.reuse.iter().collect();
     for (number, sample) in (0..).zip(&study.samples) {

@@ -2,7 +2,7 @@
 
 use logstep_align::{Contig, Genome};
 
-use crate::{index::Dictionary, study::Sample};
+use crate::{digests, index::Dictionary, study::Sample};
 
 /// What a sample's file says about all its reads.
 pub struct Header<'a> {
@@ -33,7 +33,7 @@ impl Header<'_> {
         let sample = &self.sample.name;
         let group = |id| format!("@RG\tID:{id}\tSM:{sample}\tLB:{sample}\tPU:{id}\tPL:ILLUMINA\n");
         let groups: String = self.read_groups().map(group).collect();
-        let version = env!("CARGO_PKG_VERSION");
+        let version = digests::CRAM;
         format!(
             "@HD\tVN:1.6\tSO:coordinate\n{contigs}{groups}@PG\tID:logstep\tPN:logstep\tVN:{version}\n"
         )

@@ -21,10 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::source::{self, Source, Text, unreadable};
-use crate::slice::Slice;
-
-/// Raise it with any change to [`Start`] or to where slices end, so that old cursors are ignored.
-const VERSION: u32 = 1;
+use crate::{digests, slice::Slice};
 
 /// So many slices before its turn, a task fetches its part of the second file.
 const PREFETCH_LEAD: u64 = 3;
@@ -38,7 +35,7 @@ pub fn open<'a>(
 ) -> Result<Vec<Source<'a>>> {
     // Later tasks wait for this one only once it has joined, so that comes before anything slow.
     let join = |file: usize| {
-        let identity = postcard::to_stdvec(&(VERSION, &files[..=file], slice.bytes))?;
+        let identity = postcard::to_stdvec(&(digests::EVIDENCE, &files[..=file], slice.bytes))?;
         let sequence = SequenceId(xxh3_128(&identity));
         anyhow::Ok((sequence, cx.handover(sequence, slice.index)))
     };

@@ -65,6 +65,16 @@ fn a_missing_or_short_file_is_refused_by_name() {
     assert_refused(check(&path), "ref.fa.l2b is missing");
 }
 
+/// No digest guards an index, since each change to the aligner would then cost a new one.
+#[test]
+fn an_index_has_the_bytes_of_its_format() {
+    let letter = |at: u64| char::from(b"ACGT"[xxh3_64(&at.to_le_bytes()) as usize % 4]);
+    let letters: String = (0..20_000).map(|at| letter(at % 15_000)).collect();
+    let (_folder, path) = reference(&format!("{FASTA}>three\n{letters}\n"));
+    let digest = build(&path).unwrap().digest_of_files();
+    assert_eq!((FORMAT, &*digest), (3, "a5678bcc53bbcb73"), "the files have changed: raise FORMAT");
+}
+
 #[test]
 fn what_is_not_a_reference_is_refused() {
     let cases = [

@@ -1,0 +1,144 @@
+//! No build goes on from work that it would have done otherwise, and a damaged index is not used.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use crate::harness::{Host, Job, MIB, data, machine};
+
+const SMALL: &str = "--nodes 1 --threads 1 --memory 32MiB --save-every 10ms";
+
+/// A copy of the program in which one digest is another.
+struct OtherBuild {
+    /// Runs a command with the copy first on its `PATH`.
+    wrapper: String,
+    /// The digest of this build, and that of the copy.
+    digests: [String; 2],
+}
+
+impl OtherBuild {
+    fn new(job: &Job, code: &str) -> Self {
+        let ours = digest(job, code);
+        let theirs: String = ours.chars().rev().collect();
+        let mut program = fs::read(env!("CARGO_BIN_EXE_logstep")).unwrap();
+        for at in 0..program.len() {
+            if program[at..].starts_with(ours.as_bytes()) {
+                program[at..at + ours.len()].copy_from_slice(theirs.as_bytes());
+            }
+        }
+        // Another process makes the file that is run. If this one had it open for writing, a
+        // child of another test might inherit that, and running it would fail.
+        job.write("program", program);
+        fs::set_permissions(job.path("program"), PermissionsExt::from_mode(0o755)).unwrap();
+        job.sh(&format!("mkdir {code} && cp program {code}/logstep && rm program"));
+        let wrapper = format!("env PATH={}:/usr/bin:/bin", job.path(code).display());
+        assert!(job.sh(&format!("{wrapper} logstep --version")).contains(&theirs));
+        Self { wrapper, digests: [ours, theirs] }
+    }
+
+    fn start(&self, job: &Job, options: &str) -> Host {
+        job.start_under(&Vec::from_iter(self.wrapper.splitn(2, ' ')), options)
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, job: &Job, options: &str) {
+        self.start(job, options).wait().assert_refused(&[&self.digests[0], &self.digests[1]]);
+    }
+}
+
+fn digest(job: &Job, code: &str) -> String {
+    job.sh(&format!("logstep --version | sed -n 's/^{code} digest //p'")).trim().to_owned()
+}
+
+/// A cohort in `sim`, and its serial run in `serial`.
+fn campaign(options: &str) -> Job {
+    let call = "logstep call --reference sim/ref.fa --samples sim/samples.csv";
+    let job = Job::new().args(call.split(' '));
+    job.sh(&format!(
+        "logstep simulate --output sim --patients 6 --genome-size 300k --depth 10 --task-pairs 1000 &&
+         logstep index sim/ref.fa && {call} --serial --output serial {options}"
+    ));
+    job
+}
+
+#[track_caller]
+fn assert_serial_records_with(job: &Job, joint_digest: &str) {
+    let vcf = |output| job.sh(&format!("gzip -dc {output}/cohort.vcf.gz"));
+    assert!(vcf("out").contains(&digest(job, "evidence")) && vcf("out").contains(joint_digest));
+    assert!(vcf("out") == vcf("serial").replace(&digest(job, "joint"), joint_digest));
+}
+
+#[test]
+fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller() {
+    let _turn = machine::take_turn(2);
+    let job = campaign("");
+    let [evidence, joint] = ["evidence", "joint"].map(|code| OtherBuild::new(&job, code));
+    // A sample that cannot be read keeps the job from finishing.
+    job.sh("cd sim/reads/P0006 && mv 00000_R1.fq.gz sound && echo junk >00000_R1.fq.gz");
+    job.run(&format!("{SMALL} --keep-going")).assert_refused(&["00000_R1.fq.gz"]);
+    job.sh("cd sim/reads/P0006 && mv sound 00000_R1.fq.gz");
+    let saved = job.count("saved_tasks");
+    assert!(saved > 0);
+
+    evidence.assert_refused(&job, SMALL);
+    assert_eq!(job.count("saved_tasks"), saved);
+    joint.start(&job, SMALL).wait().assert_success();
+    assert!(job.reported("tasks_run") <= job.reported("total_tasks") + 12.0);
+    assert_serial_records_with(&job, &joint.digests[1]);
+    job.run(SMALL).assert_refused(&[&joint.digests[0], &joint.digests[1]]);
+}
+
+#[test]
+fn reuse_asks_only_for_the_code_that_made_what_it_takes() {
+    let job = campaign("--cram").args(["--reuse", "serial"]);
+    let [evidence, joint, cram] = ["evidence", "joint", "cram"].map(|it| OtherBuild::new(&job, it));
+    job.sh("rm -r sim/reads");
+    evidence.assert_refused(&job, "--nodes 1");
+    cram.assert_refused(&job, "--nodes 1 --cram");
+    cram.start(&job, "--nodes 1").wait().assert_success();
+    job.reset();
+    joint.start(&job, "--nodes 1 --cram").wait().assert_success();
+    assert_serial_records_with(&job, &joint.digests[1]);
+
+    job.reset();
+    job.sh(r#"sed -i '/"format"/d' serial/evidence/manifest.json"#);
+    job.run("--nodes 1").assert_refused(&["--reuse serial", "another build", "format 0"]);
+}
+
+#[test]
+fn a_host_with_another_build_is_left_out_even_if_it_would_lead() {
+    let job = Job::paced(&data::skewed(MIB), 30);
+    let other = OtherBuild::new(&job, "stream");
+    job.allow(10);
+    let host = job.start(SMALL);
+    job.await_saved_over(0);
+    host.kill();
+
+    let hosts = Job::loopback_hosts(2);
+    let options = |index| format!("{hosts} --host-index {index} --start-wait 1s {SMALL}");
+    job.allow_all();
+    other.assert_refused(&job, &options(0));
+    job.finish([job.start(&options(1))]);
+}
+
+#[test]
+fn a_damaged_index_is_refused_by_name_and_indexing_mends_it() {
+    let job = campaign("");
+    let middle = |file: &str| fs::metadata(job.path(file)).unwrap().len() / 2;
+    let files = ["l2b", "mbw", "kmers", "seeds", "contigs"].map(|it| format!("sim/ref.fa.{it}"));
+    let places = files.iter().map(|file| (file.as_str(), middle(file)));
+    // The planner reads the start of the sequence's file.
+    for (file, at) in places.chain([("sim/ref.fa.l2b", 0), ("sim/ref.fa.l2b", 64)]) {
+        let mut bytes = fs::read(job.path(file)).unwrap();
+        bytes[at as usize] ^= 1;
+        job.write(file, bytes);
+        for options in ["--serial", "--nodes 2"] {
+            job.run(options).assert_refused(&[&format!("{file} is damaged"), "logstep index"]);
+            job.assert_no_output();
+        }
+        job.sh("logstep index sim/ref.fa");
+    }
+    job.run("--nodes 2").assert_success();
+    assert_serial_records_with(&job, &digest(&job, "joint"));
+    // An index that is made again is the same index.
+    job.sh("rm sim/ref.fa.logstep && logstep index sim/ref.fa");
+    job.run("--nodes 2").assert_success();
+}

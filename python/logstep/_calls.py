@@ -4,16 +4,15 @@ from __future__ import annotations
 
 import os
 import pickle
-import sys
 import traceback
+from contextlib import suppress
 from typing import Any, Callable, Iterable, Iterator
 
 from . import _classes, _keys
-from ._payload import Reader
+from ._result import Result
 
-# The items of a step's payload. Each task that comes from a sequence is one more.
-ENVIRONMENT, FUNCTIONS, SOURCE, FIRST_TASK = range(4)
-
+# A longer sequence has several of its items in each of the engine's tasks.
+_MOST_TASKS = 1024
 # A task's pairs are grouped by key, and combined, in batches of about this size.
 _BATCH_BYTES = 32 << 20
 _PAIR_BYTES = 100
@@ -22,6 +21,7 @@ _VALUE_BYTES = 60_000
 _SCALARS = frozenset({int, float, bool, type(None)})
 
 Frames = Iterator["tuple[bytes, bytes]"]
+Function = Callable[..., Any]
 
 
 class Failure(Exception):
@@ -36,21 +36,23 @@ class Failure(Exception):
 
 
 class Step:
-    """One step's functions, as a worker holds them."""
+    """One step's tasks and functions. `shared` holds their last argument, if they have one."""
 
-    def __init__(self, path: str) -> None:
-        self._payload = Reader(path)
-        folder, sys.path[:], variables = self._payload.load(ENVIRONMENT)
-        os.chdir(folder)
-        for name in os.environ.keys() - variables.keys():
-            del os.environ[name]
-        os.environ.update(variables)
-        classes, fingerprints, functions = self._payload.load(FUNCTIONS)
-        _classes.adopt(classes)
-        for fingerprint in fingerprints.values():
-            fingerprint.adopt()
-        self._map, self._combine, self._reduce, self._shared = functions
-        self._source = self._payload.load(SOURCE)
+    def __init__(
+        self,
+        tasks: Result | list[Any],
+        map: Function | None,
+        combine: Function | None,
+        reduce: Function | None,
+        shared: tuple[Any, ...],
+    ) -> None:
+        self._source, self._shared = tasks, shared
+        self._map, self._combine, self._reduce = map, combine, reduce
+
+    def task_count(self) -> int:
+        if isinstance(self._source, Result):
+            return self._source._task_count()
+        return -(-len(self._source) // self._items_per_task())
 
     def map(self, number: int) -> Frames:
         """Yields each key of a task with some of its values, in the order that they were made."""
@@ -88,9 +90,13 @@ class Step:
             yield encoded, self._record(key, values)
 
     def _tasks(self, number: int) -> Iterable[Any]:
-        if self._source is None:
-            return self._payload.load(FIRST_TASK + number, private=True)
-        return self._source._task(number)
+        if isinstance(self._source, Result):
+            return self._source._task(number)
+        size = self._items_per_task()
+        return self._source[number * size : (number + 1) * size]
+
+    def _items_per_task(self) -> int:
+        return max(1, -(-len(self._source) // _MOST_TASKS))
 
     def _flush(self, batch: dict[Any, list[Any]]) -> Frames:
         for key, values in batch.items():
@@ -115,7 +121,7 @@ class Step:
             return _dumps([(key, value) for value in values])
         return _dumps([(key, self._call("reduce", self._reduce, key, values))])
 
-    def _call(self, name: str, function: Callable[..., Any], key: Any, values: list[Any]) -> Any:
+    def _call(self, name: str, function: Function, key: Any, values: list[Any]) -> Any:
         try:
             return function(key, values, *self._shared)
         except BaseException as error:
@@ -134,8 +140,9 @@ def _size(value: Any) -> int:
 
 
 def _dumps(value: Any) -> bytes:
-    try:
-        return pickle.dumps(value, 4)
-    except (pickle.PicklingError, AttributeError):
-        # Its class is the script's own, which a worker cannot import.
-        return _classes.dumps(value)
+    with suppress(pickle.PicklingError, AttributeError):
+        pickled = pickle.dumps(value, 4)
+        if b"__main__" not in pickled:
+            return pickled
+    # Its class is the script's own, which another script cannot import.
+    return _classes.dumps(value)

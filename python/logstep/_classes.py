@@ -13,21 +13,20 @@ from typing import Any
 
 import cloudpickle
 
-# Every host and launch gives a class the same name. Workers get this table from their script.
-BY_NAME: dict[str, type] = {}
+# Every host and launch gives a class the same name.
+_BY_NAME: dict[str, type] = {}
 _NAMES: dict[type, str] = {}
 
 
 def name(cls: type, digest: str) -> None:
-    """Names a class, unless it has a name."""
-    if cls not in _NAMES:
-        twins = sum(known.startswith(digest) for known in BY_NAME)
-        adopt({f"{digest}-{twins}": cls})
+    """Names a class, unless it has a name or can be imported."""
+    if cls not in _NAMES and (cls.__module__ == "__main__" or "<locals>" in cls.__qualname__):
+        twins = sum(known.startswith(digest) for known in _BY_NAME)
+        _adopt(f"{digest}-{twins}", cls)
 
 
-def adopt(classes: dict[str, type]) -> None:
-    BY_NAME.update(classes)
-    _NAMES.update({cls: name for name, cls in classes.items()})
+def _adopt(name: str, cls: type) -> None:
+    _BY_NAME[name], _NAMES[cls] = cls, name
 
 
 def dumps(value: Any) -> bytes:
@@ -45,11 +44,17 @@ class _Pickler(cloudpickle.CloudPickler):
 
 @lru_cache(maxsize=None)
 def _copy(cls: type) -> bytes:
-    return cloudpickle.dumps(cls, 4)
+    """Empty if its methods use something that does not pickle. Only this script then reads it."""
+    try:
+        return cloudpickle.dumps(cls, 4)
+    except (pickle.PicklingError, TypeError):
+        return b""
 
 
 def _find(name: str, copy: bytes) -> type:
     """The copy is for another script, which reads the output and lacks the class."""
-    if name not in BY_NAME:
-        adopt({name: pickle.loads(copy)})
-    return BY_NAME[name]
+    if name not in _BY_NAME:
+        if not copy:
+            raise pickle.UnpicklingError(f"only the script that made it has the class {name}")
+        _adopt(name, pickle.loads(copy))
+    return _BY_NAME[name]

@@ -1,13 +1,11 @@
-"""The processes that a script starts: its workers' dispatcher, and the engine for each step."""
+"""The engine, which a script starts for each step."""
 
 from __future__ import annotations
 
 import hashlib
 import os
-import secrets
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import sysconfig
@@ -24,14 +22,6 @@ STOPPED = 75
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
-_WORKER_DEFAULTS = {
-    # Sets of strings are then walked in one order on every host.
-    "PYTHONHASHSEED": "0",
-    # There is a worker for each core already.
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-}
 
 
 def _module_digest() -> str:
@@ -41,34 +31,6 @@ def _module_digest() -> str:
 
 
 _MODULE_DIGEST = _module_digest()
-
-
-class Workers:
-    """This host's workers, until they are closed."""
-
-    def __init__(self) -> None:
-        self.address = f"logstep-workers-{secrets.token_hex(16)}"
-        with socket.socket(socket.AF_UNIX) as listener:
-            listener.bind(f"\0{self.address}")
-            listener.listen(4096)
-            preloaded = [name for name in ["numpy"] if name in sys.modules]
-            start = (
-                f"import sys; sys.path[:] = {sys.path!r}\n"
-                "from logstep._worker import main; main(*sys.argv[1:])"
-            )
-            self._dispatcher = subprocess.Popen(
-                [sys.executable, "-c", start, str(listener.fileno()), *preloaded],
-                stdin=subprocess.PIPE,
-                pass_fds=[listener.fileno()],
-                env=worker_environment(),
-            )
-
-    def close(self) -> None:
-        self._dispatcher.communicate()
-
-
-def worker_environment() -> dict[str, str]:
-    return {**_WORKER_DEFAULTS, **os.environ}
 
 
 def flags(options: dict[str, Any]) -> list[str]:

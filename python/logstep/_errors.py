@@ -1,4 +1,6 @@
-"""What a job raises."""
+"""What a job raises, and what it warns of."""
+
+import sys
 
 
 class JobFailed(RuntimeError):
@@ -6,3 +8,7 @@ class JobFailed(RuntimeError):
 
     If a function raised an exception, the message has the traceback and the task.
     """
+
+
+def warn(message: str) -> None:
+    sys.stderr.write(f"logstep: warning: {message}\n")

@@ -7,238 +7,310 @@ differs from process to process, and shows which equal strings happen to be one 
 from __future__ import annotations
 
 import hashlib
-import io
+import marshal
 import os
-import pickle
 import sys
-from enum import EnumMeta
-from functools import reduce
-from types import CodeType, FunctionType, ModuleType
-from typing import Any, Iterator, NamedTuple
+from argparse import Namespace
+from collections import Counter, defaultdict, deque
+from contextlib import suppress
+from functools import partial
+from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
+from typing import Any, Callable, Iterable
 
-import cloudpickle
+from . import _classes, _common
+from ._errors import JobFailed
+from ._inputs import digest
+from ._objects import NotUnderstood, essence
+from ._own_code import Uses, imported_by, is_own, is_own_function, is_own_module, uses_of
+from ._result import Result
 
-from . import _classes
-from ._own_code import imported_by, is_own, is_own_module, names_in
-
-# What every class has, or what tells only where it was written.
-_CLASS_TRIVIA = {"__dict__", "__weakref__", "__doc__", "__firstlineno__", "__slotnames__"}
-_ATOMS = frozenset({int, float, str, bytes, bool, type(None), tuple, list, dict})
+_ATOMS = frozenset({int, float, complex, str, bytes, bool, type(None), type(...)})
+# What every class has, what tells only where it was written, and what is derived from the rest.
+_CLASS_TRIVIA = (
+    *("__doc__", "__firstlineno__", "__slotnames__", "_abc_impl", "__signature__"),
+    *("__pydantic_core", "__pydantic_parent", "__pydantic_serial", "__pydantic_validator"),
+)
+_CODE = [
+    "code",
+    "consts",
+    "names",
+    "varnames",
+    "freevars",
+    "argcount",
+    "kwonlyargcount",
+    "flags",
+    "exceptiontable",
+]
 # Code that uses one of these may read any variable of a module.
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
 
 
-# In a worker: the `lru_cache`s that it has met, and the digests of variables that it has checked.
-_caches: set[Any] = set()
-_checked: set[tuple[Any, str, str]] = set()
-
-
-class Variable(NamedTuple):
-    """An attribute of one of the user's own modules, classes or functions, as the script has it.
-
-    Workers import those modules afresh, so they would not see that the script has set `config.k`.
-    """
-
-    owner: ModuleType | type | FunctionType
-    name: str
-    digest: str
-    pickles: bool
-    value: Any
-
-    def assign(self) -> None:
-        """In a worker. An equal value is left alone, since other objects may refer to it."""
-        key = self.owner, self.name, self.digest
-        if key in _checked:
-            return
-        ours = getattr(self.owner, self.name, self)
-        if hasattr(ours, "cache_clear"):
-            _caches.add(ours)
-        if ours is not self and _Walk().variable(self.owner, self.name).digest == self.digest:
-            if not self.pickles:
-                _checked.add(key)
-        elif self.pickles:
-            setattr(self.owner, self.name, self.value)
-            for cache in _caches:
-                cache.cache_clear()
-        else:
-            raise pickle.PicklingError(
-                f"{self.owner.__name__}.{self.name} has changed since it was imported, and cannot "
-                "be pickled for the workers: pass what they need of it as `shared`"
-            )
-
-
-class Definition(NamedTuple):
-    """A function that workers import, with the digest of its code as the script imported it."""
-
-    module: ModuleType
-    name: str
-    digest: str
-
-    def check(self) -> None:
-        """In a worker, which may have started after the module was edited."""
-        found = _look_up(self.module, self.name)
-        if not isinstance(found, FunctionType) or _Walk().digest(found.__code__) != self.digest:
-            raise ImportError(f"{self.module.__file__} was edited while the script ran")
-
-
 class Fingerprint:
-    """Covers the user's own code that `thing` can reach, and the variables that this code names.
+    """Covers one argument of `Job.run`, the user's own code that it reaches, and that code's variables.
 
-    Installed packages count by name alone.
+    Installed functions and classes count by name alone.
+
+    Attributes:
+        digests: One for the argument, and one for each variable, so that a change has a name.
+        hints: Digests of what may or may not matter, so that a change deserves only a warning.
+        task_texts: The strings and paths within the tasks, any of which may name a file.
+        texts: Those that it met elsewhere.
+        variables: Each global or enclosing variable, with a function that reads its present value.
+        cursors: The random generators and open files that it met, by their variables' names.
     """
 
-    def __init__(self, thing: Any) -> None:
-        walk = _Walk()
-        digest = walk.digest(thing)
-        self._variables = list(walk.variables())
-        self._definitions = list(walk.definitions.values())
-        named = sorted((it.owner.__name__, it.name, it.digest) for it in self._variables)
-        self.digest = _Walk().digest((digest, named))
-        for cls in walk.classes:
-            _classes.name(cls, _Walk().digest(cls))
+    def __init__(self, name: str, thing: Any) -> None:
+        self.digests: dict[str, str] = {}
+        self.hints: dict[str, str] = {}
+        self.task_texts: set[Any] = set()
+        self.texts: set[Any] = set()
+        self.variables: list[tuple[str, Callable[[], Any]]] = []
+        self.cursors: list[tuple[str, Any]] = []
+        self.classes: dict[type, None] = {}
+        self.names: set[str] = set()
+        self.calls_seed = False
+        self.repeats_a_generator = False
+        self._name = name
+        self._queue: deque[tuple[str, Any]] = deque([("", thing)])
+        self._queued: set[tuple[int, str]] = set()
+        self.modules: dict[ModuleType, None] = {}
+        while self._queue:
+            self._add(*self._queue.popleft())
+            if not self._queue:
+                self._queue_module_variables()
+        for variable, cursor in self.cursors:
+            if _common.is_generator(cursor) and not (self.calls_seed and hasattr(cursor, "seed")):
+                self._put(variable, _Walk(self, variable, set()).digest(_common.state(cursor)))
 
-    def adopt(self) -> None:
-        """Makes a worker's copies of the user's own modules agree with the script's."""
-        for variable in self._variables:
-            variable.assign()
-        for definition in self._definitions:
-            definition.check()
+    def _add(self, variable: str, value: Any) -> None:
+        is_tasks = self._name == "tasks" and not variable
+        walk = _Walk(self, variable or self._name, self.task_texts if is_tasks else self.texts)
+        self._put(variable, walk.digest(value))
+        if walk.key_orders:
+            self.hints[f"the order of the keys in `{walk.variable}`"] = digest(walk.key_orders)
 
+    def _put(self, variable: str, value: str) -> None:
+        """Variables of different functions may have one name."""
+        name = f"{self._name}: {variable}" if variable else self._name
+        self.digests[name] = digest([self.digests[name], value]) if name in self.digests else value
 
-def file_stamp(task: Any) -> tuple[int, int] | None:
-    """The size and date of the file that a task names, if it names one."""
-    try:
-        status = os.stat(task) if isinstance(task, (str, os.PathLike)) else None
-    except (OSError, ValueError):
-        return None
-    return (status.st_size, status.st_mtime_ns) if status and os.path.isfile(task) else None
+    def enqueue(self, owner: Any, variable: str, value: Any) -> None:
+        if (id(owner), variable) in self._queued:
+            return
+        self._queued.add((id(owner), variable))
+        self._queue.append((variable, value))
+        if type(owner) is dict:
+            self.variables.append((variable, partial(owner.get, variable.rpartition(".")[2])))
+        elif type(owner) is CellType:
+            self.variables.append((variable, lambda: owner.cell_contents))
 
+    def _queue_module_variables(self) -> None:
+        """Any name in the code may be that of an attribute of any module that was met."""
+        takes_all = not self.names.isdisjoint(_REFLECTION)
+        for module in self.modules:
+            for name, value in sorted(vars(module).items()):
+                if name in self.names or takes_all and not name.startswith("__"):
+                    self.enqueue(vars(module), _qualified(vars(module), name), value)
 
-def _look_up(module: ModuleType, dotted_name: str) -> Any:
-    return reduce(lambda scope, name: getattr(scope, name, None), dotted_name.split("."), module)
+    def meet_function(self, function: FunctionType) -> None:
+        """Queues the variables that one of the user's own functions uses."""
+        uses, scope = uses_of(function.__code__), function.__globals__
+        self.names |= uses.names
+        self.texts |= uses.texts
+        self.calls_seed |= uses.calls_seed
+        self.modules.update(dict.fromkeys(imported_by(function)))
+        cells = _cells(function)
+        places = [(cell, name, cell.cell_contents) for name, cell in cells.items()]
+        places += [
+            (scope, name, scope[name]) for name in _globals(uses, scope) if name not in cells
+        ]
+        for owner, name, value in places:
+            variable = _qualified(scope, name) if owner is scope else name
+            read = uses.variables.get(name, {None})
+            if type(value) in (Namespace, SimpleNamespace) and read <= vars(value).keys():
+                # The script's other options, such as its number of nodes, are free to change.
+                for option in sorted(read):
+                    self.enqueue(vars(value), f"{variable}.{option}", getattr(value, option))
+            elif value is not sys.argv or name != "argv":
+                self.enqueue(owner, variable, value)
+        for index in [None] if None in uses.arguments else sorted(uses.arguments):
+            if index is None:
+                self.enqueue(sys, "sys.argv", sys.argv[1:])
+            else:
+                self.enqueue(sys, f"sys.argv[{index}]", sys.argv[index:][:1])
+        if "hash" in uses.variables and "hash" not in scope and function.__name__ != "__hash__":
+            self.enqueue(sys, "hash()", hash("differs unless PYTHONHASHSEED is set"))
+        if uses.names & {"environ", "getenv"}:
+            for name in filter(str.isidentifier, uses.texts):
+                self.hints[f"${name}"] = digest(os.environ.get(name))
 
 
 class _Walk:
-    """Digests things, and notes the user's own modules, classes and code that it meets in them."""
+    """Digests one variable's value. It keeps its own stack, since data may be nested to any depth."""
 
-    def __init__(self) -> None:
-        self._owners: dict[ModuleType | type, None] = {}
-        self._names: set[str] = set()
-        self.definitions: dict[FunctionType, Definition] = {}
-        self.classes: dict[type, None] = {}
-        # Such as locks and open files. They do not pickle, and count by their type alone.
-        self.opaque_objects = 0
+    def __init__(self, found: Fingerprint, variable: str, texts: set[Any]) -> None:
+        self.variable = variable
+        self.key_orders: list[str] = []
+        self._found = found
+        self._texts = texts
+        # Each is kept alive, so that its id is not used again.
+        self._seen: dict[int, tuple[int, Any]] = {}
+        self._generators: set[int] = set()
 
-    def digest(self, thing: Any, enclosing: tuple[int, ...] = ()) -> str:
-        try:
-            return _Hasher(self, enclosing, shares=False).digest(thing)
-        except (RecursionError, ValueError):
-            # It contains itself.
-            return _Hasher(self, enclosing, shares=True).digest(thing)
+    def digest(self, root: Any) -> str:
+        hasher, stack = hashlib.sha256(), [root]
+        while stack:
+            thing = stack.pop()
+            kind = type(thing)
+            if kind in _ATOMS:
+                hasher.update(marshal.dumps(thing, 2))
+                if kind is str or kind is bytes:
+                    self._texts.add(thing)
+            elif kind is memoryview:
+                hasher.update(thing if thing.c_contiguous else thing.tobytes())
+            elif kind is not tuple and id(thing) in self._seen:
+                hasher.update(b"again %d" % self._seen[id(thing)][0])
+                if id(thing) in self._generators:
+                    self._found.repeats_a_generator = True
+            else:
+                if kind is not tuple:
+                    self._seen[id(thing)] = len(self._seen), thing
+                parts = thing if kind is tuple or kind is list else self._parts(thing)
+                hasher.update(b"%b %d" % (kind.__name__.encode(), len(parts)))
+                kinds = set(map(type, parts))
+                if kinds <= _ATOMS:
+                    hasher.update(marshal.dumps(parts, 2))
+                    if str in kinds or bytes in kinds:
+                        self._texts.update(it for it in parts if type(it) in (str, bytes))
+                else:
+                    stack += reversed(parts)
+        return hasher.hexdigest()[:16]
 
-    def variable(self, owner: ModuleType | type | FunctionType, name: str) -> Variable:
-        value, opaque_before = getattr(owner, name), self.opaque_objects
-        digest = self.digest(value)
-        pickles = self.opaque_objects == opaque_before
-        return Variable(owner, name, digest, pickles, value if pickles else None)
-
-    def variables(self) -> Iterator[Variable]:
-        """Each may lead to more code, which may name more variables."""
-        seen: set[tuple[Any, str]] = set()
-        while fresh := [place for place in self._named_places() if place not in seen]:
-            seen.update(fresh)
-            yield from (self.variable(*place) for place in fresh)
-
-    def _named_places(self) -> Iterator[tuple[Any, str]]:
-        for function in self.definitions:
-            for name in "__defaults__", "__kwdefaults__":
-                if getattr(function, name):
-                    yield function, name
-        takes_all = not self._names.isdisjoint(_REFLECTION)
-        for owner in self._owners:
-            for name, value in vars(owner).items():
-                is_method = isinstance(owner, type) and hasattr(value, "__get__")
-                is_special = name.startswith("__") or name == "_abc_impl"
-                if (takes_all or name in self._names) and not (is_method or is_special):
-                    yield owner, name
-
-    def essence(self, thing: Any, enclosing: tuple[int, ...]) -> Any:
-        """What to digest in place of something that would not pickle alike each time."""
+    def _parts(self, thing: Any) -> list[Any]:
+        kind, found = type(thing), self._found
+        if kind in (dict, defaultdict, Counter):
+            keys = list(thing)
+            if len(keys) > 1 and set(map(type, keys)) == {str}:
+                # If it was made from a set, its order differs from launch to launch.
+                self.key_orders.append(digest(keys))
+                keys.sort()
+            return [*keys, *map(thing.get, keys), getattr(thing, "default_factory", None)]
         if isinstance(thing, (set, frozenset)):
-            return sorted(self.digest(item, enclosing) for item in thing)
-        if isinstance(thing, CodeType):
-            return thing.co_code, thing.co_consts, thing.co_names, thing.co_varnames
-        if isinstance(thing, FunctionType) and is_own(thing.__module__):
+            return [kind, sorted(thing, key=_sketch), getattr(thing, "__dict__", None)]
+        if kind is CodeType:
+            fields = [getattr(thing, f"co_{field}", None) for field in _CODE]
+            # Its names and strings are not among the data.
+            return [memoryview(_Walk(found, "", set()).digest(fields).encode())]
+        if kind is FunctionType:
             return self._function(thing)
-        if isinstance(thing, type) and is_own(thing.__module__):
-            if thing.__module__ == "__main__" or "<locals>" in thing.__qualname__:
-                self.classes[thing] = None
-            elif not isinstance(thing, EnumMeta):
-                self._owners[thing] = None
-            members = {name: it for name, it in vars(thing).items() if name not in _CLASS_TRIVIA}
-            members.pop("_abc_impl", None)
-            return thing.__qualname__, thing.__bases__, members
-        if isinstance(thing, ModuleType) and is_own_module(thing):
-            self._owners[thing] = None
-            with open(vars(thing).get("__file__") or os.devnull, "rb") as source:
-                return thing.__name__, source.read()
-        if callable(thing) and hasattr(thing, "__wrapped__"):
-            return (thing.__wrapped__,)
-        return None
+        if isinstance(thing, type):
+            return self._class(thing)
+        if isinstance(thing, ModuleType):
+            if is_own_module(thing):
+                found.modules[thing] = None
+            return [thing.__name__]
+        if kind is Result:
+            # Its values may be objects of these classes, whose methods the step may call.
+            for cls in thing._classes:
+                self._class(cls)
+            return [thing._content]
+        if _common.is_generator(thing):
+            if shared_name := _common.global_name(thing):
+                return [shared_name]
+            found.cursors.append((self.variable, thing))
+            self._generators.add(id(thing))
+            return []
+        return self._object(thing)
 
-    def _function(self, function: FunctionType) -> Any:
-        names, scope = names_in(function), function.__globals__
-        self._names |= names
-        module = sys.modules.get(scope.get("__name__", ""))
-        if module and module.__name__ != "__main__" and vars(module) is scope:
-            self._owners[module], used = None, []
-            if _look_up(module, function.__qualname__) is function:
-                code = self.digest(function.__code__)
-                self.definitions[function] = Definition(module, function.__qualname__, code)
-        else:
-            # The script's own functions travel with their globals.
-            used = [(name, scope[name]) for name in sorted(names & scope.keys())]
-        cells = [cell.cell_contents for cell in function.__closure__ or ()]
-        defaults = function.__defaults__, function.__kwdefaults__
-        return function.__code__, defaults, cells, used, list(imported_by(function))
+    def _function(self, function: FunctionType) -> list[Any]:
+        defaults = function.__defaults__, function.__kwdefaults__, vars(function)
+        if is_own_function(function):
+            self._found.meet_function(function)
+            return [function.__code__, *defaults]
+        name = _name(function.__globals__.get("__name__"), function.__qualname__)
+        if "<locals>" not in function.__qualname__ and not is_own(function.__module__):
+            return [name]
+        # An installed package has made it for the user, as a decorator does.
+        return [name, *defaults, *(cell.cell_contents for cell in _cells(function).values())]
 
+    def _class(self, cls: type) -> list[Any]:
+        if not is_own(cls.__module__):
+            return [_name(cls.__module__, cls.__qualname__)]
+        if cls not in self._found.classes:
+            self._meet_class(cls)
+        return [_name(cls.__module__, cls.__qualname__), type(cls), cls.__bases__]
 
-class _Hasher(cloudpickle.CloudPickler):
-    def __init__(self, walk: _Walk, enclosing: tuple[int, ...], shares: bool) -> None:
-        self._walk = walk
-        self._hash = hashlib.blake2b(digest_size=8)
-        self._enclosing = enclosing
-        self._known: dict[int, tuple[Any, str]] = {}
-        super().__init__(self, protocol=5)
-        self.fast = not shares
+    def _meet_class(self, cls: type) -> None:
+        self._found.classes[cls] = None
+        members = {name: it for name, it in vars(cls).items() if not name.startswith(_CLASS_TRIVIA)}
+        _classes.name(cls, f"{cls.__qualname__}-{digest(_sketch(members, 4))}")
+        self._found.enqueue(cls, f"class {cls.__qualname__}", members)
 
-    def digest(self, thing: Any) -> str:
-        self.dump(thing)
-        return self._hash.hexdigest()
-
-    def write(self, data: Any) -> None:
-        self._hash.update(pickle.PickleBuffer(data).raw())
-
-    def reducer_override(self, thing: Any) -> Any:
-        is_special = isinstance(thing, (type, FunctionType)) or type(thing) in self.dispatch_table
-        if is_special and not isinstance(thing, io.IOBase):
-            return super().reducer_override(thing)
+    def _object(self, thing: Any) -> list[Any]:
+        kind, found = type(thing), self._found
+        if isinstance(thing, (str, os.PathLike)):
+            self._texts.add(os.fspath(thing))
+        if _common.is_generator(getattr(thing, "__self__", None) if callable(thing) else None):
+            found.calls_seed |= thing.__name__ == "seed"
         try:
-            return thing.__reduce_ex__(5)
-        except (TypeError, RuntimeError, pickle.PicklingError):
-            self._walk.opaque_objects += 1
-            return str, (type(thing).__qualname__,)
+            parts = [kind, essence(thing)]
+        except NotUnderstood as error:
+            raise JobFailed(
+                f"`{self.variable}` holds a {kind.__module__}.{kind.__qualname__}, which {error}: "
+                "make it inside the function that uses it"
+            ) from None
+        if hasattr(kind, "readline") and not self._seen[id(thing)][0]:
+            found.cursors.append((self.variable, thing))
+        return parts
 
-    def persistent_id(self, thing: Any) -> str | None:
-        """Stands a digest in for whatever would not pickle alike each time."""
-        if type(thing) in _ATOMS:
-            return None
-        if id(thing) in self._enclosing:
-            return f"recursion {self._enclosing.index(id(thing))}"
-        if id(thing) not in self._known:
-            inner = (*self._enclosing, id(thing))
-            essence = self._walk.essence(thing, inner)
-            if essence is None:
-                return None
-            self._known[id(thing)] = thing, self._walk.digest(essence, inner)
-        return self._known[id(thing)][1]
+
+def _name(module: str | None, name: str) -> str:
+    return f"{module}:{name}"
+
+
+def _sketch(thing: Any, depth: int = 6) -> str:
+    """Puts the members of a set in an order that is the same in every process."""
+    if type(thing) in _ATOMS:
+        return repr(thing)
+    if isinstance(thing, type):
+        return thing.__qualname__
+    if isinstance(thing, FunctionType):
+        return thing.__qualname__ + thing.__code__.co_code.hex()
+    if depth == 0:
+        return ""
+    if isinstance(thing, (tuple, list)):
+        return repr([_sketch(item, depth - 1) for item in thing])
+    if isinstance(thing, (set, frozenset, dict)):
+        items = thing.items() if isinstance(thing, dict) else thing
+        return repr(sorted(_sketch(item, depth - 1) for item in items))
+    with suppress(NotUnderstood):
+        return _sketch(essence(thing), depth - 1)
+    return ""
+
+
+def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
+    """Also those that it may look up by a string, as `globals()["k"]` and pandas' `"x > @k"` do."""
+    names = set(uses.variables)
+    if uses.names & {"globals", "eval"}:
+        names.update(name for name in scope if not name.startswith("_") and _is_plain(scope[name]))
+    if uses.names & {"query", "eval"}:
+        names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))
+    return sorted(names & scope.keys())
+
+
+def _is_plain(value: Any) -> bool:
+    return type(value) in _ATOMS or type(value) is FunctionType
+
+
+def _cells(function: FunctionType) -> dict[str, Any]:
+    """Those that have a value."""
+    filled = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
+        with suppress(ValueError):
+            filled[name], _ = cell, cell.cell_contents
+    return filled
+
+
+def _qualified(scope: dict[str, Any], name: str) -> str:
+    module = scope.get("__name__", "__main__")
+    return name if module == "__main__" else f"{module}.{name}"

@@ -6,17 +6,18 @@ import os
 import secrets
 import shutil
 import sys
-from contextlib import closing
+from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _classes, _engine, _payload
+from . import _engine
+from ._calls import Step
+from ._dispatcher import workers
 from ._errors import JobFailed
-from ._fingerprint import Fingerprint, file_stamp
+from ._identity import Identity
 from ._keys import Key
 from ._result import Result
+from ._worker import serve
 
-# A longer sequence has several of its items in each of the engine's tasks.
-_MOST_TASKS = 1024
 # Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
 _LATER_START_WAIT = "2s"
 _NOTHING: Any = object()
@@ -44,18 +45,21 @@ class Job:
         self._state = os.path.abspath(state or f"{self._output}.state")
         self._options = cluster_options
         self._results: list[Result] = []
-        self._workers: _engine.Workers | None = None
+        self._is_open = False
+        # Its date tells the files that steps have written from inputs that were added afterwards.
+        self._ended = Path(self._state, "ended")
+        self._has_worked = False
 
     def __enter__(self) -> Job:
-        if os.path.lexists(self._output) and not os.path.isdir(self._state):
+        if self._has_output() and not any(Path(self._state).glob("step-*")):
             raise JobFailed(f"{self._output} exists and is not this job's output: remove it")
-        self._workers = _engine.Workers()
+        self._is_open = True
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: Any) -> None:
-        if self._workers is not None:
-            self._workers.close()
-            self._workers = None
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        self._is_open = False
+        if self._has_worked and os.path.isdir(self._state):
+            self._ended.touch()
         if error_type is None and self._results:
             self._publish(self._results[-1])
 
@@ -83,52 +87,64 @@ class Job:
                 host, and are read-only.
 
         Raises:
-            JobFailed: A function raised an exception on every attempt, or has changed since work
-                that depends on it was saved.
+            JobFailed: A function raised an exception on every attempt, uses something that workers
+                cannot share, or has changed since work that depends on it was saved.
             SystemExit: With status 75, once the work is saved, after Ctrl-C or SIGTERM.
         """
-        if self._workers is None:
+        if not self._is_open:
             raise RuntimeError("use the Job in a `with` block")
         extra = () if shared is _NOTHING else (shared,)
         items = tasks if isinstance(tasks, Result) else list(tasks)
-        parts = {"tasks": _identity(items), "map": map, "combine": combine, "shared": extra}
-        fingerprints = {
-            name: Fingerprint(part) for name, part in {**parts, "reduce": reduce}.items()
-        }
-        settings = {name: it.digest for name, it in fingerprints.items()}
-        folder = os.path.join(self._state, f"step-{len(self._results) + 1}")
+        number = len(self._results) + 1
+        folder = os.path.join(self._state, f"step-{number}")
+        parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
+        identity = Identity(parts, number, self._state, self._output, self._ended)
 
-        if not os.path.exists(folder):
-            source, batches = (items, []) if isinstance(items, Result) else (None, _batches(items))
-            code = _classes.BY_NAME, fingerprints, (map, combine, reduce, extra)
-            environment = os.getcwd(), sys.path, _engine.worker_environment()
-            payload = _payload.Writer([environment, code, source, *batches])
-            with closing(payload):
-                _engine.run_step(
-                    [
-                        f"--output={folder}",
-                        f"--workers={self._workers.address}",
-                        f"--payload={payload.path}",
-                        f"--tasks={len(batches) if source is None else source._task_count()}",
-                        f"--reduce={settings['reduce']}",
-                        *(f"--setting={name}={settings[name]}" for name in parts),
-                        *_engine.flags(self._options),
-                    ]
-                )
-            self._options.setdefault("start_wait", _LATER_START_WAIT)
-        result = Result(folder)
-        if changed := [name for name in settings if settings[name] != result._settings.get(name)]:
+        is_saved = os.path.exists(folder)
+        if not is_saved:
+            self._launch(Step(items, map, combine, reduce, extra), identity, folder)
+        result = Result(folder, identity.classes)
+        if changes := identity.changes_from(result._settings):
             raise JobFailed(
-                f"step {len(self._results) + 1} is saved in {folder}, but its "
-                f"`{'` and `'.join(changed)}` changed since: undo that, choose another output, "
-                f"or remove {self._output} and {self._state} to start again"
+                f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
+                f"another output, or remove {self._output} and {self._state} to start again"
             )
+        if is_saved:
+            print(f"logstep: step {number} is reused from {folder}", file=sys.stderr)
         self._results.append(result)
         return result
 
+    def _launch(self, step: Step, identity: Identity, folder: str) -> None:
+        watch = identity.watch()
+
+        def prepare() -> None:
+            watch.protect_arrays()
+            identity.inputs.note_writes()
+
+        if not os.path.exists(folder):
+            self._has_worked = True
+            self._ended.unlink(missing_ok=True)
+        with workers(prepare, lambda node: serve(node, step, watch)) as address:
+            _engine.run_step(
+                [
+                    f"--output={folder}",
+                    f"--workers={address}",
+                    f"--tasks={step.task_count()}",
+                    *(f"--setting={name}={value}" for name, value in identity.settings.items()),
+                    *_engine.flags(self._options),
+                ]
+            )
+        self._options.setdefault("start_wait", _LATER_START_WAIT)
+
+    def _has_output(self) -> bool:
+        """An empty folder, as a workflow manager makes, is none."""
+        if os.path.isdir(self._output):
+            return bool(os.listdir(self._output))
+        return os.path.lexists(self._output)
+
     def _publish(self, last: Result) -> None:
         """Every host may be at this. The first rename wins, and all then check what it put there."""
-        if not os.path.exists(self._output):
+        if not self._has_output():
             draft = f"{self._output}.{secrets.token_hex(8)}"
             try:
                 shutil.copytree(last._folder, draft, copy_function=_link_or_copy)
@@ -136,26 +152,16 @@ class Job:
                 os.rename(draft, self._output)
             except OSError:
                 shutil.rmtree(draft, ignore_errors=True)
-                if not os.path.exists(self._output):
+                if not self._has_output():
                     raise
         _sync(os.path.dirname(self._output))
-        if Result(self._output)._settings != last._settings:
+        published = Result(self._output)
+        published._check_sizes()
+        if published._content != last._content:
             raise JobFailed(
-                f"{self._output} is from a script that ended on another step: remove it, and run "
-                "this one again. The steps are saved"
+                f"{self._output} is from an earlier run, with another result: remove it, and run "
+                "this script again. Its steps are saved"
             )
-
-
-def _identity(items: Result | list[Any]) -> Any:
-    """What must stay the same for the saved work on these tasks to count."""
-    if isinstance(items, Result):
-        return items._settings
-    return items, [stamp for stamp in map(file_stamp, items) if stamp]
-
-
-def _batches(items: list[Any]) -> list[list[Any]]:
-    size = max(1, -(-len(items) // _MOST_TASKS))
-    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 def _link_or_copy(source: str, target: str) -> None:

@@ -9,7 +9,24 @@ import sysconfig
 from contextlib import suppress
 from functools import lru_cache
 from types import CodeType, FunctionType, ModuleType
-from typing import Iterator
+from typing import Any, Iterator, NamedTuple
+
+_LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"}
+
+
+class Uses(NamedTuple):
+    """What a piece of code, with the functions nested in it, refers to."""
+
+    # Of globals and attributes alike.
+    names: set[str]
+    texts: set[str]
+    # For each global or enclosing variable, the attributes that it reads. None stands for the whole.
+    variables: dict[str, set[str | None]]
+    # The indexes that it takes of `sys.argv`. None stands for all.
+    arguments: set[int | None]
+    # For each `import` statement: the module, the names after `import`, and the leading dots.
+    imports: list[tuple[str, Any, int]]
+    calls_seed: bool
 
 
 def is_own(module: str | None) -> bool:
@@ -26,24 +43,49 @@ def is_own_module(module: ModuleType) -> bool:
     return is_own(module.__name__) or any(map(_is_own_file, folders))
 
 
-def names_in(function: FunctionType) -> set[str]:
-    """Of the globals and attributes that it uses."""
-    return {name for code in _nested(function.__code__) for name in code.co_names}
+def is_own_function(function: FunctionType) -> bool:
+    """Goes by its globals, since a decorator's wrapper claims the module of what it wraps."""
+    scope = function.__globals__
+    if scope.get("__name__") in sys.modules:
+        return is_own(scope["__name__"])
+    # It comes from `exec`, or from a file that was loaded by its path.
+    return "__file__" not in scope or _is_own_file(scope["__file__"])
+
+
+@lru_cache(maxsize=1024)
+def uses_of(outermost: CodeType) -> Uses:
+    names, texts, variables, arguments, imports, calls_seed = set(), set(), {}, set(), [], False
+    for code in _nested(outermost):
+        names.update(code.co_names)
+        texts.update(constant for constant in code.co_consts if type(constant) is str)
+        steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+        padded = [steps[-1]] * 2 + steps + [steps[-1]] * 2
+        for at, step in enumerate(steps):
+            earlier, before, _, after, later = padded[at : at + 5]
+            if step.opname in _LOADS:
+                is_read = after.opname in ("LOAD_ATTR", "LOAD_METHOD")
+                variables.setdefault(step.argval, set()).add(after.argval if is_read else None)
+            if step.opname == "IMPORT_NAME":
+                imports.append((step.argval, before.argval, earlier.argval))
+            elif step.opcode in dis.hasname and step.argval == "argv":
+                is_index = later.opname == "BINARY_SUBSCR" or later.argrepr == "[]"
+                arguments.add(after.argval if is_index and type(after.argval) is int else None)
+            elif step.opcode in dis.hasname and step.argval == "seed":
+                # As opposed to reading a number, such as `options.seed`.
+                is_method = step.opname == "LOAD_METHOD" or "self" in step.argrepr
+                calls_seed |= is_method or step.opname == "IMPORT_FROM" or before.argval == "random"
+    if names & {"parse_args", "parse_known_args"}:
+        arguments.add(None)
+    return Uses(names, texts, variables, arguments, imports, calls_seed)
 
 
 def imported_by(function: FunctionType) -> Iterator[ModuleType]:
     """Runs the function's `import` statements that name one of the user's own modules."""
-    for code in _nested(function.__code__):
-        steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
-        # The two instructions before an import give its leading dots, and the names after `import`.
-        for dots, members, step in zip(steps, steps[1:], steps[2:]):
-            if step.opname != "IMPORT_NAME":
-                continue
-            # If the import fails and the function needs it, the worker will say so.
-            with suppress(Exception):
-                if dots.argval or _would_be_own(step.argval.partition(".")[0]):
-                    scope = function.__globals__
-                    yield __import__(step.argval, scope, None, members.argval, dots.argval)
+    for module, members, dots in uses_of(function.__code__).imports:
+        # If the import fails and the function needs it, the worker will say so.
+        with suppress(Exception):
+            if dots or _would_be_own(module.partition(".")[0]):
+                yield __import__(module, function.__globals__, None, members, dots)
 
 
 def _nested(code: CodeType) -> Iterator[CodeType]:

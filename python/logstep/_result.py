@@ -13,7 +13,7 @@ import struct
 import zlib
 from bisect import bisect_right
 from itertools import accumulate
-from typing import Any, Iterator
+from typing import Any, Iterable, Iterator
 
 from ._errors import JobFailed
 from ._keys import Key
@@ -28,14 +28,18 @@ class Result:
     like, or pass them to the next `Job.run` as its tasks.
     """
 
-    def __init__(self, folder: str) -> None:
+    def __init__(self, folder: str, classes: Iterable[type] = ()) -> None:
         with open(os.path.join(folder, "index.json")) as file:
             index = json.load(file)
         with open(os.path.join(folder, "checksums.tsv")) as file:
             rows = [line.split("\t") for line in file if not line.startswith("#")]
-        part_bytes = [int(size) for _, size, name in rows if name.startswith("part-")]
+        self._sizes = {name.rstrip("\n"): int(size) for _, size, name in rows}
+        part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._folder = folder
         self._settings: dict[str, str] = index["settings"]
+        self._content: str = index["content"]
+        # The user's own classes, of which its values may be.
+        self._classes = list(classes)
         self._part_starts: list[int] = [0, *accumulate(part_bytes)]
         self._task_starts: list[int] = [*index["task_starts"], self._part_starts[-1]]
 
@@ -45,6 +49,15 @@ class Result:
 
     def __repr__(self) -> str:
         return f"logstep.read({self._folder!r})"
+
+    def _check_sizes(self) -> None:
+        for name, size in self._sizes.items():
+            path = os.path.join(self._folder, name)
+            if not os.path.exists(path) or os.path.getsize(path) != size:
+                raise JobFailed(
+                    f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
+                    "script again"
+                )
 
     def _task_count(self) -> int:
         return len(self._task_starts) - 1

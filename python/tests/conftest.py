@@ -32,8 +32,8 @@ def start(tmp_path):
 def run(start):
     """Runs a script that must end with `status`, and returns all that it printed."""
 
-    def run(text, status=0):
-        script = start(text)
+    def run(text, *arguments, status=0):
+        script = start(text, *arguments)
         out, errors = script.communicate(timeout=120)
         assert script.returncode == status, errors
         return out + errors

@@ -1,6 +1,5 @@
 """The answer is that of plain Python, on any cluster."""
 
-import os
 import random
 import time
 from collections import defaultdict
@@ -63,24 +62,20 @@ def test_nothing_in_and_nothing_out():
         assert list(job.run([1, 2], map=lambda _: [], reduce=len)) == []
 
 
-def test_large_arrays_are_values_and_a_shared_one_is_mapped_not_copied():
+def test_large_arrays_are_values_and_a_shared_one_is_read_only_and_not_copied():
     def scaled(factor, shared):
-        assert not shared["table"].flags.writeable and not shared["table"].flags.owndata
+        assert not shared["table"].flags.writeable
+        assert shared["table"].ctypes.data == address
         yield np.int64(factor % 2), shared["table"] * factor
 
     table = np.arange(500_000)
+    address = table.ctypes.data
     with logstep.Job("out", nodes=2, threads=1, memory="64MiB") as job:
         sums = job.run(
             range(6), map=scaled, reduce=lambda _, it, __: sum(it), shared={"table": table}
         )
         (_, even), (key, odd) = sums
     assert type(key) is int and (even == 6 * table).all() and (odd == 9 * table).all()
-
-
-def test_workers_outlive_steps():
-    with logstep.Job("out", nodes=1, threads=1) as job:
-        steps = [job.run(range(5), map=lambda _: [(os.getpid(), 0)]) for _ in range(10)]
-        assert len({worker for step in steps for worker, _ in step}) <= 3
 
 
 def test_the_scripts_own_classes_travel(run):
@@ -93,7 +88,8 @@ def test_the_scripts_own_classes_travel(run):
             stars = job.run([Star(1), Star(2)], map=lambda star: [("all", star)])
             print(list(job.run(stars, reduce=lambda _, stars: Star(sum(s.mass for s in stars)))))
     """
-    assert run(script) == run(script) == "[('all', Star(mass=3))]\n"
+    assert run(script) == "[('all', Star(mass=3))]\n"
+    assert run(script).startswith("[('all', Star(mass=3))]\nlogstep: step 1 is reused")
 
 
 def test_workers_see_what_the_script_has_set_in_its_own_modules(run):
@@ -140,7 +136,7 @@ def test_the_scripts_classes_keep_their_identity_and_their_present_state_across_
     assert "Kind.A" in run("print(list(logstep.read('out.state/step-1')))")
 
 
-def test_workers_follow_defaults_caches_and_the_environment_and_refuse_what_they_cannot(run):
+def test_workers_follow_defaults_caches_and_the_environment(run):
     Path("helpers.py").write_text(
         "import functools, os, threading\n"
         "D, K, LOCKED = {'k': 1}, 1, {'k': 1, 'lock': threading.Lock()}\n"
@@ -154,11 +150,10 @@ def test_workers_follow_defaults_caches_and_the_environment_and_refuse_what_they
             for k in 5, 6:
                 helpers.D["k"] = helpers.K = k
                 os.environ["K"] = str(k)
-                assert list(job.run([0], map=helpers.f)) == [(k, (k, str(k), 1))]
-            helpers.LOCKED["k"] = 2
-            job.run([0], map=helpers.f)
+                helpers.LOCKED["k"] = -k
+                assert list(job.run([0], map=helpers.f)) == [(k, (k, str(k), -k))]
     """
-    assert "helpers.LOCKED has changed" in run(script, status=1)
+    run(script)
 
 
 def test_workers_draw_random_numbers_of_their_own():

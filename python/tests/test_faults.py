@@ -84,18 +84,21 @@ def test_two_hosts_run_one_script_and_one_finishes_it_alone(start):
 @pytest.mark.parametrize(
     "old, new, named",
     [
-        ("n + len", "n - len", "map"),
-        ('"c"', '"d"', "map"),
-        ("sum(v)", "max(v)", "reduce"),
-        ("40", "41", "tasks"),
+        ("n + len", "n - len", "`map` changed (helper)"),
+        ('"c"', '"d"', "`map` changed (OFFSETS)"),
+        ("sum(v)", "max(v)", "`reduce` changed"),
+        ("40", "41", "`tasks` changed"),
     ],
 )
 def test_a_change_is_refused_by_name_but_a_comment_is_no_change(run, old, new, named):
     Path("go").touch()
     run(TWO_STEPS)
     Path("ran").unlink()
-    assert run("    # A comment.\n" + TWO_STEPS) == ANSWER and not ran()
-    assert f"its `{named}` changed" in run(TWO_STEPS.replace(old, new), status=1)
+    reused = [
+        f"logstep: step {n} is reused from {os.getcwd()}/out.state/step-{n}\n" for n in (1, 2)
+    ]
+    assert run("    # A comment.\n" + TWO_STEPS) == ANSWER + "".join(reused) and not ran()
+    assert f"its {named}" in run(TWO_STEPS.replace(old, new), status=1)
 
 
 def test_a_changed_file_among_the_tasks_is_refused(run):
@@ -186,15 +189,16 @@ def test_a_damaged_step_is_refused_and_the_remedy_works(run):
     assert "AAAA" in run(script)
 
 
-def test_a_module_that_is_edited_before_a_worker_imports_it_fails_the_step(run):
+def test_a_module_that_is_edited_while_the_script_runs_counts_as_it_was_imported(run):
     Path("helpers.py").write_text("def f(x): yield 0, x")
     script = """
         import helpers
         with open("helpers.py", "a") as source: source.write(" * 100")
         with logstep.Job("out", threads=1) as job:
-            job.run([1], map=helpers.f)
+            print(list(job.run([1], map=helpers.f)))
     """
-    assert "helpers.py was edited while the script ran" in run(script, status=1)
+    assert run(script).startswith("[(0, 1)]")
+    assert "its `map` changed" in run(script, status=1)
 
 
 def test_what_a_function_writes_to_stderr_is_in_the_logs(run):

@@ -31,3 +31,13 @@ fn faults() {
 fn examples() {
     pytest("test_examples.py");
 }
+
+#[test]
+fn everyday() {
+    pytest("test_everyday.py");
+}
+
+#[test]
+fn reruns() {
+    pytest("test_reruns.py");
+}

@@ -1,6 +1,6 @@
 //! One call of the Python module's `Job.run`, as a logstep job.
 //!
-//! The script's functions run in Python workers on each host, which outlive the step. This side
+//! The script's functions run in Python workers on each host, forks of the script. This side
 //! sees only bytes: it asks a worker to map a task or to reduce a range, and passes on what comes
 //! back. The other side is in `python/logstep`.
 
@@ -16,6 +16,7 @@ use std::{
 use logstep_api::{
     Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use self::{
     borders::Borders,
@@ -37,18 +38,12 @@ pub struct Options {
     /// The abstract socket on which this host's workers are found
     #[arg(long)]
     workers: String,
-    /// Where a worker finds the step's functions and data
-    #[arg(long)]
-    payload: String,
     /// The number of tasks
     #[arg(long)]
     tasks: u64,
-    /// NAME=DIGEST of something that the map's work depends on
+    /// NAME=DIGEST of something that the work depends on. Names that start with `reduce` are the reducer's
     #[arg(long)]
     setting: Vec<String>,
-    /// The digest of the reducer
-    #[arg(long)]
-    reduce: String,
     /// The digest of the Python module
     #[arg(long)]
     module: String,
@@ -63,23 +58,22 @@ pub struct Step {
 impl Step {
     /// Connects to no worker before the first call.
     pub fn new(options: Options) -> Self {
-        Self { workers: Workers::new(&options.workers, &options.payload), options }
+        Self { workers: Workers::new(&options.workers), options }
     }
 }
 
 impl Job for Step {
     fn settings(&self) -> Vec<Setting> {
-        let named = self.options.setting.iter().filter_map(|setting| setting.split_once('='));
-        let reduce = Setting::new("reduce", &self.options.reduce).for_last_reduce();
+        let named = self.options.setting.iter().filter_map(|setting| setting.rsplit_once('='));
+        let setting = |(name, digest): (&str, &str)| {
+            let setting = Setting::new(name, digest);
+            if name.starts_with("reduce") { setting.for_last_reduce() } else { setting }
+        };
         let builds = [
             Setting::build("python", DIGEST),
             Setting::build("Python module", &self.options.module),
         ];
-        named
-            .map(|(name, digest)| Setting::new(name, digest))
-            .chain([reduce])
-            .chain(builds)
-            .collect()
+        named.map(setting).chain(builds).collect()
     }
 
     fn plan(&self) -> Result<Plan> {
@@ -94,13 +88,14 @@ impl Job for Step {
 
     /// A part is a row of records, one for each key: a length, a checksum, and a pickle.
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let mut borders = Borders::default();
+        let (mut borders, mut content) = (Borders::default(), 0u128);
         self.workers.call(Request::Reduce, cx, |requests, replies| {
             // The worker answers while it is being fed, so each direction needs a thread.
             thread::scope(|scope| {
                 let feeder = scope.spawn(|| requests.feed(pairs));
                 let received = replies.each(|key, record| {
                     borders.add(key, 8 + record.len() as u64);
+                    content = content.wrapping_add(xxh3_128(record));
                     out.write_all(&(record.len() as u32).to_le_bytes())?;
                     out.write_all(&crc32fast::hash(record).to_le_bytes())?;
                     Ok(out.write_all(record)?)
@@ -108,23 +103,28 @@ impl Job for Step {
                 feeder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(received)
             })
         })?;
-        out.note = postcard::to_stdvec(&borders.thinned())?;
+        out.note = postcard::to_stdvec(&(borders.thinned(), content))?;
         Ok(())
     }
 
+    /// A note is borders, and the sum of the records' digests. Each record holds its key, so that
+    /// sum identifies the result, however it is cut into parts.
     fn merge_notes(&self, parts: &[WrittenPart], _: &Context) -> Result<Vec<u8>> {
-        let mut borders = Borders::default();
+        let (mut borders, mut content) = (Borders::default(), 0u128);
         for part in parts {
-            borders.append(postcard::from_bytes(&part.note)?);
+            let (its_borders, its_content) = postcard::from_bytes(&part.note)?;
+            borders.append(its_borders);
+            content = content.wrapping_add(its_content);
         }
-        Ok(postcard::to_stdvec(&borders.thinned())?)
+        Ok(postcard::to_stdvec(&(borders.thinned(), content))?)
     }
 
     fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
-        let borders: Borders = postcard::from_bytes(&whole.note)?;
+        let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
+            "content": format!("{content:032x}"),
             "task_starts": borders.task_starts(),
         });
         let files = vec![("index.json".to_owned(), serde_json::to_vec(&index)?)];

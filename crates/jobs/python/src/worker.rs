@@ -1,6 +1,7 @@
 //! A node's connections to its host's Python workers. `python/logstep/_worker.py` has the protocol.
 
 use std::{
+    collections::HashSet,
     io::{self, BufReader, BufWriter, ErrorKind, Read, Write},
     net::Shutdown,
     os::{
@@ -19,11 +20,16 @@ const CANCEL_PERIOD: Duration = Duration::from_millis(100);
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// Each connection has a worker to itself. Closing it in mid-call ends that worker.
+/// Each connection has a worker to itself. Closing it ends that worker.
 pub struct Workers {
     address: String,
-    payload: String,
-    idle: Mutex<Vec<UnixStream>>,
+    idle: Mutex<Vec<Worker>>,
+}
+
+struct Worker {
+    stream: UnixStream,
+    /// A function may change its task, so a second attempt needs a new fork of the script.
+    mapped: HashSet<u64>,
 }
 
 /// What a worker is to do.
@@ -47,8 +53,8 @@ pub struct Replies<'a> {
 struct Patient<'a>(&'a UnixStream, &'a Context);
 
 impl Workers {
-    pub fn new(address: &str, payload: &str) -> Self {
-        Self { address: address.to_owned(), payload: payload.to_owned(), idle: Mutex::default() }
+    pub fn new(address: &str) -> Self {
+        Self { address: address.to_owned(), idle: Mutex::default() }
     }
 
     /// Sends a request to a worker, and leaves the rest of the call to `converse`.
@@ -58,30 +64,32 @@ impl Workers {
         cx: &Context,
         converse: impl FnOnce(Requests, Replies) -> Result<()>,
     ) -> Result<()> {
-        let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
-        let stream = match idle {
-            Some(stream) => stream,
-            None => self.connect().context("cannot reach the script's Python workers")?,
-        };
         let task = match request {
             Request::Map { task } => task,
             Request::Reduce => u64::MAX,
         };
+        let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        let Worker { stream, mut mapped } = match idle.filter(|it| !it.mapped.contains(&task)) {
+            Some(worker) => worker,
+            None => self.connect().context("cannot reach the script's Python workers")?,
+        };
+        if let Request::Map { task } = request {
+            mapped.insert(task);
+        }
         (&stream).write_all(&task.to_le_bytes()).context(DIED)?;
         let replies = BufReader::with_capacity(BUFFER_BYTES, Patient(&stream, cx));
         converse(
             Requests(BufWriter::with_capacity(BUFFER_BYTES, &stream)),
             Replies { stream: replies, request, cx },
         )?;
-        self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(stream);
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(Worker { stream, mapped });
         Ok(())
     }
 
-    fn connect(&self) -> io::Result<UnixStream> {
-        let mut stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
+    fn connect(&self) -> io::Result<Worker> {
+        let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
         stream.set_read_timeout(Some(CANCEL_PERIOD))?;
-        write_frame(&mut stream, &[], self.payload.as_bytes())?;
-        Ok(stream)
+        Ok(Worker { stream, mapped: HashSet::new() })
     }
 }
 

@@ -1,0 +1,145 @@
+"""What all tasks have in common, and might change: variables, random generators and open files.
+
+In one process, each task would go on where the last one stopped. Workers all start from the same
+place instead, so they would repeat each other's draws or lines, and lose each other's changes.
+A *cursor* is a generator or a file: something that moves on as it is used.
+"""
+
+from __future__ import annotations
+
+import mmap
+import pickle
+import random
+import sys
+from contextlib import suppress
+from functools import partial
+from typing import Any, Callable, Iterable
+
+from ._errors import JobFailed, warn
+from ._objects import is_a
+
+_NUMPY = [
+    f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
+]
+_FEW_ITEMS = 100
+_UNSEEDED = (
+    "a function draws from `{}` without seeding it. The script's seed does not apply in workers, "
+    "so the draws will differ from run to run: seed it in each task"
+)
+_CHANGED = (
+    "a function changes `{}`, which neither other workers nor the script will see. "
+    "Unless it is a cache, yield the change as a pair instead"
+)
+
+
+def is_generator(thing: Any) -> bool:
+    if isinstance(thing, random.Random):
+        return not isinstance(thing, random.SystemRandom)
+    return is_a(thing, *_NUMPY, "torch.Generator")
+
+
+def global_name(generator: Any) -> str | None:
+    """The module whose functions draw from it, if there is one."""
+    return next((name for name, it in _globals().items() if it is generator), None)
+
+
+def state(cursor: Any) -> Any:
+    if is_a(cursor, "torch.Generator"):
+        return bytes(cursor.get_state().tolist())
+    if is_generator(cursor):
+        seeds = getattr(getattr(cursor, "bit_generator", cursor), "_seed_seq", None)
+        return pickle.dumps(cursor, 4), getattr(seeds, "n_children_spawned", 0)
+    # A text file has no position while it is being iterated over.
+    with suppress(OSError, ValueError, AttributeError):
+        return cursor.tell()
+    return None
+
+
+class Watch:
+    """Notices when a call changes what tasks have in common. The script makes it for its workers.
+
+    Code that calls `seed` or `seek` is trusted to put a cursor where each task needs it.
+    """
+
+    def __init__(
+        self,
+        variables: list[tuple[str, Callable[[], Any]]],
+        cursors: list[tuple[str, Any]],
+        calls_seed: bool,
+        calls_seek: bool,
+    ) -> None:
+        self._variables = variables
+        self._cursors = [
+            (variable, it, state(it))
+            for variable, it in cursors
+            if not (calls_seed and hasattr(it, "seed") or calls_seek and hasattr(it, "seek"))
+        ]
+        self._calls_seed = calls_seed
+        # Each is a warning, what to look at after a call, and how that looked before the first.
+        self._doubts: list[tuple[str, Callable[[], Any], Any]] = []
+        # A byte for each doubt. All workers share them, so that one warning does for the host.
+        self._has_warned = mmap.mmap(-1, len(_globals()) + len(variables))
+
+    def protect_arrays(self) -> None:
+        """Before workers are forked. Makes those in variables and in small containers read-only."""
+        stack, seen = [read() for _, read in self._variables], set()
+        while stack and "numpy" in sys.modules:
+            thing = stack.pop()
+            if type(thing) is sys.modules["numpy"].ndarray:
+                thing.flags.writeable = False
+            elif id(thing) not in seen:
+                seen.add(id(thing))
+                stack += _few_items(thing)
+
+    def start(self) -> None:
+        """In a new worker. Any library may draw from the global generators, so they are renewed."""
+        looks = []
+        for name, generator in _globals().items():
+            generator.seed()
+            if not self._calls_seed:
+                looks.append((_UNSEEDED.format(name), partial(state, generator)))
+        for name, read in self._variables:
+            if isinstance(read(), (int, float, list, dict, set)):
+                looks.append((_CHANGED.format(name), lambda read=read: _glance(read())))
+        self._doubts = [(warning, look, look()) for warning, look in looks]
+
+    def check(self) -> None:
+        """After each call."""
+        for variable, cursor, first in self._cursors:
+            if state(cursor) == first:
+                continue
+            if is_generator(cursor):
+                raise JobFailed(
+                    f"all tasks share the random generator in `{variable}`, so each worker would "
+                    "repeat the same draws: make one in each task, as in `default_rng([seed, task])`"
+                )
+            raise JobFailed(
+                f"all tasks share the open file `{variable}`, so each worker would read the same "
+                "lines: open it inside the function, or `seek` first"
+            )
+        for number, (warning, look, first) in enumerate(self._doubts):
+            if not self._has_warned[number] and look() != first:
+                self._has_warned[number] = 1
+                warn(warning)
+
+
+def _glance(value: Any) -> Any:
+    """Shows most changes to a number or a container, and costs little."""
+    if isinstance(value, (list, dict, set)):
+        return len(value), [id(item) for item in _few_items(value)]
+    return repr(value) if isinstance(value, float) else value if isinstance(value, int) else None
+
+
+def _few_items(thing: Any) -> Iterable[Any]:
+    if isinstance(thing, (tuple, list, dict)) and len(thing) <= _FEW_ITEMS:
+        return thing.values() if isinstance(thing, dict) else thing
+    return ()
+
+
+def _globals() -> dict[str, Any]:
+    found = {"random": random._inst}
+    if "numpy.random" in sys.modules:
+        found["numpy.random"] = sys.modules["numpy.random"].mtrand._rand
+    if generator := getattr(sys.modules.get("torch"), "default_generator", None):
+        found["torch"] = generator
+    return found

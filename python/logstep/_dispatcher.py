@@ -1,0 +1,179 @@
+"""A step's workers on this host. They are forks of the script, so they see all that it sees.
+
+The script forks one dispatcher, which forks a worker for each connection from a node. When either
+end of a connection is gone, it ends the worker and whatever that has started.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import gc
+import os
+import secrets
+import select
+import signal
+import socket
+import struct
+import sys
+import traceback
+from contextlib import contextmanager, suppress
+from typing import Callable, Iterator
+
+from . import _inherited
+
+# On these the nodes save and stop, and cancel their calls in their own time.
+_STOPS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
+
+Serve = Callable[[socket.socket], None]
+
+
+@contextmanager
+def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
+    """Yields the abstract socket at which nodes find them. `prepare` runs once, outside the script."""
+    address = f"logstep-workers-{secrets.token_hex(16)}"
+    _inherited.warn_of_threads()
+    limiters, inherited = _inherited.thread_limiters(len(sys.modules)), _inherited.descriptors()
+    ours, theirs = socket.socketpair()
+
+    def dispatch() -> None:
+        ours.close()
+        # The script's garbage is not to be finalised here, nor its pages copied by a collection.
+        gc.freeze()
+        _ignore_stops()
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        _inherited.limit_threads(limiters)
+        prepare()
+        _Dispatcher(listener, theirs, inherited, serve).run()
+
+    with ours:
+        with theirs, socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(f"\0{address}")
+            listener.listen(4096)
+            sys.stdout.flush()
+            sys.stderr.flush()
+            dispatcher = _fork(dispatch)
+        try:
+            yield address
+        finally:
+            ours.shutdown(socket.SHUT_RDWR)
+            with suppress(ChildProcessError):
+                os.waitpid(dispatcher, 0)
+
+
+class _Dispatcher:
+    def __init__(
+        self, listener: socket.socket, script: socket.socket, inherited: list[int], serve: Serve
+    ) -> None:
+        self._listener, self._script = listener, script
+        self._inherited, self._serve = inherited, serve
+        self._nodes: dict[int, socket.socket] = {}
+        self._deaths, self._wakeup = socket.socketpair()
+
+    def run(self) -> None:
+        """Returns when the script hangs up, as it does at the end of the step or if it dies."""
+        self._wakeup.setblocking(False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._wakeup.fileno(), warn_on_full_buffer=False)
+        while self._script.fileno() not in (ready := self._wait()):
+            for worker, node in list(self._nodes.items()):
+                if node.fileno() in ready:
+                    self._end(worker)
+            if self._deaths.fileno() in ready:
+                self._deaths.recv(4096)
+                with suppress(ChildProcessError):
+                    while worker := os.waitpid(-1, os.WNOHANG)[0]:
+                        self._end(worker)
+            if self._listener.fileno() in ready:
+                self._accept()
+        for worker in list(self._nodes):
+            self._end(worker)
+        with suppress(ChildProcessError):
+            while True:
+                os.wait()
+
+    def _wait(self) -> dict[int, int]:
+        poll = select.poll()
+        for source in self._script, self._listener, self._deaths:
+            poll.register(source, select.POLLIN)
+        for node in self._nodes.values():
+            poll.register(node, select.POLLRDHUP)
+        return dict(poll.poll())
+
+    def _accept(self) -> None:
+        node = self._listener.accept()[0]
+        credentials = node.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        process, user, _ = struct.unpack("3i", credentials)
+        # Anyone can reach an abstract socket, and a worker unpickles what it is sent.
+        if user == os.getuid():
+            self._nodes[_fork(lambda: self._work(node, process))] = node
+        else:
+            node.close()
+
+    def _work(self, node: socket.socket, node_process: int) -> None:
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for other in (
+            self._listener,
+            self._script,
+            self._deaths,
+            self._wakeup,
+            *self._nodes.values(),
+        ):
+            other.close()
+        _inherited.separate(self._inherited)
+        _let_children_stop()
+        # A launcher may have bound the script to one core, and lent the node the others.
+        with suppress(OSError):
+            os.sched_setaffinity(0, os.sched_getaffinity(node_process))
+        with suppress(ConnectionError):
+            self._serve(node)
+
+    def _end(self, worker: int) -> None:
+        if node := self._nodes.pop(worker, None):
+            with suppress(OSError):
+                os.killpg(worker, signal.SIGKILL)
+            with node, suppress(OSError):
+                node.shutdown(socket.SHUT_RDWR)
+
+
+def _fork(work: Callable[[], None]) -> int:
+    """The child leads a process group of its own, and never returns into the script."""
+    child = os.fork()
+    with suppress(OSError):
+        os.setpgid(child, 0)
+    if child == 0:
+        try:
+            work()
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(0)
+    return child
+
+
+def _ignore_stops() -> None:
+    """With a handler, since programs that a function runs would inherit SIG_IGN."""
+    for stop in _STOPS:
+        signal.signal(stop, lambda *_: None)
+    # Outside the terminal's own process group, a `print` might otherwise stop the worker.
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+
+
+def _let_children_stop() -> None:
+    """A `Pool` ends its forks with SIGTERM, which may come before one has run its first line."""
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    def in_child() -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        unblock()
+
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
+        after_in_parent=unblock,
+        after_in_child=in_child,
+    )

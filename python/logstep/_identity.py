@@ -1,0 +1,99 @@
+"""What must be the same for saved work to count, and for two hosts to work on one step."""
+
+from __future__ import annotations
+
+import os
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+from ._common import Watch, is_generator
+from ._errors import warn
+from ._fingerprint import Fingerprint
+from ._inputs import Inputs, digest, existing, remember, stamp
+
+# Files that only variables name are looked at for a warning, which must not cost much.
+_HINT_TEXTS = 10_000
+_HINT_FILES = 100
+_HINT_CONTENT_BYTES = 1 << 20
+
+
+class Identity:
+    """Of one step, whose `parts` are the arguments of `Job.run`. Warns of what it cannot vouch for.
+
+    Attributes:
+        settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
+        classes: The user's own classes that the step can reach.
+    """
+
+    def __init__(
+        self, parts: dict[str, Any], number: int, state: str, output: str, ended: Path
+    ) -> None:
+        self._tasks, self._shared = parts["tasks"], parts["shared"]
+        self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
+        prints, tasks = self._prints.values(), self._prints["tasks"]
+        self.classes = [cls for it in prints for cls in it.classes]
+        self.settings = {name: value for it in prints for name, value in it.digests.items()}
+
+        notes = Path(state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
+        self.inputs = Inputs(tasks.task_texts, notes, ended, own=(state, output))
+        self.settings.update(self.inputs.settings)
+
+        if hints := self._hints():
+            first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
+            for name in sorted(hints.keys() & first.keys()):
+                if hints[name] != first[name]:
+                    warn(f"{name} is not as it was when step {number} began; saved work is kept")
+        if any(name.endswith(": hash()") for name in self.settings) and not _has_fixed_hashes():
+            warn(
+                f"step {number} calls hash(), which differs from process to process. To resume it "
+                "or to use several hosts, set PYTHONHASHSEED=0, or call zlib.crc32 instead"
+            )
+
+    def changes_from(self, saved: dict[str, str]) -> str:
+        """In words, or empty if there are none."""
+        changed: dict[str, list[str]] = {}
+        for name in sorted(self.settings.keys() | saved.keys()):
+            part, _, variable = name.partition(": ")
+            if part in self._prints and self.settings.get(name) != saved.get(name):
+                changed.setdefault(part, []).extend([variable] if variable else [])
+        return " and ".join(
+            f"its `{part}` changed" + (f" ({', '.join(variables)})" if variables else "")
+            for part, variables in changed.items()
+        )
+
+    def watch(self) -> Watch:
+        """Over what several tasks can reach."""
+        prints = self._prints.values()
+        cursors = [pair for it in prints for pair in it.cursors if pair[0] != "tasks"]
+        if self._prints["tasks"].repeats_a_generator:
+            cursors += self._generators_in_several_tasks()
+        calls_seek = any("seek" in it.names for it in prints)
+        variables = [pair for it in prints for pair in it.variables]
+        variables += [("shared", lambda: self._shared[0])] if self._shared else []
+        return Watch(variables, cursors, any(it.calls_seed for it in prints), calls_seek)
+
+    def _generators_in_several_tasks(self) -> list[tuple[str, Any]]:
+        """The first that it finds."""
+        earlier: set[int] = set()
+        for task in self._tasks:
+            own = [pair for pair in Fingerprint("tasks", task).cursors if is_generator(pair[1])]
+            if repeated := [pair for pair in own if id(pair[1]) in earlier]:
+                return repeated
+            earlier.update(id(generator) for _, generator in own)
+        return []
+
+    def _hints(self) -> dict[str, str]:
+        """A file that a variable names may as well be a log as an input, so it refuses nothing."""
+        hints = {name: value for it in self._prints.values() for name, value in it.hints.items()}
+        texts = set().union(*(it.texts for it in self._prints.values()))
+        for path in islice(
+            sorted(existing(texts if len(texts) <= _HINT_TEXTS else ())), _HINT_FILES
+        ):
+            if version := stamp(path, _HINT_CONTENT_BYTES):
+                hints[f"the file {path}"] = version
+        return hints
+
+
+def _has_fixed_hashes() -> bool:
+    return os.environ.get("PYTHONHASHSEED", "").isdigit()

@@ -1,0 +1,98 @@
+"""What a fork of the script cannot use as it finds it: descriptors, and pools of threads."""
+
+from __future__ import annotations
+
+import ctypes
+import fcntl
+import os
+import re
+import stat
+import sys
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+from ._errors import warn
+
+# Each library's variable, a part of its file's name, and the functions that it may have for this.
+_THREAD_LIMITS = [
+    ("OMP_NUM_THREADS", "lib[gi]?omp", ["omp_set_num_threads"]),
+    ("MKL_NUM_THREADS", "libmkl_rt", ["MKL_Set_Num_Threads"]),
+    (
+        "OPENBLAS_NUM_THREADS",
+        "openblas",
+        [f"{a}openblas_set_num_threads{b}" for a in ("", "scipy_") for b in ("", "64_")],
+    ),
+]
+# The names of threads whose libraries wait for them for ever in a fork.
+_FATAL_THREADS = re.compile("polars|rayon|tf_|grpc|cuda", re.IGNORECASE)
+
+
+def warn_of_threads() -> None:
+    """In the script, before it forks."""
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):
+            if _FATAL_THREADS.match(name := (thread / "comm").read_text().strip()):
+                return warn(
+                    f"the script runs the thread `{name}`, which its workers lack. A function that "
+                    "uses the same library may hang: use it in the script or in functions, not both"
+                )
+
+
+@lru_cache(maxsize=1)
+def thread_limiters(module_count: int) -> list[Any]:
+    """The functions that size the loaded libraries' pools. Only an import loads a library."""
+    libraries = set(re.findall(r"/.*\.so\S*", Path("/proc/self/maps").read_text(errors="replace")))
+    found = []
+    for variable, pattern, functions in _THREAD_LIMITS:
+        for path in libraries:
+            if re.search(pattern, os.path.basename(path)):
+                with suppress(OSError):
+                    library = ctypes.CDLL(path, os.RTLD_NOLOAD)
+                    found += [(variable, library[it]) for it in functions if hasattr(library, it)]
+    return found
+
+
+def limit_threads(limiters: list[Any]) -> None:
+    """There is a worker for each core already. And GNU OpenMP hangs in a fork unless it has one."""
+    for variable, limit in limiters:
+        if variable not in os.environ or variable == "OMP_NUM_THREADS":
+            limit(1)
+    for variable, _, _ in _THREAD_LIMITS:
+        os.environ.setdefault(variable, "1")
+    # joblib would hand its work to the script's pool, whose threads are not here.
+    if pool := sys.modules.get("joblib.externals.loky.reusable_executor"):
+        pool._executor = None
+
+
+def descriptors() -> list[int]:
+    """Those that the script can read from, apart from the standard three."""
+    readable = []
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            if descriptor > 2 and _flags(descriptor) & os.O_ACCMODE != os.O_WRONLY:
+                readable.append(descriptor)
+    return readable
+
+
+def separate(descriptors: list[int]) -> None:
+    """In a worker. Forks share a file's offset, and would take each other's bytes from a socket.
+
+    So each file is opened again, and a socket or a pipe gives way to a descriptor that only fails.
+    """
+    for descriptor in descriptors:
+        path, mode = f"/proc/self/fd/{descriptor}", os.fstat(descriptor).st_mode
+        if stat.S_ISREG(mode):
+            private = os.open(path, _flags(descriptor) & (os.O_ACCMODE | os.O_APPEND))
+            os.lseek(private, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        elif stat.S_ISSOCK(mode) or stat.S_ISFIFO(mode):
+            private = os.open("/", os.O_PATH)
+        else:
+            continue
+        os.dup2(private, descriptor, os.get_inheritable(descriptor))
+        os.close(private)
+
+
+def _flags(descriptor: int) -> int:
+    return fcntl.fcntl(descriptor, fcntl.F_GETFL)

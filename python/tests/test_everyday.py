@@ -1,0 +1,229 @@
+"""Everyday scripts give the answer of plain Python and resume, or else are refused by name."""
+
+import time
+from pathlib import Path
+from textwrap import dedent
+
+import pytest
+
+# Each defines `f`, a function of a number. The argument of the script is 21.
+ORDINARY = {
+    "arguments": "f = lambda n: n * int(sys.argv[1])",
+    "options": """
+        import argparse
+        options = argparse.Namespace(k=int(sys.argv[1]), launch=os.getpid())
+        f = lambda n: n * options.k
+    """,
+    "environment": "from os import environ\nenviron['K'] = '5'\nf = lambda n: environ['K'] * n",
+    "setting of a package": """
+        import decimal
+        decimal.getcontext().prec = 5
+        f = lambda n: str(decimal.Decimal(n) / 7)
+    """,
+    "named tuples": """
+        import collections, typing
+        Point = collections.namedtuple("Point", "x y")
+        class Hit(typing.NamedTuple):
+            at: Point
+            score: float = 1.0
+        f = lambda n: Hit(Point(n, -n))
+    """,
+    "classes": """
+        import abc, dataclasses, enum, functools
+        class Strand(enum.Enum): PLUS, MINUS = "+-"
+        class Base(abc.ABC):
+            @functools.cached_property
+            def size(self): return 3
+            @classmethod
+            def make(cls, n): return cls(n)
+        @dataclasses.dataclass(frozen=True)
+        class Gene(Base):
+            start: int
+            strand: Strand = Strand.MINUS
+            names: tuple = dataclasses.field(default_factory=tuple)
+        KNOWN = {Gene(n, names=(str(n),)) for n in range(9)}
+        f = lambda n: (Gene.make(n), Gene(n).size, Gene(n, names=("2",)) in KNOWN)
+    """,
+    "decorators": """
+        import contextlib, functools
+        @functools.lru_cache(maxsize=None)
+        def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)
+        @functools.singledispatch
+        def show(it): return "?"
+        show.register(int, hex)
+        @contextlib.contextmanager
+        def ten(): yield 10
+        def f(n):
+            with ten() as more: return show(fib(n + more))
+    """,
+    "sets and what is made from them": """
+        WORDS = set("the quick brown fox jumps over a lazy dog".split())
+        LENGTHS = {word: len(word) for word in WORDS}
+        f = lambda n: sorted(word for word in WORDS if LENGTHS[word] == n)
+    """,
+    "deep and circular data": """
+        class Node: pass
+        nodes = [Node() for _ in range(5000)]
+        for n, node in enumerate(nodes): node.n, node.near = n, {nodes[n - 1], nodes[n - 2]}
+        f = lambda n: sorted(near.n for near in nodes[n].near)
+    """,
+    "standard library": """
+        import logging, pathlib, re, struct, threading
+        LOG, LOCK = logging.getLogger("job"), threading.Lock()
+        DIGIT, PAIR, HERE = re.compile("[0-9]"), struct.Struct("<HH"), pathlib.Path("here")
+        def f(n):
+            LOG.info("task %d", n)
+            with LOCK: return DIGIT.findall(str(HERE / str(n))), PAIR.pack(n, n)
+    """,
+    "open file": """
+        open("bytes", "wb").write(bytes(range(251)) * 400)
+        FILE = open("bytes", "rb", buffering=0)
+        def f(n):
+            FILE.seek(n * 1000)
+            time.sleep(0.02)
+            return FILE.read(3)
+    """,
+    "database": """
+        import sqlite3
+        DB = sqlite3.connect(":memory:")
+        DB.execute("create table genes as select 7 as start")
+        f = lambda n: DB.execute("select start + ? from genes", [n]).fetchall()
+    """,
+    "handle that a module holds": """
+        import h5py
+        for name in "19", "38":
+            if not os.path.exists(name):
+                with h5py.File(name, "w") as file: file["v"] = [int(name)]
+        open("ref.py", "w").write("import h5py; DB = h5py.File('19'); f = lambda n: int(DB['v'][0])")
+        import ref
+        ref.DB, f = h5py.File("38"), ref.f
+    """,
+    "seeded in each task": """
+        import random
+        from numpy.random import default_rng, normal, seed
+        OWN = random.Random()
+        def f(n):
+            seed(n), random.seed(n), OWN.seed(-n - 9)
+            return normal(), random.random(), OWN.random(), default_rng([1, n]).random()
+    """,
+    "scipy": """
+        import numpy as np
+        from scipy import interpolate, sparse, spatial
+        from scipy.stats import gamma, norm
+        x = np.linspace(0, 9, 500)
+        TREE, CURVE = spatial.cKDTree(x[:, None]), interpolate.interp1d(x, x**2)
+        MATRIX, FROZEN = sparse.eye(9).tocsr(), gamma(2)
+        f = lambda n: [norm.cdf(n), FROZEN.pdf(n), TREE.query([n]), +CURVE(n), MATRIX[n].sum()]
+    """,
+    "pandas": """
+        import pandas as pd
+        TABLE = pd.DataFrame({"n": range(8), "kind": pd.Categorical(["a", "b"] * 4), "name": list("stuvwxyz")})
+        TABLE["day"] = pd.date_range("2020-01-01", periods=8)
+        BY_KIND = TABLE.groupby("kind", observed=True)["n"].sum()
+        f = lambda n: (TABLE.iloc[n].to_dict(), BY_KIND["a"])
+    """,
+    "pool": """
+        import multiprocessing
+        def square(n): return n * n
+        def f(n):
+            with multiprocessing.Pool(2) as pool: return pool.map(square, range(n))
+    """,
+    "joblib, in the script too": """
+        from joblib import Parallel, delayed
+        f = lambda n: Parallel(2)(delayed(abs)(-it) for it in range(n))
+        f(2)
+    """,
+}
+
+HARNESS = """
+with logstep.Job("out", nodes=2, threads=1) as job:
+    answer = list(job.run(range(8), map=lambda n: [(n, f(n))]))
+assert answer == [(n, f(n)) for n in range(8)], answer
+"""
+
+
+@pytest.mark.parametrize("name", ORDINARY)
+def test_the_answer_is_that_of_plain_python_and_a_rerun_reuses_it(run, name, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    script = dedent(ORDINARY[name]) + HARNESS
+    assert "logstep: warning" not in run(script, "21")
+    assert "step 1 is reused" in run(script, "21")
+
+
+@pytest.mark.parametrize(
+    "setup, use",
+    [
+        ("import numpy; it = numpy.random.default_rng(42)", "it.normal()"),
+        ("import random; it = {'dice': random.Random(1)}", "it['dice'].random()"),
+        ("import itertools; it = itertools.count()", "next(it)"),
+        ("it = open('job.py')", "it.readline()"),
+        ("it = open('log', 'w')", "it.write('lost')"),
+        ("import socket; it = [socket.socket()]", "it[0].fileno()"),
+        ("import queue; it = queue.Queue()", "it.put(n)"),
+    ],
+)
+def test_what_workers_cannot_share_is_refused_by_name(run, setup, use):
+    assert "`it`" in run(f"{setup}\nf = lambda n: {use}{HARNESS}", status=1)
+    assert not Path("out").exists()
+
+
+def test_tasks_may_have_a_generator_each_but_not_share_one(run):
+    script = """
+        from numpy.random import default_rng
+        one = default_rng(0)
+        tasks = [[default_rng(n) if sys.argv[1] == "each" else one] * 2 for n in range(4)]
+        with logstep.Job(sys.argv[1], threads=2) as job:
+            job.run(tasks, map=lambda dice: [(0, dice[0].random())])
+    """
+    run(script, "each")
+    assert "share the random generator in `tasks`" in run(script, "one", status=1)
+
+
+@pytest.mark.parametrize("module", ["random", "numpy.random"])
+def test_draws_from_a_global_generator_do_not_repeat_and_get_a_warning(run, module):
+    said = run(f"""
+        import {module}
+        {module}.seed(42)
+        with logstep.Job("out", threads=3) as job:
+            draws = job.run(range(12), map=lambda n: [(time.sleep(0.05) or 0, {module}.random())])
+            print(len(set(draws)))
+    """)
+    assert said.startswith("12\n") and f"warning: a function draws from `{module}`" in said
+
+
+@pytest.mark.parametrize("first, change", [("0", "it += 1"), ("set()", "it.add(n)")])
+def test_a_variable_that_tasks_change_gets_a_warning(run, first, change):
+    script = f"it = {first}\ndef f(n):\n    global it\n    {change}\n{HARNESS}"
+    assert "warning: a function changes `it`" in run(script)
+
+
+def test_an_array_that_all_tasks_share_is_read_only(run):
+    script = f"import numpy\nit = numpy.zeros(8)\ndef f(n): it[n] += 1\n{HARNESS}"
+    assert "read-only" in run(script, status=1)
+
+
+def test_a_second_attempt_gets_its_task_as_the_script_has_it(run):
+    script = """
+        def consume(task):
+            item = task.pop()
+            if not os.path.exists("failed"):
+                open("failed", "w")
+                raise OSError
+            yield 0, item
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([[1, 2]], map=consume)))
+    """
+    assert run(script).startswith("[(0, 2)]")
+
+
+def test_what_a_function_starts_ends_with_the_step(run):
+    child = run("""
+        import subprocess
+        with logstep.Job("out", threads=1) as job:
+            start = lambda _: [(0, subprocess.Popen(["sleep", "600"]).pid)]
+            print(dict(job.run([0], map=start))[0])
+    """).split()[0]
+    deadline = time.monotonic() + 60
+    while Path(f"/proc/{child}/cwd").exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)

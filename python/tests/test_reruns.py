@@ -1,0 +1,147 @@
+"""A rerun never returns a stale result, and is not refused for what the job itself has written."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+
+def write(path, text):
+    Path(path).parent.mkdir(parents=True, exist_ok=True)
+    Path(path).write_text(text)
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        "('in/a/data', 0)",
+        "{'files': [pathlib.Path('in/a/data')]}",
+        "types.SimpleNamespace(path=os.path.abspath('in/a/data'))",
+        "'in'",
+    ],
+)
+def test_a_changed_file_is_refused_wherever_a_task_names_it(run, task):
+    script = f"""
+        import pathlib, types
+        with logstep.Job("out", threads=1) as job:
+            job.run([{task}], map=lambda _: [(0, open("in/a/data").read())])
+    """
+    write("in/a/data", "old")
+    run(script)
+    write("in/a/data", "new")
+    assert "in/a/data" in run(script, status=1).splitlines()[-1]
+    write("in/a/data", "old")
+    assert "is reused" in run(script)
+
+
+def test_a_file_that_is_added_to_a_folder_is_refused_until_it_is_removed(run):
+    script = """
+        with logstep.Job("in/out", threads=1) as job:
+            job.run(["in"], map=lambda folder: [(0, os.listdir(folder))])
+    """
+    write("in/a", "1")
+    run(script)
+    write("in/b", "2")
+    for _ in range(2):
+        assert "its `tasks` changed (in/b" in run(script, status=1)
+    os.remove("in/b")
+    assert "is reused" in run(script)
+
+
+def test_what_tasks_write_is_not_taken_for_input(run):
+    script = """
+        def convert(task):
+            source, target, folder, log = task
+            os.system(f"cp {source} {target}; cp {source} {folder}")
+            with open(log, "a") as file: file.write("done")
+            yield 0, 0
+        os.makedirs("copies", exist_ok=True)
+        with logstep.Job("out", threads=1) as job:
+            job.run([("a", "b", "copies", "log")], map=convert)
+    """
+    write("a", "1")
+    write("log", "started")
+    run(script)
+    said = run(script)
+    assert "is reused" in said and "warning" not in said
+
+
+def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([["data"]], map=lambda task: [(0, int(open(task[0]).read()))])))
+    """
+    write("data", "bad")
+    run(script, status=1)
+    write("data", "7")
+    assert run(script).startswith("[(0, 7)]")
+    assert "is reused" in run(script)
+
+
+COPY = """
+    with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
+        job.run(range(50), map=lambda n: [(n, open("data").read())])
+"""
+
+
+def test_an_earlier_result_counts_by_its_content(run):
+    reader = "with logstep.Job('second', threads=1) as job: job.run(logstep.read('out'))"
+    for data, nodes, said in ("old", "1", ""), ("old", "3", "reused"), ("new", "1", "`tasks`"):
+        write("data", data)
+        shutil.rmtree("out", ignore_errors=True)
+        run(COPY, f"{data}-{nodes}", nodes)
+        assert said in run(reader, status=int(data == "new"))
+
+
+def test_an_old_output_does_not_pass_for_that_of_another_state_folder(run):
+    write("data", "old")
+    run(COPY, "first", "1")
+    write("data", "new")
+    os.mkdir("second")
+    assert "is not this job's output" in run(COPY, "second", "1", status=1)
+    os.rename("out", "aside")
+    run(COPY, "second", "1")
+    assert "with another result" in run(COPY, "first", "1", status=1)
+
+
+@pytest.mark.parametrize(
+    "setup, named",
+    [
+        ("f = functools.update_wrapper(functools.partial(times, k=K), times)", "(f)"),
+        ("f = functools.lru_cache(functools.partial(times, k=K))", "(f)"),
+        ("f = (lambda k: functools.wraps(abs)(lambda n: n * k))(K)", "(k)"),
+        ("f = lambda n: n * int(sys.argv[1])", "(sys.argv[1])"),
+        ("class Model: k = K\nf = lambda n: n * Model.k", "(class Model)"),
+        ("open('data', 'w').write(str(K)); F = open('data')\nf = lambda n: F.seek(0)", "(F)"),
+    ],
+)
+def test_a_refusal_names_what_changed(run, setup, named):
+    script = (
+        f"import functools\nK = int(sys.argv[1])\ndef times(n, k): return n * k\n{setup}\n"
+        "with logstep.Job('out', threads=1) as job: job.run([1], map=lambda n: [(0, f(n))])"
+    )
+    run(script, "1")
+    assert f"its `map` changed {named}" in run(script, "7", status=1)
+
+
+def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
+    write("data", "old")
+    run(COPY, "state", "1")
+    write("data", "new")
+    assert "warning: the file data is not as it was" in run(COPY, "state", "1")
+
+
+def test_work_that_depends_on_the_hashes_of_strings_is_not_mixed(run, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    script = "with logstep.Job('out') as job: job.run('ab', map=lambda it: [(hash(it), 0)])"
+    assert "PYTHONHASHSEED" in run(script)
+    assert "its `map` changed (hash())" in run(script, status=1)
+
+
+def test_an_empty_output_folder_is_filled_and_one_that_has_lost_a_part_is_refused(run):
+    write("data", "old")
+    os.mkdir("out")
+    run(COPY, "state", "1")
+    os.remove("out/part-00000")
+    assert "out/part-00000 is missing" in run(COPY, "state", "1", status=1)

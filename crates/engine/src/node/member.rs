@@ -290,7 +290,6 @@ impl Member<'_> {
                 Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
                 Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
-                    self.node_state.checked_parts.clear();
                     let tasks = map_output.tasks_in(&files);
                     task_queue.handle_lost(&tasks);
                     map_output.release(&tasks);

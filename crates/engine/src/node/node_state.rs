@@ -31,7 +31,6 @@ use crate::{
     JobSpec,
     host::HostLine,
     listing::ItemTable,
-    output::assembly::CheckedParts,
     state::files::{self, SCRATCH},
 };
 
@@ -49,7 +48,6 @@ pub struct NodeState {
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
     pub losses: Mutex<LossHistory>,
-    pub checked_parts: CheckedParts,
     pub items: Arc<ItemTable>,
     /// Tells the event loop that it may have something to report.
     pub news: Notify,
@@ -88,7 +86,6 @@ impl NodeState {
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             losses: Mutex::new(LossHistory::new()),
-            checked_parts: CheckedParts::default(),
             items: Arc::new(ItemTable::new(files::listings(&spec.state))),
             news: Notify::new(),
             traffic: Arc::default(),

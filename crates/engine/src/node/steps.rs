@@ -233,10 +233,10 @@ impl Steps {
         let folders = self.runtime.folders.clone();
         let staging = folders.out.child(&files::staging_name(self.opening.view.epoch, write_id));
         let threads = self.runtime.node_state.budget.threads;
-        let (node_state, cx) = (self.runtime.node_state.clone(), self.cx.clone());
+        let cx = self.cx.clone();
         let run = move |(_, op): &(_, AssemblyOp)| {
             cx.check_wanted()?;
-            anyhow::Ok(assembly::run(op.clone(), &folders, &staging, &node_state.checked_parts)?)
+            anyhow::Ok(assembly::run(op.clone(), &folders, &staging)?)
         };
         let (mut assembled, mut errors) = (Vec::new(), Vec::new());
         for done in blocking(move || parallel::map_on(threads, &assembly, run)).await {

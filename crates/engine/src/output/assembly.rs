@@ -3,16 +3,16 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, io::ErrorKind, ops::Range, time::SystemTime};
+use std::{io::ErrorKind, ops::Range, time::SystemTime};
 
 use logstep_api::parallel;
-use logstep_io::{fs, sync::Mutex};
+use logstep_io::fs;
 use logstep_protocol::{
     message::orders::AssemblyOp,
     saved::files::{Body, Content, InPack},
 };
 use logstep_store::{
-    run::{Appender, Error, Extent, Flaw, Folder, Reader},
+    run::{Appender, Error, Extent, Flaw, Folder},
     sum::Summer,
 };
 
@@ -31,41 +31,6 @@ const BATCH_BYTES: u64 = 4 << 20;
 
 /// The most part files in an output. File systems and `cat part-*` both cope badly with more.
 pub const MOST_PART_FILES: usize = 10_000;
-
-/// Smaller parts are not remembered as checked, since reading them again is quick.
-const REMEMBERED_BYTES: u64 = 1 << 20;
-
-/// The large parts that a node has read back and found sound, each with the date that it gave it.
-///
-/// A new epoch assembles the output afresh. If it also read every part afresh, an output that takes
-/// longer to read than the time between two failures would never be finished.
-#[derive(Default)]
-pub struct CheckedParts(Mutex<HashMap<String, SystemTime>>);
-
-impl CheckedParts {
-    /// Sets a part's modification time and verifies its checksum. The read is skipped if the part
-    /// was verified before, and its time shows no write since.
-    fn check(&self, part: &Content, file: &Reader, date: SystemTime) -> Result<(), Error> {
-        file.distrust_cache();
-        let checked = self.0.lock().remove(&part.file);
-        let is_unchanged = checked.is_some() && checked == Some(file.size_and_date()?.1);
-        file.set_date(date);
-        if !is_unchanged {
-            // Verify even a part that was just finished. Its first bytes have been on storage for
-            // as long as its reducer ran.
-            file.verify(0, part.sum, |_| Ok(()))?;
-        }
-        if part.sum.bytes >= REMEMBERED_BYTES {
-            self.0.lock().insert(part.file.clone(), date);
-        }
-        Ok(())
-    }
-
-    /// Forgets every check, since damage has been found.
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-}
 
 /// A file in the output for each part. If that would be over `most` files, some are joined from
 /// consecutive parts instead.
@@ -104,16 +69,15 @@ pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<Asse
 }
 
 /// Does an operation, and gives what it has put in the staging folder.
-pub fn run(
-    op: AssemblyOp,
-    folders: &Folders,
-    staging: &Folder,
-    checked: &CheckedParts,
-) -> Result<Content, Error> {
+pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
     match op {
         AssemblyOp::Link { part, name, date } => {
             let file = folders.out.open(&part.file)?;
-            checked.check(&part, &file, date)?;
+            // Date it first, so that any write after the reading shows. Read even a part that was
+            // just finished, or read for an earlier folder: a new date hides the writes before it.
+            file.distrust_cache();
+            file.set_date(date);
+            file.verify(0, part.sum, |_| Ok(()))?;
             if file.size()? != part.sum.bytes {
                 return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.sum.bytes)));
             }

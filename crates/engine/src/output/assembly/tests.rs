@@ -1,9 +1,6 @@
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{sync::Arc, time::UNIX_EPOCH};
 
-use logstep_store::{run::Traffic, sum::Sum};
+use logstep_store::sum::Sum;
 
 use super::*;
 use crate::output::checksums::List;
@@ -25,7 +22,7 @@ impl Bench {
     }
 
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
-        run(op, &self.folders, &self.staging, &CheckedParts::default())
+        run(op, &self.folders, &self.staging)
     }
 }
 
@@ -110,17 +107,14 @@ fn too_many_parts_are_joined_into_fewer_files_in_order() {
 }
 
 #[test]
-fn a_large_part_is_read_again_for_a_second_folder_only_if_it_has_changed() {
-    let (bench, checked) = (Bench::new(), CheckedParts::default());
-    let (out, traffic) = (&bench.folders.out, Arc::new(Traffic::default()));
+fn a_part_is_read_again_for_a_second_folder_even_if_its_date_shows_no_write() {
+    let bench = Bench::new();
     let part = own_file(&bench.folders, "part", &vec![1; 2 << 20]);
-    let counted = Folder::new(out.path_of("part").parent().unwrap(), traffic.clone());
-    let check = |second| {
-        let date = UNIX_EPOCH + Duration::from_secs(second);
-        let is_sound = checked.check(&part, &counted.open("part").unwrap(), date).is_ok();
-        (is_sound, traffic.read.swap(0, Relaxed) > 0)
+    let link = |name: &str| {
+        bench.run(AssemblyOp::Link { part: part.clone(), name: name.into(), date: UNIX_EPOCH })
     };
-    assert_eq!([check(1), check(2)], [(true, true), (true, false)]);
-    fs::write(out.path_of("part"), vec![2; 2 << 20]).unwrap();
-    assert_eq!(check(3), (false, true));
+    link("first").unwrap();
+    fs::write(bench.folders.out.path_of("part"), vec![2; 2 << 20]).unwrap();
+    bench.folders.out.open("part").unwrap().set_date(UNIX_EPOCH);
+    assert!(matches!(link("second"), Err(Error::Damaged { .. })));
 }

@@ -18,12 +18,18 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use logstep_align::Genome;
 
-pub use self::{joint::call, process::version};
+pub use self::{
+    joint::call,
+    process::{check_version, version},
+};
 use self::{
     process::{Bcftools, CONTIG, Reference},
     slice::Slice,
 };
 use crate::{evidence::Findings, grid::Regions, read::plain::Body, sieve::Kept};
+
+/// What a study's provenance calls the version of bcftools.
+pub const NAME: &str = "bcftools";
 
 /// Large, because mpileup takes a tenth of a second to start. The padding lets it see all the
 /// reads of an indel whose repeat crosses the border.

@@ -99,12 +99,15 @@ impl Campaign {
         Cram::new(self.index(cx)?.genome(), self.dictionary(cx)?, self.study(cx)?, sample)
     }
 
-    /// The plan's study, decoded on first use.
+    /// The plan's study, decoded on first use. It fails on a host that has another bcftools.
     fn study(&self, cx: &Context) -> Result<&Study> {
         if let Some(study) = self.study.get() {
             return Ok(study);
         }
-        let study = postcard::from_bytes(cx.plan_data())?;
+        let study: Study = postcard::from_bytes(cx.plan_data())?;
+        if let Some(planned) = study.provenance.get(bcftools::NAME) {
+            bcftools::check_version(planned)?;
+        }
         Ok(self.study.get_or_init(|| study))
     }
 

@@ -27,6 +27,16 @@ pub fn version() -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).lines().next().unwrap_or_default().to_owned())
 }
 
+/// Fails if this node's bcftools is not the one that the job was `planned` with.
+pub fn check_version(planned: &str) -> Result<()> {
+    let found = version()?;
+    ensure!(
+        found == planned,
+        "this host has {found}, and the job was planned with {planned}: put the same on every PATH"
+    );
+    Ok(())
+}
+
 impl Bcftools {
     pub fn start(command: &mut Command, input: Stdio) -> Result<(Self, ChildStdout)> {
         let stderr = in_memory(&[])?;

@@ -61,7 +61,7 @@ fn evidence_inputs(
         Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?),
     ];
     if caller == Caller::Bcftools {
-        inputs.push(Input::of_all_tasks("bcftools", bcftools::version()?));
+        inputs.push(Input::of_all_tasks(bcftools::NAME, bcftools::version()?));
     }
     Ok(inputs)
 }

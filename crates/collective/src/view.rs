@@ -36,6 +36,8 @@ pub struct Host {
     pub id: HostId,
     /// Where the command itself listens. Its nodes use the same IP address.
     pub address: SocketAddr,
+    /// The code that it runs the job with.
+    pub build: Build,
     /// Worker threads of each node.
     pub threads: u16,
     /// The memory budget of each node.
@@ -43,6 +45,10 @@ pub struct Host {
     /// Its live node processes.
     pub nodes: Vec<Node>,
 }
+
+/// Equal for hosts whose programs give the same answers. Their engines may differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build(pub u64);
 
 /// One node process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! and agrees with the other hosts on who takes part. It does none of the job's work. Its event
 //! loop never touches storage, so a stalled file system cannot make it look dead.
 
+pub(crate) mod builds;
 mod child;
 mod console;
 mod detached;
@@ -31,6 +32,7 @@ use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 pub use child::{Bootstrap, HostLine};
+use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
 use logstep_protocol::message::{
@@ -61,6 +63,11 @@ pub trait Workload: Send + Sync + 'static {
     /// The size of the shared files, as far as it is known without planning.
     fn shared_bytes(&self) -> u64 {
         0
+    }
+
+    /// The code that decides the answer.
+    fn build(&self) -> Build {
+        Build::default()
     }
 
     /// Plans a launch, on one host. An error refuses the launch, and every host prints it.

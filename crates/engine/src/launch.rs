@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -83,6 +83,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = settings(spec);
+    check_build(spec, launch, |_| true)?;
     refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
 }
 
@@ -96,7 +97,29 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     if changed.is_empty() || !resume::has_saved_tasks(&CommitLog::open(state, "checker")?)? {
         return Ok(());
     }
+    check_build(spec, launch, |it| !it.last_reduce_only)?;
     refuse(state, changed)
+}
+
+/// Refuses this host if it runs other code than `launch` did, going by the `relevant` digests.
+fn check_build(spec: &JobSpec, launch: &Launch, relevant: fn(&Setting) -> bool) -> Result<()> {
+    // Whether a job has a digest at all can depend on an option, which is then the one to name.
+    let ours = settings(spec);
+    let is_in_both = |it: &Setting| {
+        [&ours, &launch.settings].iter().all(|all| all.iter().any(|other| other.name == it.name))
+    };
+    let counts = |it: &Setting| it.is_build && relevant(it) && is_in_both(it);
+    let changed = resume::changed_settings(&launch.settings, &ours, counts);
+    ensure!(
+        changed.is_empty(),
+        "host {} runs another build of logstep than the job in {}:\n  {}\n\
+         Run the job's build, whose `logstep --version` shows its digests, or start again with \
+         another --output and --state.",
+        logstep_launcher::host_name(&spec.options),
+        spec.state.display(),
+        changed.join("\n  ")
+    );
+    Ok(())
 }
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if

@@ -4,13 +4,14 @@ use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 use logstep_api::Job;
+use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
 use logstep_protocol::message::record::{Launch, Sealed};
 
 use crate::{
     JobSpec, dry_run,
-    host::{self, Workload},
+    host::{self, Workload, builds},
     launch, node, serial,
 };
 
@@ -50,6 +51,10 @@ impl Workload for JobSpec {
     fn shared_bytes(&self) -> u64 {
         let sizes = self.job.shared_files().into_iter().flat_map(fs::metadata);
         sizes.map(|metadata| metadata.len()).sum()
+    }
+
+    fn build(&self) -> Build {
+        builds::named_in(&self.job.settings())
     }
 
     fn prepare(&self) -> Result<Launch> {

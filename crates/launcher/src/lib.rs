@@ -73,6 +73,13 @@ pub fn host_number(options: &ClusterOptions) -> Option<u64> {
     }
 }
 
+/// This host's name as the user knows it. It touches no storage.
+pub fn host_name(options: &ClusterOptions) -> String {
+    let listed = |hosts| roster::from_list(hosts, options.host_index, options.port).ok();
+    let entry = options.hosts.as_ref().and_then(|hosts| listed(hosts));
+    entry.map_or_else(machine_name, |mut entry| entry.names.swap_remove(entry.index))
+}
+
 /// Finds the other hosts, and divides what the shared files leave of this one among its nodes.
 pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
     let task = launched(options);

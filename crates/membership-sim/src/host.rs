@@ -324,7 +324,14 @@ impl<N: NodeSide> World<N> {
             let (now, setup, process) = (world.now(), world.setup, &mut world.hosts[pid]);
             let address = Network::address(process.machine);
             let Setup { threads, memory_bytes, .. } = setup;
-            let host = Host { id: process.id, address, threads, memory_bytes, nodes: vec![] };
+            let host = Host {
+                id: process.id,
+                address,
+                build: Default::default(),
+                threads,
+                memory_bytes,
+                nodes: vec![],
+            };
             let config = Config {
                 seat: process.roster.seat_of(&host).expect("a command runs on its own machines"),
                 roster: Arc::clone(&process.roster),

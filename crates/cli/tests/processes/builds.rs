@@ -81,7 +81,7 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
     evidence.assert_refused(&job, SMALL);
     assert_eq!(job.count("saved_tasks"), saved);
     joint.start(&job, SMALL).wait().assert_success();
-    assert!(job.reported("tasks_run") <= job.reported("total_tasks") + 12.0);
+    assert!(job.reported("tasks_run") < job.reported("total_tasks"));
     assert_serial_records_with(&job, &joint.digests[1]);
     job.run(SMALL).assert_refused(&[&joint.digests[0], &joint.digests[1]]);
 }
@@ -117,6 +117,34 @@ fn a_host_with_another_build_is_left_out_even_if_it_would_lead() {
     job.allow_all();
     other.assert_refused(&job, &options(0));
     job.finish([job.start(&options(1))]);
+}
+
+#[test]
+fn a_new_job_is_for_the_build_that_most_hosts_run() {
+    let job = Job::paced(&data::skewed(MIB), 30);
+    let other = OtherBuild::new(&job, "stream");
+    for odd in [0, 2] {
+        job.allow(0);
+        let hosts = Job::loopback_hosts(3);
+        let options = |index| format!("{hosts} --host-index {index} --start-wait 5m {SMALL}");
+        let usual = (0..3).filter(|&index| index != odd).map(|index| job.start(&options(index)));
+        let usual: Vec<_> = usual.collect();
+        other.assert_refused(&job, &options(odd));
+        job.allow_all();
+        job.finish(usual);
+        job.assert_excluded(odd, "another build");
+        job.reset();
+    }
+}
+
+#[test]
+fn a_node_does_not_call_with_another_bcftools_than_the_planner_has() {
+    let job = campaign("");
+    job.write("bcftools", "#!/bin/sh\nmkdir asked && echo bcftools 1.16 || echo bcftools 1.21");
+    job.sh("mkdir bin && install bcftools bin");
+    let path = format!("PATH={}:{}", job.path("bin").display(), job.sh("echo $PATH").trim());
+    let exit = job.start_under(&["env", &path], "--nodes 1 --caller bcftools").wait();
+    exit.assert_refused(&["bcftools 1.16", "bcftools 1.21"]);
 }
 
 #[test]

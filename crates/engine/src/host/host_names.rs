@@ -89,6 +89,7 @@ mod tests {
         let host = |host| Host {
             id: HostId(u64::from(host)),
             address: address(host),
+            build: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: (0..8).map(|serial| Node { serial, port: 0 }).collect(),

@@ -229,6 +229,7 @@ fn configure(workload: &dyn Workload, placement: &Placement, id: HostId, port: u
     let host = Host {
         id,
         address: addresses[placement.index],
+        build: workload.build(),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
         nodes: Vec::new(),

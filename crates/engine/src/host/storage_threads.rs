@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, View},
@@ -22,7 +22,7 @@ use logstep_store::{
 use tokio::sync::oneshot;
 
 use super::{
-    Workload,
+    Workload, builds,
     console::Console,
     detached::LAST_WAIT,
     epoch_log::{EpochLog, LoggedEpoch, Next},
@@ -160,7 +160,7 @@ impl LogClient {
         Ok(None)
     }
 
-    fn propose(&mut self, view: View) -> Result<Reply<LoggedEpoch, Ending>> {
+    fn propose(&mut self, mut view: View) -> Result<Reply<LoggedEpoch, Ending>> {
         let (heartbeat, next) = if self.workload.is_benchmark() {
             (None, Next::Launch)
         } else {
@@ -168,6 +168,20 @@ impl LogClient {
             let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
             (heartbeat, next)
         };
+        if let Next::Launch = next {
+            let last =
+                self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
+            if builds::is_outvoted(self.workload.build(), &view, last) {
+                let refusal = anyhow!(
+                    "the first hosts run another build of logstep than most: compare `logstep --version`"
+                );
+                return Ok(Reply::CannotLaunch(
+                    failure(&refusal),
+                    Some(builds::OTHER_BUILD.into()),
+                ));
+            }
+            builds::exclude_others(self.workload.build(), &mut view);
+        }
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),

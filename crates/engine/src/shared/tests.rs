@@ -20,7 +20,14 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
     let boards: Vec<_> = (0..hosts).map(|me| (HostId(me), bind(me))).collect();
     let host = |(id, board): &(HostId, Endpoint)| {
         let address = (Ipv4Addr::LOCALHOST, board.port()).into();
-        Host { id: *id, address, threads: 1, memory_bytes: 0, nodes: Vec::new() }
+        Host {
+            id: *id,
+            address,
+            build: Default::default(),
+            threads: 1,
+            memory_bytes: 0,
+            nodes: Vec::new(),
+        }
     };
     let view = View::new(Epoch(1), boards.iter().map(host).collect());
     let (_, views) = watch::channel(Arc::new(view));

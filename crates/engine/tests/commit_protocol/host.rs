@@ -137,6 +137,7 @@ fn view(epoch: Epoch, leader: u64) -> View {
     let host = |id| Host {
         id: HostId(id),
         address: ([127, 0, 0, 1], 0).into(),
+        build: Default::default(),
         threads: 1,
         memory_bytes: 0,
         nodes: Vec::new(),

@@ -63,6 +63,7 @@ impl Cluster {
         let host = |index: usize| Host {
             id: HostId(index as u64),
             address: (Ipv4Addr::LOCALHOST, self.endpoints[index].port()).into(),
+            build: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),

@@ -14,7 +14,14 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
             endpoints.push(Endpoint::bind(address, me, Secret::new([1; 32])).unwrap());
             Node { serial, port: endpoints.last().unwrap().port() }
         });
-        Host { id, address, threads: 1, memory_bytes: 0, nodes: nodes.collect() }
+        Host {
+            id,
+            address,
+            build: Default::default(),
+            threads: 1,
+            memory_bytes: 0,
+            nodes: nodes.collect(),
+        }
     });
     let view = View::new(Epoch(1), hosts.collect());
     let mesh = |(me, endpoint)| {

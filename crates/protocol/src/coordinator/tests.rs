@@ -37,7 +37,14 @@ impl Bench {
         let host = |number: u8| {
             let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 1).into());
             let nodes = vec![Node { serial: 0, port: 2 }];
-            Host { id, address, threads: 1, memory_bytes: 1 << 20, nodes }
+            Host {
+                id,
+                address,
+                build: Default::default(),
+                threads: 1,
+                memory_bytes: 1 << 20,
+                nodes,
+            }
         };
         let members = Members::of(&View::new(Epoch(1), (1..=hosts).map(host).collect()));
         let coordinator = Coordinator::new(members, Ledger::new(1, shape(stages)), SAVE_EVERY);
@@ -293,7 +300,14 @@ fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
 fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     let nodes = (0..3).map(|serial| Node { serial, port: 2 }).collect();
     let address = ([127, 0, 0, 1], 1).into();
-    let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+    let host = Host {
+        id: HostId(1),
+        address,
+        build: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        nodes,
+    };
     let members = Members::of(&View::new(Epoch(2), vec![host]));
     let links = [2, 2, 9].map(|serial| {
         let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
@@ -361,6 +375,13 @@ fn a_save_goes_on_without_silent_nodes_and_drops_their_late_answers() {
 fn members(nodes: u32) -> Members {
     let nodes = (0..nodes).map(|serial| Node { serial, port: 2 }).collect();
     let address = ([127, 0, 0, 1], 1).into();
-    let host = Host { id: HostId(1), address, threads: 1, memory_bytes: 1 << 20, nodes };
+    let host = Host {
+        id: HostId(1),
+        address,
+        build: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        nodes,
+    };
     Members::of(&View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() })
 }

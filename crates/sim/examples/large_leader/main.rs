@@ -172,6 +172,7 @@ fn view_of(epoch: Epoch, hosts: u32) -> View {
     let host = |number: u32| Host {
         id: HostId(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
         address: (std::net::Ipv4Addr::from(0x0a00_0000 + number), 7000).into(),
+        build: Default::default(),
         threads: 1,
         memory_bytes: 4 << 30,
         nodes: vec![Node { serial: 0, port: 7001 }],

@@ -45,7 +45,14 @@ impl Sample {
     fn of_stages(stages: u8) -> Self {
         let shape = Shape::of(&Plan { groups: vec![0, 5, 30], stages, ..Plan::new(40) }).unwrap();
         let (address, nodes) = (([127, 0, 0, 1], 1).into(), vec![Node { serial: 0, port: 2 }]);
-        let host = Host { id: HostId(1), address, threads: 2, memory_bytes: 1 << 19, nodes };
+        let host = Host {
+            id: HostId(1),
+            address,
+            build: Default::default(),
+            threads: 2,
+            memory_bytes: 1 << 19,
+            nodes,
+        };
         let view = View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() };
         let mut sample = Self { shape, view, log: Vec::new(), ticks: Vec::new() };
         let mut leader = sample.leader(Ledger::new(1, sample.shape.clone()));

@@ -22,6 +22,7 @@ impl Bench {
         let host = |id: u64| Host {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
+            build: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],

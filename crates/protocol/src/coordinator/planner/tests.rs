@@ -28,6 +28,7 @@ impl Bench {
         let host = |id| Host {
             id: HostId(id),
             address: ([127, 0, 0, 1], 1).into(),
+            build: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],

@@ -23,6 +23,7 @@ a MooseFS file server on one machine.
 - [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
 - [Slow hosts](sick-hosts.md): checks by comparison, and probation.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
+- [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.

@@ -51,7 +51,7 @@ file server and grow with the cohort, and both began again at every loss. With t
 So once a node has seen two hosts lost, it keeps waves short when it leads: they start every tenth of the time between losses,
 and a stage that is already on storage is cut into waves of about a fifth of that time. A wave writes a file on every host, so
 this is not done where hosts are lost rarely, or never. And a node remembers the large parts that it has read back, and does not
-read them again for the next epoch's folder unless their date has moved.
+read them again for the next epoch's folder unless their date has moved. (That [could hide damage](digests.md), and is gone.)
 
 ## Figures
 

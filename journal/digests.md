@@ -25,7 +25,7 @@ name the last stage's. With one line changed in a copy of the source, a campaign
 
 | Changed | Digests that differ | Resume | `--reuse` |
 | --- | --- | --- | --- |
-| Nothing, but the source in another folder and without `.git` | none | | |
+| Nothing, but built as the wheel, in another folder and without `.git` | none | | |
 | `engine/src/host/start.rs` | none | goes on, with the serial run's bytes | |
 | `genotype.rs` | joint | keeps the saved tasks, with the bytes of the new build's serial run | the same |
 | `pileup.rs` | evidence, joint, cram | refused | refused |

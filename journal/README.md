@@ -22,6 +22,7 @@ a MooseFS file server on one machine.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
 - [Slow hosts](sick-hosts.md): checks by comparison, and probation.
+- [Wrong mounts](mounts.md): no file counts, and none is missed, unless its handle lies on the shared mount.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.

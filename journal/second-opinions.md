@@ -21,8 +21,9 @@ is discarded. It costs nothing until damage is reported.
 ## A host that is alone
 A host whose peers are all gone has nobody to ask. Our first rule made it wait on any missing file. The
 simulator then failed seeds in which a file really had been deleted, and the job should have made it again.
-A bad mount loses whole folders, so now only a missing folder makes it wait, for 30 s. Then it fails by name,
-and has discarded nothing. A job with only one host in its list still takes that host's word.
+The second made it wait only for a missing folder, so it still discarded a file on its own word. Now a
+[wrong mount](mounts.md) is never reported as damage, and the wait is gone. Second opinions remain for a
+host whose cache or client is at fault.
 
 ## A stale view of the output
 An NFS client remembers that a name was absent. So a host could learn that the job was complete, fail to see

@@ -5,6 +5,7 @@ pub(crate) mod resume;
 
 use std::{
     collections::BTreeMap,
+    io,
     path::{self, Path, PathBuf},
     sync::Arc,
 };
@@ -14,8 +15,10 @@ use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{Launch, Sealed, SharedFile},
+    saved::ledger::Ledger,
     shape::Shape,
 };
+use logstep_store::anchor::Anchor;
 
 use crate::{
     JobSpec,
@@ -48,14 +51,16 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
     let unix_ms = unix_ms();
     output::check_output_is_free(output)?;
     let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
-    let commit_log = CommitLog::open(state, "planner")?;
+    let anchor = Anchor::new(state);
+    let commit_log = CommitLog::anchored(&anchor, "planner");
     let records = commit_log.count()?;
+    let out = out_folder(output, state)?;
     if let Some(ledger) = commit_log.ledger(records)? {
+        check_parts_are_in(&out, state, &ledger)?;
         resume::check(state, ledger, &commit_log.bad_tasks(records)?, &dependencies)?;
     }
 
-    let out = out_folder(output, state)?;
-    Folders::new(state, &out, Arc::default()).create()?;
+    Folders::new(&anchor, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
     let mean_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
     let (tasks, task_bytes, items, listed) = match expanded {
@@ -76,7 +81,13 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
         data_bytes: plan.data.len(),
         items,
     };
-    shared.push(plans::write(state, id, &dependencies, &node_plan, &[plan.data, listed].concat())?);
+    shared.push(plans::write(
+        &anchor,
+        id,
+        &dependencies,
+        &node_plan,
+        &[plan.data, listed].concat(),
+    )?);
     Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared })
 }
 
@@ -210,6 +221,26 @@ fn check_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> R
 fn settings(spec: &JobSpec) -> Vec<Setting> {
     let output = Setting::new("--output", spec.output.display());
     spec.job.settings().into_iter().chain([output]).collect()
+}
+
+/// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
+/// Nothing there tells a host whether their folder was deleted, or its own mount is missing.
+fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
+    if ledger.parts().is_empty() || fs::try_exists(out)? {
+        return Ok(());
+    }
+    let saved_in = plans::read_out_folder(state, ledger.launch())?;
+    if out.starts_with(state) && saved_in == out {
+        return Ok(());
+    }
+    Err(io::Error::from(io::ErrorKind::NotFound)).with_context(|| {
+        format!(
+            "this host cannot find the output's saved parts in {}. Check its mounts, or, if they \
+             were deleted, make the folder {} to have them written again",
+            saved_in.display(),
+            out.display()
+        )
+    })
 }
 
 /// The folder in which the output is assembled. It is in the state folder if that is on the

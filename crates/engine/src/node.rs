@@ -43,7 +43,7 @@ use logstep_protocol::message::{
     health::{Mode, Retry},
     local::{Loaded, ToNode},
 };
-use logstep_store::ranges::RangeSet;
+use logstep_store::{log::Log, ranges::RangeSet};
 use node_state::NodeState;
 use runtime::{JobRuntime, RuntimeSlot};
 
@@ -68,6 +68,8 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
         match message {
             Some(ToNode::Epoch { opening, position }) => {
                 endpoint.retire_before(opening.view.epoch);
+                // No copy of the state folder that was made before this epoch has its record.
+                node_state.anchor.expect(Log::anchored(&node_state.anchor, "").path(position));
                 node_state.handovers.enter(opening.clone());
                 epoch = Box::pin(member::take_part(
                     node_state.clone(),

@@ -10,7 +10,7 @@ use std::{
 
 pub use file::{File, OpenOptions};
 
-pub use crate::traits::{Advice, Mapping, Metadata, Volume};
+pub use crate::traits::{Advice, Mapping, Metadata, MountId, Place, Volume};
 use crate::{machine, traits::Names};
 
 /// The entries of a folder.

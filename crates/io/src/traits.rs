@@ -10,7 +10,8 @@ use std::pin::Pin;
 
 pub use clock::Clock;
 pub use files::{
-    Advice, FileKind, FileSystem, Mapping, Metadata, Names, OpenFile, OpenFlags, Volume,
+    Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
+    Volume,
 };
 pub use processes::{
     Channel, ChannelWriter, Children, Exit, LineSink, Processes, Signal, Signals, Vitals,

@@ -32,7 +32,7 @@ use crate::{
         event::{Call, Event},
         machines::{self, MachineId},
         processes,
-        storage::{BadMount, server},
+        storage::server,
     },
     job::{
         Spec, attempts,
@@ -44,9 +44,6 @@ use crate::{
 
 /// The exit status of a job that has saved its work and stopped.
 const STOPPED: i32 = 75;
-
-/// What a lone host says of a missing file, in place of discarding it.
-pub const NO_WITNESS: &str = "no other host is there to confirm";
 
 /// What has been seen so far.
 #[derive(Default)]
@@ -72,11 +69,7 @@ pub struct Checker {
     pub damaged: Vec<PathBuf>,
     /// Whether a sealed folder has been withdrawn.
     has_withdrawn: bool,
-    /// The machines that have been blind to the files of others.
-    blind: BTreeSet<MachineId>,
-    /// Those that have had an epoch to themselves.
-    lone: BTreeSet<MachineId>,
-    /// Those that have been excluded, and so try old tasks to see whether they are mended.
+    /// The machines that have been excluded, and so try old tasks to see whether they are mended.
     excluded: BTreeSet<MachineId>,
 }
 
@@ -122,14 +115,6 @@ impl Checker {
         self.excuses.may_lose_saved_work = true;
     }
 
-    /// Takes in that a machine sees the folder of saved runs wrongly.
-    pub fn note_bad_mount(&mut self, machine: MachineId, kind: BadMount) {
-        self.check_saved_work();
-        self.blind.insert(machine);
-        // What it saves elsewhere is lost, and two blind hosts confirm each other's word.
-        self.excuses.may_lose_saved_work |= kind == BadMount::Elsewhere || self.blind.len() > 1;
-    }
-
     /// When the latest phase was announced.
     pub fn last_progress(&self) -> Duration {
         self.phases.last_key_value().map_or(Duration::ZERO, |(_, &(when, _))| when)
@@ -157,7 +142,7 @@ impl Checker {
                 .iter()
                 .any(|it| it.ends_with(file) || self.has_withdrawn && was_sealed(file))
         };
-        if let Some(file) = loss.files.iter().find(is_sound).filter(|_| self.blind.is_empty()) {
+        if let Some(file) = loss.files.iter().find(is_sound) {
             violation(format!("{file} was given up, though no fault had damaged it"));
         }
     }
@@ -193,8 +178,7 @@ impl Checker {
 
     /// Holds each announcement against all that has happened since.
     fn check_saved_work(&self) {
-        // A blind host that is alone has nobody to ask for a second opinion.
-        if self.excuses.may_lose_saved_work || !self.blind.is_disjoint(&self.lone) {
+        if self.excuses.may_lose_saved_work {
             return;
         }
         let (attempts, mut most_saved) = (attempts::all(), 0);
@@ -299,9 +283,7 @@ impl Checker {
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);
-            let is_lone = epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
             self.sole_node_on = epoch.contains(": 1 node on").then(|| machines::of(pid));
-            self.lone.extend(is_lone.then(|| machines::of(pid)));
         }
         if line.contains("this host is excluded") {
             trace::count("hosts excluded", 1);
@@ -339,15 +321,9 @@ impl Checker {
     }
 }
 
-/// Whether a failure's cause holds though its fault has passed: a task has gone wrong too often, or
-/// a lone host will not take its own word for the loss of a file that really is lost.
+/// Whether a failure's cause holds though its fault has passed: a task has gone wrong too often.
 fn is_true_anyway(cause: &str) -> bool {
-    let unconfirmed = cause.strip_prefix("logstep: ").filter(|it| it.contains(NO_WITNESS));
-    let file = unconfirmed.and_then(|it| it.split(' ').next());
-    file.is_some_and(|file| !server(|server| server.exists(file.as_ref())))
-        || attempts::unlucky_tasks()
-            .iter()
-            .any(|task| cause.contains(&format!("task {task} failed")))
+    attempts::unlucky_tasks().iter().any(|task| cause.contains(&format!("task {task} failed")))
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

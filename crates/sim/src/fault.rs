@@ -10,7 +10,7 @@ use logstep_io::traits::Signal;
 use crate::{
     chance,
     check::checker,
-    cluster::{Cluster, MAX_HOSTS, STATE},
+    cluster::{Cluster, MAX_HOSTS},
     executor::{self, Pid},
     fake::{
         machines::{self, Health, MachineId},
@@ -75,7 +75,7 @@ pub enum Fault {
     DiskFull,
     /// The file server loses writes that were not synced, and the machines run on.
     ServerCrash,
-    /// One machine sees the folder of saved runs wrongly.
+    /// One machine sees a folder of the job's state wrongly.
     BadMount(BadMount),
     /// A spill, a saved run or a part is damaged.
     Damage,
@@ -179,12 +179,9 @@ impl Fault {
                 excuse_failure(Term::For(Duration::ZERO), || ());
             }
             Self::BadMount(kind) => {
-                let runs = format!("{STATE}/runs");
-                server(|server| server.set_mount(machine, runs.as_ref(), Some(kind)));
-                checker(|checker| checker.note_bad_mount(machine, kind));
-                excuse_failure(term, move || {
-                    server(|it| it.set_mount(machine, runs.as_ref(), None))
-                });
+                if let Some(mend) = files::spoil_mount(machine, kind) {
+                    excuse_failure(term, mend);
+                }
             }
             Self::Damage => files::damage(),
             Self::StrayFile => {

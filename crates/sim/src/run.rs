@@ -9,7 +9,7 @@ use logstep_engine::internals::CommitLog;
 
 use crate::{
     blame, chance,
-    check::{Checker, NO_WITNESS, checker},
+    check::{Checker, checker},
     cluster::{Cluster, MAX_HOSTS, STATE},
     executor,
     fake::{
@@ -102,11 +102,6 @@ fn launch() {
         !site(|site| site.awaits_a_cure()) && (0..2 * MAX_HOSTS).all(is_gone)
     });
     site::cure_all(Term::UntilRelaunch);
-    // The user does as the message says, and brings the other host back.
-    if checker(|checker| checker.complaints.last().is_some_and(|it| it.contains(NO_WITNESS))) {
-        site::cure_all(Term::UntilCommitted);
-        site(|site| site.invalid = None);
-    }
     // The next allocation may be another one.
     if invalid().is_none() && chance::one_in(2) {
         site(|site| site.clusters = vec![Cluster::draw(&site.job, 0, site.suspect_after)]);

@@ -5,6 +5,7 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
+pub mod anchor;
 pub mod log;
 pub mod ranges;
 pub mod run;

@@ -17,7 +17,10 @@ use std::{
 
 pub use protocol::Protocol;
 
-use crate::storage::{Folder, block_on};
+use crate::{
+    anchor::Anchor,
+    storage::{Folder, block_on},
+};
 
 /// The log of one state folder. Every call blocks for as long as storage does.
 #[derive(Clone, Debug)]
@@ -72,8 +75,13 @@ pub enum LogError {
 impl Log {
     /// Touches nothing until it is used. No two processes may give the same `writer`.
     pub fn open(state_dir: &Path, writer: &str) -> io::Result<Self> {
-        let folder = Folder::new(std::path::absolute(state_dir)?.join("log"));
-        Ok(Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..)))))
+        Ok(Self::anchored(&Anchor::new(&std::path::absolute(state_dir)?), writer))
+    }
+
+    /// As [`Self::open`], for a process that already knows which state folder is the shared one.
+    pub fn anchored(state: &Anchor, writer: &str) -> Self {
+        let folder = Folder::anchored(state.clone(), state.home().join("log"));
+        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))))
     }
 
     /// See [`Protocol::read`].

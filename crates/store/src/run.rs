@@ -26,7 +26,8 @@ use std::sync::Arc;
 pub use builder::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
 use bytes::Bytes;
 pub use folder::{
-    Appender, Error, Extent, Flaw, Folder, Medium, OwnedFile, Reader, Traffic, open_to_write,
+    Appender, Error, Extent, Flaw, Folder, MARKER, Medium, OwnedFile, Reader, Traffic,
+    open_to_write,
 };
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};

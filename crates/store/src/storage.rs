@@ -14,7 +14,10 @@ use logstep_io::{
     thread,
 };
 
-use crate::stuck::{Patience, write_until_it_returns};
+use crate::{
+    anchor::Anchor,
+    stuck::{Patience, write_until_it_returns},
+};
 
 /// One folder of a shared file system.
 ///
@@ -40,10 +43,12 @@ pub trait Storage {
     fn path(&self, name: &str) -> PathBuf;
 }
 
-/// A real folder, created when it is first written to.
+/// A real folder, created when it is first written to. Nothing in it is written or made durable
+/// unless it lies on the shared storage.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    anchor: Anchor,
     created: AtomicBool,
     patience: Patience,
 }
@@ -92,9 +97,14 @@ pub fn replace(
 }
 
 impl Folder {
-    /// Touches nothing.
+    /// Touches nothing. The folder above it counts as shared.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, created: AtomicBool::new(false), patience: Patience::default() }
+        Self::anchored(Anchor::new(path.parent().unwrap_or(&path)), path)
+    }
+
+    /// Touches nothing.
+    pub fn anchored(anchor: Anchor, path: PathBuf) -> Self {
+        Self { path, anchor, created: AtomicBool::new(false), patience: Patience::default() }
     }
 }
 
@@ -104,9 +114,10 @@ impl Storage for Folder {
             create_dir_durably(&self.path)?;
             self.created.store(true, Ordering::Release);
         }
-        let (path, bytes) = (self.path(name), bytes.to_vec());
+        let (path, bytes, anchor) = (self.path(name), bytes.to_vec(), self.anchor.clone());
         let written = self.patience.wait_for(move || {
-            let mut file = File::create_new(path)?;
+            let mut file = File::create_new(&path)?;
+            anchor.admit(&path, file.place()?.mount)?;
             file.write_all(&bytes)?;
             file.sync_all()
         });
@@ -123,13 +134,13 @@ impl Storage for Folder {
     async fn sync_name(&self, name: &str) -> io::Result<()> {
         // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
         // changed does reach the metadata server. A reader may lack the right to change it.
-        let file = File::open(self.path(name))?;
+        let file = self.anchor.open(&self.path(name))?;
         let _ = file.set_mode(file.metadata()?.mode);
         sync(&file)?;
         if let Some((subfolder, _)) = name.split_once('/') {
-            sync_dir(&self.path(subfolder))?;
+            self.anchor.sync_dir(&self.path(subfolder))?;
         }
-        sync_dir(&self.path)
+        self.anchor.sync_dir(&self.path)
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {
@@ -165,7 +176,7 @@ pub fn block_on<T>(calls: impl Future<Output = T>) -> T {
 }
 
 /// Some mounts have nothing to sync, and say so with an error.
-fn sync(file: &File) -> io::Result<()> {
+pub(crate) fn sync(file: &File) -> io::Result<()> {
     use ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
     match file.sync_all() {
         Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => {
@@ -173,6 +184,18 @@ fn sync(file: &File) -> io::Result<()> {
         }
         result => result,
     }
+}
+
+/// Looks for something that is known to have been written. A client may go on saying "not found"
+/// for a while after another host has made the name.
+pub fn until_seen<T, E>(look: impl Fn() -> Result<Option<T>, E>) -> Result<Option<T>, E> {
+    for pause_ms in [10, 100, 1000, 3000] {
+        if let Some(found) = look()? {
+            return Ok(Some(found));
+        }
+        thread::sleep(Duration::from_millis(pause_ms));
+    }
+    look()
 }
 
 /// Makes one empty round trip to the server, by asking for a name that no cache can know.

@@ -24,6 +24,7 @@ mod launchers;
 mod listing;
 mod loading;
 mod memory;
+mod mounts;
 mod named_outputs;
 mod python;
 mod reference;

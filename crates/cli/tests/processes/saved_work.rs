@@ -83,15 +83,33 @@ fn a_report_that_cannot_be_written_does_not_hold_back_the_output() {
 }
 
 #[test]
-fn a_blind_host_that_is_alone_waits_for_another() {
+fn blind_hosts_discard_nothing_alone_or_together() {
     if !machine::have_root() {
         return;
     }
     let job = saved_job();
-    let (attempts, list) = (job.attempts().len(), Job::loopback_hosts(2));
-    let _blind = job.start_under(&BLIND, &format!("{list} --host-index 0 --start-wait 100ms"));
-    wait_until("it starts alone", || job.count("live_hosts") == 1 && job.count("epoch") == 2);
-    std::thread::sleep(crate::harness::ms(1000));
-    job.finish([job.start(&format!("{list} --host-index 1"))]);
+    let attempts = job.attempts().len();
+    let [two, three] = [2, 3].map(Job::loopback_hosts);
+    let start = |wrapper, list, index| {
+        job.start_under(wrapper, &format!("{list} --host-index {index} --threads 1"))
+    };
+    let blind = [start(&BLIND, &two, 0), start(&BLIND, &two, 1)];
+    for exit in blind.map(Host::wait).into_iter().chain([job.start_under(&BLIND, "").wait()]) {
+        exit.assert_refused(&["out.state/runs", "mount"]);
+    }
+    let _blind = [start(&BLIND, &three, 0), start(&BLIND, &three, 2)];
+    job.finish([start(&[], &three, 1)]);
     assert_eq!(job.attempts().len(), attempts, "saved tasks ran again");
+}
+
+#[test]
+fn checkpoints_whose_folder_has_been_deleted_are_made_again() {
+    for deletion in
+        ["rm -r runs", "rm -r runs/*", "find runs -type f -delete", "rm -r manifests out"]
+    {
+        let job = saved_job();
+        job.sh(&format!("cd out.state && {deletion}"));
+        job.finish(job.start_hosts(&[2, 2], "--threads 2"));
+        assert_eq!(job.excluded(), []);
+    }
 }

@@ -109,7 +109,7 @@ impl EventLoop {
         let supervisor = Supervisor::start(sender.clone(), reap_lock, recorder.clone())?;
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
-        let prober = Prober::start(endpoint.clone(), id, address, workload.state());
+        let prober = Prober::start(endpoint.clone(), id, address, log_client.anchor.clone());
         let started = Instant::now();
         Ok(Self {
             id,
@@ -322,6 +322,11 @@ impl EventLoop {
             }
             ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
                 self.fitness.handle_error(None, now);
+            }
+            ToHost::WrongMount(reason)
+                if self.entered.as_ref().is_some_and(|it| it.opening.view.hosts.len() > 1) =>
+            {
+                self.tell(self.fitness.resign(reason));
             }
             ToHost::CannotRecord(halt) => {
                 self.fitness.handle_error(Some(Ending::Halted(halt)), now)

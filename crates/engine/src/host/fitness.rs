@@ -66,6 +66,11 @@ impl FitnessMonitor {
         self.check.handle_error(now);
     }
 
+    /// Asks for this host to be excluded, for a fault that needs no check.
+    pub fn resign(&self, reason: String) -> Local<Ending> {
+        Local::Exclude(Exclusion { address: self.address, reason, is_slow: false })
+    }
+
     pub fn is_on_probation(&self) -> bool {
         self.check.is_on_probation()
     }

@@ -23,7 +23,7 @@ use logstep_io::{
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
 use logstep_protocol::health_check::reading::{Ailment, Finding, Reading, Resource, Scope};
-use logstep_store::storage::refresh;
+use logstep_store::{anchor::Anchor, storage::refresh};
 use serde::{Deserialize, Serialize};
 
 use super::detached::detached;
@@ -59,7 +59,7 @@ const REUSES: u32 = 3;
 pub(super) struct Prober {
     endpoint: Endpoint,
     me: HostId,
-    state: PathBuf,
+    state: Anchor,
     /// False on a loopback address, where the byte counts of the machine's interfaces say nothing
     /// about this host.
     has_own_interface: bool,
@@ -107,8 +107,8 @@ impl Surroundings {
 
 impl Prober {
     /// Starts to answer other hosts.
-    pub fn start(endpoint: Endpoint, me: HostId, address: SocketAddr, state: &Path) -> Arc<Self> {
-        let (state, has_own_interface) = (state.to_owned(), !address.ip().is_loopback());
+    pub fn start(endpoint: Endpoint, me: HostId, address: SocketAddr, state: Anchor) -> Arc<Self> {
+        let has_own_interface = !address.ip().is_loopback();
         let prober = Arc::new(Self {
             endpoint,
             me,
@@ -243,15 +243,20 @@ impl Prober {
         epoch: Epoch,
         shared: &[PathBuf],
     ) -> (Reading, Option<ProbeFile>) {
-        let path =
-            files::probe_path(&self.state, epoch, self.me, self.files_made.fetch_add(1, Relaxed));
+        let path = files::probe_path(
+            self.state.home(),
+            epoch,
+            self.me,
+            self.files_made.fetch_add(1, Relaxed),
+        );
         let (meter, sent) = (self.meter(), |_, sent| sent);
         if self.has_overdue_probe() {
             sleep(STORAGE_LIMIT).await;
             return (meter(0, sent), None);
         }
-        let shared = shared.to_vec();
+        let (shared, state) = (shared.to_vec(), self.state.clone());
         let probe = move |file: &ProbeFile| {
+            files::check_state_mounts(&state).map_err(|error| error.to_string())?;
             shared.iter().try_for_each(|file| read_a_byte(file))?;
             write_durably(&file.0)
                 .map_err(|error| format!("it cannot write {}: {error}", file.0.display()))

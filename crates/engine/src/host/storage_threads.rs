@@ -16,6 +16,7 @@ use logstep_protocol::message::{
     waiting::Waiting,
 };
 use logstep_store::{
+    anchor::Anchor,
     log::{LogError, Protocol},
     storage::{Folder, block_on, knock, refresh},
 };
@@ -30,7 +31,11 @@ use super::{
     failure,
     supervisor::ReapLock,
 };
-use crate::{date::unix_ms, panics, state::files::is_listed};
+use crate::{
+    date::unix_ms,
+    panics,
+    state::files::{is_listed, wrong_mount_in},
+};
 
 pub(super) enum LogRequest {
     Learn(LoggedEpoch),
@@ -54,6 +59,8 @@ pub(super) enum Sign {
 /// The log as one host uses it. Every call blocks.
 pub(super) struct LogClient {
     workload: Arc<dyn Workload>,
+    /// The state folder, as this host found it at its first look.
+    pub anchor: Anchor,
     me: HostId,
     epoch_log: EpochLog<Folder>,
     reap_lock: ReapLock,
@@ -122,8 +129,10 @@ impl StorageThreads {
 
 impl LogClient {
     pub fn new(workload: Arc<dyn Workload>, me: HostId, reap_lock: ReapLock) -> Self {
-        let log = Protocol::new(Folder::new(workload.state().join("log")), &me.to_string(), 0);
-        Self { workload, me, epoch_log: EpochLog::new(log), reap_lock, placement: None }
+        let anchor = Anchor::new(workload.state());
+        let folder = Folder::anchored(anchor.clone(), workload.state().join("log"));
+        let log = Protocol::new(folder, &me.to_string(), 0);
+        Self { workload, anchor, me, epoch_log: EpochLog::new(log), reap_lock, placement: None }
     }
 
     /// Stores the hosts' names, so that the epoch records that this host writes can name the
@@ -136,6 +145,7 @@ impl LogClient {
         if self.workload.is_benchmark() {
             return self.log_status(None);
         }
+        self.anchor.settle();
         let heartbeat = self.heartbeat()?;
         block_on(self.epoch_log.look(heartbeat.as_ref()))?;
         let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
@@ -274,8 +284,9 @@ impl LogClient {
 fn bad_mount(error: &anyhow::Error) -> Option<String> {
     use io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
     let kind = error.root_cause().downcast_ref::<io::Error>()?.kind();
-    matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem)
-        .then(|| format!("it cannot plan the job, and another host can: {error:#}"))
+    (matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem)
+        || wrong_mount_in(error).is_some())
+    .then(|| format!("it cannot plan the job, and another host can: {error:#}"))
 }
 
 pub(super) fn may_pass(error: &anyhow::Error) -> bool {

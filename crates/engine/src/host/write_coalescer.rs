@@ -12,6 +12,7 @@ use std::{
 };
 
 use logstep_io::{
+    fs::MountId,
     task, thread,
     time::{Instant, timeout_at},
 };
@@ -101,13 +102,14 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
             thread::spawn(move || {
                 let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
                 let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
-                shares.iter().for_each(|share| share.requester.answer(answer.map(|()| 0)));
+                shares.iter().for_each(|share| share.requester.answer(answer.map(|mount| mount.0)));
             });
         }
     }
 }
 
-fn write(path: &Path, shares: &[Share]) -> io::Result<()> {
+/// Gives the mount that it wrote to, for the nodes to check.
+fn write(path: &Path, shares: &[Share]) -> io::Result<MountId> {
     let mut segments: Vec<_> = shares.iter().flat_map(|share| &share.segments).collect();
     segments.sort_by_key(|segment| segment.offset);
     let file = open_to_write(path)?;
@@ -115,7 +117,8 @@ fn write(path: &Path, shares: &[Share]) -> io::Result<()> {
         let bytes: Vec<_> = row.iter().map(|segment| &segment.bytes[..]).collect();
         file.write_all_at(&bytes.concat(), row[0].offset)?;
     }
-    file.sync_all()
+    file.sync_all()?;
+    Ok(file.place()?.mount)
 }
 
 #[cfg(test)]
@@ -153,7 +156,8 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "....kept").unwrap();
         let answers = ask(file.path(), vec![share(8, "ef"), share(2, "cd"), share(0, "ab")]).await;
-        assert_eq!(answers, [Ok(0); 3]);
+        let mount = logstep_io::fs::File::open(&file).unwrap().place().unwrap().mount;
+        assert_eq!(answers, [Ok(mount.0); 3]);
         assert_eq!(std::fs::read_to_string(&file).unwrap(), "abcdkeptef");
     }
 

@@ -9,6 +9,7 @@ use logstep_protocol::{
     shape::reserved_for,
 };
 use logstep_store::{
+    anchor::Anchor,
     ranges::RangeSet,
     run::{Extent, Folder},
 };
@@ -41,7 +42,7 @@ pub fn list_checked(
 ) -> Result<()> {
     let first = reserved_for(place).start;
     let Some(expected) = expected else { return super::list(job, source, first, add) };
-    let mut old = OldItems::open(expected, &files::listings(state))?;
+    let mut old = OldItems::open(expected, &files::listings(&Anchor::new(state)))?;
     let refuse = |difference: Option<String>| refuse(state, Vec::from_iter(difference));
     super::list(job, source, first, |tasks, item| {
         let new = (tasks, item);

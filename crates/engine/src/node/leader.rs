@@ -99,7 +99,7 @@ impl Leader {
         let task_bytes = self.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
         self.latency_probe =
             (task_bytes > 0).then(|| LatencyProbe::start(node_state.spec.state.join("log")));
-        let members = Members::of_epoch(committer.opening());
+        let members = Members::of(committer.view());
         let (committer, Some(ledger)) = blocking(move || committer.catch_up()).await else {
             return pending().await;
         };

@@ -20,7 +20,7 @@ use logstep_protocol::{
         usage::Usage,
     },
 };
-use logstep_store::run::Traffic;
+use logstep_store::{anchor::Anchor, run::Traffic};
 use tokio::sync::Notify;
 
 use super::{
@@ -38,6 +38,8 @@ use crate::{
 pub struct NodeState {
     pub spec: JobSpec,
     pub id: NodeId,
+    /// The state folder. It tells the host of any wrong mount that this node meets.
+    pub anchor: Anchor,
     /// The process that holds the shared files.
     pub host_pid: u32,
     pub memory_bytes: u64,
@@ -70,6 +72,10 @@ impl NodeState {
         to_host: HostLine,
     ) -> Self {
         let budget = Budget::new(node_config.memory_bytes, node_config.threads);
+        let host = to_host.clone();
+        let anchor = Anchor::with_alarm(&spec.state, move |wrong| {
+            host.tell(ToHost::WrongMount(wrong.to_string()));
+        });
         Self {
             id: node_config.id,
             host_pid: process::parent_id(),
@@ -86,7 +92,8 @@ impl NodeState {
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
             losses: Mutex::new(LossHistory::new()),
-            items: Arc::new(ItemTable::new(files::listings(&spec.state))),
+            items: Arc::new(ItemTable::new(files::listings(&anchor))),
+            anchor,
             news: Notify::new(),
             traffic: Arc::default(),
             host_name: node_config.host_name.clone(),

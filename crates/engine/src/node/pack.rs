@@ -6,16 +6,15 @@
 
 use std::{
     io,
-    path::PathBuf,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use logstep_io::{
-    fs::File,
+    fs::{File, MountId},
     sync::{Mutex, mpsc},
 };
 use logstep_protocol::message::local::{RequestId, Segment, ToHost, WriteRequest};
-use logstep_store::run::{Medium, open_to_write};
+use logstep_store::run::{Folder, Medium};
 
 use super::{node_state::NodeState, pending_writes::PendingWrites};
 
@@ -24,14 +23,15 @@ const SMALL_BYTES: usize = 64 << 10;
 
 pub struct Pack {
     node_state: Arc<NodeState>,
-    path: PathBuf,
+    folder: Folder,
+    name: String,
     unwritten: Mutex<Vec<Segment>>,
     file: OnceLock<File>,
 }
 
 impl Pack {
-    pub fn new(node_state: Arc<NodeState>, path: PathBuf) -> Self {
-        Self { node_state, path, unwritten: Mutex::default(), file: OnceLock::new() }
+    pub fn new(node_state: Arc<NodeState>, folder: Folder, name: String) -> Self {
+        Self { node_state, folder, name, unwritten: Mutex::default(), file: OnceLock::new() }
     }
 
     fn ask(&self, request: WriteRequest) -> io::Result<u64> {
@@ -39,7 +39,8 @@ impl Pack {
         let (request_id, (answer, answered)) =
             (RequestId(next_id.fetch_add(1, Relaxed)), mpsc::channel());
         waiting.lock().insert(request_id, answer);
-        self.node_state.tell_host(ToHost::Ask { request_id, path: self.path.clone(), request });
+        let path = self.folder.path_of(&self.name);
+        self.node_state.tell_host(ToHost::Ask { request_id, path, request });
         answered.recv().map_err(io::Error::other)?.map_err(io::Error::from_raw_os_error)
     }
 }
@@ -56,7 +57,7 @@ impl Medium for Pack {
                 return Ok(offset);
             }
             None => {
-                let file = open_to_write(&self.path)?;
+                let file = self.folder.open_to_write(&self.name)?;
                 unwritten.iter().try_for_each(|it| file.write_all_at(&it.bytes, it.offset))?;
                 unwritten.clear();
                 self.file.get_or_init(|| file)
@@ -69,7 +70,9 @@ impl Medium for Pack {
     fn sync(&self) -> io::Result<()> {
         let mut unwritten = self.unwritten.lock();
         if !unwritten.is_empty() {
-            self.ask(WriteRequest::Write(std::mem::take(&mut unwritten)))?;
+            let written = self.ask(WriteRequest::Write(std::mem::take(&mut unwritten)));
+            let mount = written.map_err(|error| self.folder.explain(error))?;
+            self.folder.admit(&self.name, MountId(mount))?;
         }
         self.file.get().map_or(Ok(()), File::sync_all)
     }

@@ -59,7 +59,7 @@ impl JobRuntime {
     /// Opens this host's pack for a phase.
     pub fn pack(&self, epoch: Epoch, write_id: WriteId) -> Appender {
         let name = files::pack_name(epoch, write_id, self.node_state.id.host);
-        let pack = Pack::new(self.node_state.clone(), self.folders.runs.path_of(&name));
+        let pack = Pack::new(self.node_state.clone(), self.folders.runs.clone(), name.clone());
         self.folders.runs.write_through(name, pack)
     }
 
@@ -112,7 +112,8 @@ impl JobRuntime {
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, took, storage_read_bytes, .. } = loaded;
         let (plan, [data, listed]) = plans::open_node_plan(&dir)?;
-        let folders = Folders::new(&node_state.spec.state, &plan.out, node_state.traffic.clone());
+        let folders = Folders::new(&node_state.anchor, &plan.out, node_state.traffic.clone());
+        folders.settle();
         if let Some(directory) = plan.items {
             node_state.items.insert_in_memory(listed.clone(), [(0..u64::MAX, directory)]);
         }

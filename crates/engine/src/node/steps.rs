@@ -256,10 +256,10 @@ impl Steps {
     }
 
     async fn verify(&mut self, reported: Vec<(Rank, Damage)>) -> Answer {
-        let node_state = self.runtime.node_state.clone();
+        let (node_state, folders) = (self.runtime.node_state.clone(), self.runtime.folders.clone());
         blocking(move || {
             let look = |(_, damage): &(_, Damage)| {
-                let folder = run::Folder::new(&damage.folder, node_state.traffic.clone());
+                let folder = folders.of(&damage.file);
                 folder.look_for(&damage.file, damage.flaw).map(|()| damage.file.clone())
             };
             let (mut sound, mut errors) = (Vec::new(), Vec::new());

@@ -83,12 +83,10 @@ pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Conten
             }
             let path = staging.path().join(&name);
             match fs::hard_link(folders.out.path_of(&part.file), &path) {
-                Err(cause) if cause.kind() == ErrorKind::NotFound => {
-                    Err(folders.out.damaged(&part.file, Flaw::Missing))
-                }
                 // No other process makes this name. If it exists, an earlier try of the same
                 // request made it.
                 Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
+                    folders.out.open(&part.file)?;
                     Err(Error::Io { action: "create", path, cause })
                 }
                 _ => Ok(Content { file: name, ..part }),

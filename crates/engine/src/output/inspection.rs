@@ -88,7 +88,7 @@ pub fn verify(output: &Path) -> Result<Verification> {
     }
     errors.extend(read(&present, &folder));
     let describe = |error: &Error| match error {
-        Error::Damaged { path, flaw: Flaw::Missing | Flaw::FolderMissing } => {
+        Error::Damaged { path, flaw: Flaw::Missing } => {
             format!("{} is missing", path.display())
         }
         Error::Damaged { path, flaw } => format!("{} has changed: {flaw}", path.display()),
@@ -127,7 +127,10 @@ pub fn inspect(list: &List, folder: &Folder, trusted: &[SystemTime]) -> Result<(
     if let Some(path) = extra.first() {
         bail!("{} is no part of the output: remove it", path.display());
     }
-    missing.first().map_or(Ok(()), |name| Err(folder.damaged(name, Flaw::Missing).into()))
+    let Some(name) = missing.first() else { return Ok(()) };
+    // This fails if the listing was of a wrong mount.
+    folder.open(name)?;
+    Err(folder.damaged(name, Flaw::Missing).into())
 }
 
 /// Whether the last check reads every file, whatever its date.

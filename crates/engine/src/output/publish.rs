@@ -14,6 +14,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::Sealed;
 use logstep_store::{
+    anchor::Anchor,
     run::{Error, Folder},
     storage::{is_local, refresh, sync_dir},
 };
@@ -56,8 +57,9 @@ pub fn publish(
     read_back: Option<SystemTime>,
 ) -> Result<Fate> {
     let Sealed { staging, output, .. } = sealed;
-    let folders = Folders::new(state, parent(staging), Arc::default());
-    if let Err(error) = put_in_place(state, commit_log, sealed, read_back) {
+    let folders = Folders::new(&Anchor::new(state), parent(staging), Arc::default());
+    let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
+    if let Err(error) = put_in_place(state, commit_log, sealed, &folder, read_back) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
@@ -83,7 +85,11 @@ pub fn publish(
 /// Deletes the work behind an output that is in place.
 pub fn remove_work(state: &Path, sealed: &Sealed) {
     cleanup::remove_scratch(state);
-    cleanup::remove_all(&Folders::new(state, parent(&sealed.staging), Arc::default()));
+    cleanup::remove_all(&Folders::new(
+        &Anchor::new(state),
+        parent(&sealed.staging),
+        Arc::default(),
+    ));
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
@@ -138,6 +144,7 @@ fn put_in_place(
     state: &Path,
     commit_log: &CommitLog,
     sealed: &Sealed,
+    folder: &Folder,
     read_back: Option<SystemTime>,
 ) -> Result<()> {
     let Sealed { staging, output, list, checked, .. } = sealed;
@@ -150,9 +157,8 @@ fn put_in_place(
     files::delete_all(&parts);
     report::write(state, commit_log, sealed);
     check_output_is_free(output)?;
-    let folder = Folder::new(staging, Arc::default());
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
-    inspection::inspect(&List::read_sealed(&folder, *list)?, &folder, &trusted)?;
+    inspection::inspect(&List::read_sealed(folder, *list)?, folder, &trusted)?;
     // This replaces an empty folder, and fails on anything else.
     fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.

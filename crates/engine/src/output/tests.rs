@@ -13,6 +13,8 @@ use logstep_protocol::{
 };
 use logstep_store::run::Extent;
 
+use logstep_store::anchor::Anchor;
+
 use super::*;
 use crate::state::files::pack_name;
 
@@ -71,7 +73,7 @@ struct Sizes {
 /// tables and the notes are really written.
 fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Result<Sizes> {
     let dir = tempfile::tempdir()?;
-    let folders = Folders::new(dir.path(), &dir.path().join("out"), Arc::default());
+    let folders = Folders::new(&Anchor::new(dir.path()), &dir.path().join("out"), Arc::default());
     folders.create()?;
     let open_pack =
         |host| folders.runs.write_from(pack_name(Epoch(1), WriteId(1), HostId(host)), 0);

@@ -5,12 +5,9 @@ use std::{path::Path, sync::Arc};
 use anyhow::Result;
 use logstep_api::{Job, NodeContext, Plan};
 use logstep_protocol::shape::reserved_for;
-use logstep_store::ranges::RangeSet;
+use logstep_store::{ranges::RangeSet, run::Folder};
 
-use crate::{
-    listing::{self, Expanded, ItemTable, pages::Writer},
-    state::files,
-};
+use crate::listing::{self, Expanded, ItemTable, pages::Writer};
 
 /// Completes the plan, lets `node` find the item of each task, and gives the tasks.
 pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<RangeSet> {
@@ -32,7 +29,7 @@ pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<Ra
         }
     };
     let tasks = listings.iter().map(|(tasks, _)| tasks.clone()).collect();
-    let table = ItemTable::new(files::listings(Path::new("")));
+    let table = ItemTable::new(Folder::new(Path::new(""), Default::default()));
     table.insert_in_memory(pages, listings);
     node.set_items(Arc::new(table));
     Ok(tasks)

@@ -12,6 +12,7 @@ use logstep_protocol::{
     file_names::writer_of,
     saved::{ledger::Ledger, manifest::Manifest},
 };
+use logstep_store::run::MARKER;
 
 use super::{
     files::{Folders, SCRATCH, WITHDRAWN, delete_all, epoch_of, is_host, list},
@@ -83,11 +84,18 @@ pub fn parts_in(out: &Path) -> Vec<PathBuf> {
 
 /// Deletes all but the listings, once the output is in place.
 pub fn remove_all(folders: &Folders) {
-    let _ = fs::remove_dir(folders.listings.path());
+    remove_if_empty(folders.listings.path());
     for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
         let entries = list(root, |name| epoch_of(name).is_some());
         entries.iter().for_each(|entry| delete_all(&list(entry, |_| true)));
         delete_all(&entries);
+        remove_if_empty(root);
+    }
+}
+
+fn remove_if_empty(root: &Path) {
+    if list(root, |name| name != MARKER).is_empty() {
+        let _ = fs::remove_file(root.join(MARKER));
         let _ = fs::remove_dir(root);
     }
 }

@@ -1,18 +1,19 @@
 //! Reading and writing the commit log as records.
 
-use std::{ops::Range, path::Path, time::Duration};
+use std::{ops::Range, path::Path};
 
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
-use logstep_io::thread;
 use logstep_protocol::{
     message::record::{Halt, Record},
     saved::ledger::Ledger,
     snapshot::Recovery,
 };
 use logstep_store::{
+    anchor::Anchor,
     log::{Appended, Log},
     ranges::RangeSet,
+    storage::until_seen,
 };
 
 /// The commit log of one job.
@@ -26,6 +27,11 @@ impl CommitLog {
         log.map(Self).with_context(|| format!("cannot use the state folder {}", state.display()))
     }
 
+    /// As [`Self::open`], for a process that already knows which state folder is the shared one.
+    pub fn anchored(state: &Anchor, writer: &str) -> Self {
+        Self(Log::anchored(state, writer))
+    }
+
     /// The number of records.
     pub fn count(&self) -> Result<u64> {
         Ok(self.0.len(0)?)
@@ -34,22 +40,15 @@ impl CommitLog {
     /// Reads a record that is known to have been written.
     pub fn read(&self, position: u64) -> Result<Record> {
         let path = || self.0.path(position);
-        // A client may go on saying "not found" for a while after another host has made the name.
-        for pause_ms in [10, 100, 1000, 3000, 0] {
-            if let Some(bytes) = self.0.read(position)? {
-                return postcard::from_bytes(&bytes).with_context(|| {
-                    format!(
-                        "{} was written by another version of logstep: use that one",
-                        path().display()
-                    )
-                });
-            }
-            thread::sleep(Duration::from_millis(pause_ms));
-        }
-        bail!(
-            "{} is missing: check this host's mount, restore the file, or start again with another --state",
-            path().display()
-        )
+        let Some(bytes) = until_seen(|| self.0.read(position))? else {
+            bail!(
+                "{} is missing: check this host's mount, restore the file, or start again with another --state",
+                path().display()
+            )
+        };
+        postcard::from_bytes(&bytes).with_context(|| {
+            format!("{} was written by another version of logstep: use that one", path().display())
+        })
     }
 
     /// Hands over some records in order.

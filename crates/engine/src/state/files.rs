@@ -16,7 +16,7 @@
 //! ```
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     ffi::OsStr,
     io,
     path::{Path, PathBuf},
@@ -29,9 +29,9 @@ use logstep_collective::view::{Epoch, HostId};
 use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
-    log::Log,
-    run::{Folder, Traffic},
-    storage::sync_dir,
+    anchor::{Anchor, WrongMount},
+    log::{Log, LogError},
+    run::{self, Folder, MARKER, Traffic},
 };
 
 /// The extension of a staging folder that was found damaged after its seal.
@@ -63,23 +63,42 @@ pub struct Folders {
 
 impl Folders {
     /// Touches nothing.
-    pub fn new(state: &Path, out: &Path, traffic: Arc<Traffic>) -> Self {
-        let folder = |path: &Path| Folder::new(path, traffic.clone());
+    pub fn new(state: &Anchor, out: &Path, traffic: Arc<Traffic>) -> Self {
+        let folder =
+            |name| Folder::marked(&state.home().join(name), state.clone(), traffic.clone());
+        let out = match out.parent() {
+            Some(home) if home != state.home() => {
+                let anchor = state.elsewhere(home);
+                anchor.expect(out.join(MARKER));
+                Folder::marked(out, anchor, traffic.clone())
+            }
+            _ => Folder::marked(out, state.clone(), traffic.clone()),
+        };
         Self {
-            runs: folder(&state.join("runs")).nested(writers_folder),
-            out: folder(out).nested(writers_folder),
-            manifests: folder(&state.join("manifests")).nested(epochs_folder),
-            listings: folder(listings(state).path()).nested(epochs_folder),
+            runs: folder("runs").nested(writers_folder),
+            out: out.nested(writers_folder),
+            manifests: folder("manifests").nested(epochs_folder),
+            listings: folder("listings").nested(epochs_folder),
         }
     }
 
-    /// Makes them, durably.
+    /// Makes them, durably. A folder that this host sees wrongly is left as it is, so that it can still
+    /// plan the job for the others. Its nodes will meet the wrong mount, and have it excluded.
     pub fn create(&self) -> Result<()> {
-        self.roots().into_iter().try_for_each(|path| {
-            let made =
-                fs::create_dir_all(path).and_then(|()| path.parent().map_or(Ok(()), sync_dir));
-            made.with_context(|| format!("cannot create {}", path.display()))
+        self.all().into_iter().try_for_each(|folder| match folder.make() {
+            Err(error) if WrongMount::of(&error).is_some() => Ok(()),
+            made => made.with_context(|| format!("cannot create {}", folder.path().display())),
         })
+    }
+
+    /// Finds out which mounts are the shared ones now, before any can change.
+    pub fn settle(&self) {
+        [&self.runs, &self.out].into_iter().for_each(|folder| folder.anchor().settle());
+    }
+
+    /// Fails if this host sees something else in the place of one of them.
+    pub fn check_mounts(&self) -> io::Result<()> {
+        self.all().into_iter().try_for_each(Folder::check_mount)
     }
 
     /// The folder for a file's kind.
@@ -104,20 +123,17 @@ impl Folders {
 
     /// Makes the names of some new files durable. Their writers have already synced their content.
     pub fn sync_names<'a>(&self, names: impl Iterator<Item = &'a String>) -> Result<()> {
-        let mut folders = BTreeSet::new();
-        for path in names.map(|name| self.path_of(name)) {
-            let is_ours = |folder: &&Path| self.roots().iter().any(|root| folder.starts_with(root));
-            for folder in path.ancestors().skip(1).take_while(is_ours) {
-                if !folders.insert(folder.to_owned()) {
+        let mut folders = BTreeMap::new();
+        for name in names {
+            let (root, path) = (self.of(name), self.path_of(name));
+            for folder in path.ancestors().skip(1).take_while(|it| it.starts_with(root.path())) {
+                if folders.insert(folder.to_owned(), root).is_some() {
                     break;
                 }
             }
         }
-        let sync = |folder: &PathBuf| match sync_dir(folder) {
-            // Either its files are lost or this host has a bad mount. Whoever reads them will find
-            // out which.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            synced => synced.with_context(|| format!("cannot sync {}", folder.display())),
+        let sync = |(folder, root): &(PathBuf, &Folder)| {
+            root.sync_names(folder).with_context(|| format!("cannot sync {}", folder.display()))
         };
         parallel::map(&Vec::from_iter(folders), sync).into_iter().collect()
     }
@@ -125,18 +141,42 @@ impl Folders {
     /// Makes durable what has happened to staging folders.
     pub fn sync_staging(&self) -> Result<()> {
         let out = self.out.path();
-        sync_dir(out).with_context(|| format!("cannot sync {}", out.display()))
+        self.out.sync_names(out).with_context(|| format!("cannot sync {}", out.display()))
     }
 
     /// The folders themselves.
     pub fn roots(&self) -> [&Path; 4] {
-        [self.listings.path(), self.manifests.path(), self.out.path(), self.runs.path()]
+        self.all().map(Folder::path)
+    }
+
+    fn all(&self) -> [&Folder; 4] {
+        [&self.listings, &self.manifests, &self.out, &self.runs]
     }
 }
 
 /// The folder of [`Folders::listings`], for a process that knows no more than the state folder.
-pub fn listings(state: &Path) -> Folder {
-    Folder::new(&state.join("listings"), Arc::default()).nested(epochs_folder)
+pub fn listings(state: &Anchor) -> Folder {
+    Folder::marked(&state.home().join("listings"), state.clone(), Arc::default())
+        .nested(epochs_folder)
+}
+
+/// Fails if this host sees something else in the place of the state folder, or of a folder in it.
+pub(crate) fn check_state_mounts(state: &Anchor) -> io::Result<()> {
+    Folders::new(state, &state.home().join("out"), Arc::default()).check_mounts()?;
+    ["log", "plans"].into_iter().try_for_each(|name| state.find(&state.home().join(name)).map(drop))
+}
+
+/// The wrong mount that an error comes of, if any.
+pub(crate) fn wrong_mount_in(error: &anyhow::Error) -> Option<&WrongMount> {
+    error.chain().find_map(|error| {
+        let cause = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(run::Error::Io { cause, .. }), _) | (_, Some(LogError::Io { cause, .. })) => {
+                Some(cause)
+            }
+            _ => error.downcast_ref(),
+        };
+        cause.and_then(WrongMount::of)
+    })
 }
 
 /// What a folder holds under some names. Nothing, if it cannot be read.
@@ -253,7 +293,7 @@ mod tests {
 
     #[test]
     fn a_name_leads_to_the_folder_of_its_phase_or_its_host() {
-        let folders = Folders::new("s".as_ref(), "o".as_ref(), Arc::default());
+        let folders = Folders::new(&Anchor::new("s".as_ref()), "o".as_ref(), Arc::default());
         let folder_of = |name| folders.path_of(name).with_file_name("");
         assert_eq!(folder_of("3-17-00000000000000ab.pack"), Path::new("s/runs/3/17"));
         assert_eq!(folder_of("3-5000-00000000000000ab.pack"), Path::new("s/runs/3+2/5000"));

@@ -15,10 +15,7 @@ use logstep_io::{
     time,
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
-use logstep_store::{
-    run::Extent,
-    storage::{self, sync_dir},
-};
+use logstep_store::{anchor::Anchor, run::Extent, storage};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,19 +56,22 @@ pub struct Section {
 
 /// Makes both files of a launch durable, and gives the one to be shared.
 pub fn write(
-    state: &Path,
+    anchor: &Anchor,
     launch: u64,
     dependencies: &Dependencies,
     node_plan: &NodePlan,
     data: &[u8],
 ) -> Result<SharedFile> {
-    let (folder, path) = (state.join("plans"), path_of(state, launch, "blueprint"));
+    let (state, folder) = (anchor.home(), anchor.home().join("plans"));
+    let [basis, path] = ["basis", "blueprint"].map(|kind| path_of(state, launch, kind));
     let write_both = || {
         fs::create_dir_all(&folder)?;
-        write_checked(&path_of(state, launch, "basis"), dependencies, &[])?;
+        write_checked(&basis, dependencies, &[])?;
         write_checked(&path, node_plan, data)?;
-        sync_dir(&folder)?;
-        anyhow::Ok(sync_dir(state)?)
+        anchor.open(&basis)?;
+        anchor.open(&path)?;
+        anchor.sync_dir(&folder)?;
+        anyhow::Ok(anchor.sync_dir(state)?)
     };
     write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
     Ok(SharedFile {
@@ -83,11 +83,12 @@ pub fn write(
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
-    let path = path_of(state, launch, "basis");
-    let read = || decode(&fs::read(&path)?).map(|(dependencies, _)| dependencies);
-    read().with_context(|| {
-        format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
-    })
+    read_head(&path_of(state, launch, "basis"))
+}
+
+/// The folder in which a launch wrote its parts.
+pub fn read_out_folder(state: &Path, launch: u64) -> Result<PathBuf> {
+    read_head::<NodePlan>(&path_of(state, launch, "blueprint")).map(|plan| plan.out)
 }
 
 /// Opens the node plan in a host's folder of shared files, with the two sections that follow it.
@@ -149,6 +150,13 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     Ok(storage::replace(path, bytes, |file| {
         file.set_modified(time::date() - Duration::from_secs(60))
     })?)
+}
+
+fn read_head<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || decode(&fs::read(path)?).map(|(head, _)| head);
+    read().with_context(|| {
+        format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
+    })
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {

@@ -20,6 +20,7 @@ use logstep_protocol::{
     snapshot::PhaseWriter,
 };
 use logstep_store::{
+    anchor::Anchor,
     log::Protocol,
     storage::{Folder, block_on},
     sum::Sum,
@@ -89,7 +90,7 @@ fn lead(
     // Records carry their writer's epoch in place of a date.
     let epoch = u64::from(view.epoch.0);
     let ledger = log.ledger(positions.start)?.unwrap_or_else(|| Ledger::new(0, fixtures::shape(1)));
-    let folders = Folders::new(STATE.as_ref(), STAGING_AREA.as_ref(), Arc::default());
+    let folders = Folders::new(&Anchor::new(STATE.as_ref()), STAGING_AREA.as_ref(), Arc::default());
     cleanup::sweep(view, &ledger, &folders);
 
     let mut append = |record: &Record| log.append(positions.next().unwrap(), record);

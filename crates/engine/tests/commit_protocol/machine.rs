@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ffi::OsStr,
     io::{self, ErrorKind},
     ops::Range,
     panic::{self, AssertUnwindSafe},
@@ -145,6 +146,14 @@ impl OpenFile for Handle {
 
     fn sync(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn place(&self) -> io::Result<Place> {
+        Ok(Place { mount: MountId(0), inode: 0 })
+    }
+
+    fn holds(&self, name: &OsStr) -> io::Result<bool> {
+        logstep_io::fs::try_exists(self.path.join(name))
     }
 
     fn set_modified(&self, _: SystemTime) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! An open file.
 
 use std::{
+    ffi::OsStr,
     io::{self, Read, Write},
     ops::Range,
     path::{Path, PathBuf},
@@ -9,7 +10,7 @@ use std::{
 
 use crate::{
     machine,
-    traits::{Advice, Mapping, Metadata, OpenFile, OpenFlags},
+    traits::{Advice, Mapping, Metadata, OpenFile, OpenFlags, Place},
 };
 
 /// An open file, as in [`std::fs::File`].
@@ -69,6 +70,16 @@ impl File {
     /// Describes the file.
     pub fn metadata(&self) -> io::Result<Metadata> {
         self.0.metadata()
+    }
+
+    /// Where the file lies. This asks nothing of the file server.
+    pub fn place(&self) -> io::Result<Place> {
+        self.0.place()
+    }
+
+    /// Whether this folder has a name in it, whatever has been mounted over the folder since.
+    pub fn holds(&self, name: &OsStr) -> io::Result<bool> {
+        self.0.holds(name)
     }
 
     /// Sets when the file was last written.

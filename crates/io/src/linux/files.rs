@@ -1,6 +1,7 @@
 //! The kernel's files.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, Read, Write},
     num::NonZero,
@@ -17,14 +18,15 @@ use memmap2::Mmap;
 use rustix::{
     fs::{
         AtFlags, CWD, MemfdFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals, fcntl_get_seals,
-        memfd_create, statfs, statx,
+        memfd_create, statat, statfs, statx,
     },
     io::Errno,
 };
 
 use super::{Linux, huge_pages};
 use crate::traits::{
-    Advice, FileKind, FileSystem, Mapping, Metadata, Names, OpenFile, OpenFlags, Volume,
+    Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
+    Volume,
 };
 
 /// ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs. Any other kind is taken to be a file server's.
@@ -120,6 +122,27 @@ impl OpenFile for File {
 
     fn metadata(&self) -> io::Result<Metadata> {
         Ok((&File::metadata(self)?).into())
+    }
+
+    fn place(&self) -> io::Result<Place> {
+        let wanted = StatxFlags::MNT_ID | StatxFlags::INO;
+        match statx(self, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted) {
+            Ok(found) if found.stx_mask & StatxFlags::MNT_ID.bits() != 0 => {
+                Ok(Place { mount: MountId(found.stx_mnt_id), inode: found.stx_ino })
+            }
+            // An old kernel does not tell, and a container may forbid the question.
+            Ok(_) | Err(Errno::NOSYS | Errno::PERM) => {
+                File::metadata(self).map(|it| Place { mount: MountId(it.dev()), inode: it.ino() })
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn holds(&self, name: &OsStr) -> io::Result<bool> {
+        match statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
     }
 
     fn set_modified(&self, date: SystemTime) -> io::Result<()> {

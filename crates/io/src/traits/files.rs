@@ -1,7 +1,7 @@
 //! A POSIX file system, as one of its clients sees it.
 
 use std::{
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fmt::Debug,
     io::{self, ErrorKind},
     ops::Range,
@@ -96,6 +96,12 @@ pub trait OpenFile: Debug + Send + Sync {
     /// Describes the file.
     fn metadata(&self) -> io::Result<Metadata>;
 
+    /// Where the file lies. This asks nothing of the file server.
+    fn place(&self) -> io::Result<Place>;
+
+    /// Whether this folder has a name in it, whatever has been mounted over the folder since.
+    fn holds(&self, name: &OsStr) -> io::Result<bool>;
+
     /// Sets when the file was last written.
     fn set_modified(&self, date: SystemTime) -> io::Result<()>;
 
@@ -163,6 +169,20 @@ pub enum FileKind {
     /// A symbolic link, a pipe, a device or a socket.
     Other,
 }
+
+/// Where an open file lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The mount that it was reached by.
+    pub mount: MountId,
+    /// Its number in the file system.
+    pub inode: u64,
+}
+
+/// Tells one of a machine's mounts from the others, for as long as it is in use. Before Linux 5.8,
+/// two mounts of one file system have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MountId(pub u64);
 
 /// A mounted file system. A rename works only between paths with equal volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

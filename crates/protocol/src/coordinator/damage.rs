@@ -1,13 +1,12 @@
 //! Second opinions on damaged files.
 //!
-//! On a host with a bad mount, good files seem to be missing. So before saved work is discarded,
-//! other hosts look for the same flaw. If they do not find it, the host that reported it is
-//! excluded instead.
+//! A host reports only damage that it has found on the shared storage, and never a wrong mount. But
+//! its cache or its client may be at fault. So before saved work is discarded, other hosts look for
+//! the same flaw. If they do not find it, the host that reported it is excluded instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use logstep_collective::view::{Exclusion, HostId, Rank};
-use logstep_store::run::Flaw;
 
 use super::Members;
 use crate::message::report::{Answer, Damage};
@@ -22,20 +21,6 @@ pub struct Findings {
     pub confirmed: Vec<Damage>,
     /// Hosts whose view of storage differs from the others'.
     pub unfit: Vec<Exclusion>,
-}
-
-/// A host that has lost touch with all others cannot tell a deleted folder from its own bad mount,
-/// so it must wait for another host to return. In that case, returns the error to show if none
-/// does.
-pub fn needs_witness(reported: &[Damage], members: &Members) -> Option<String> {
-    let missing = reported.iter().find(|damage| damage.flaw == Flaw::FolderMissing)?;
-    (members.hosts().len() == 1 && members.has_absentees()).then(|| {
-        format!(
-            "{missing}, and no other host is there to confirm that; check this host's mount, then \
-             run the same command again. If the file is really gone, run it on two hosts, or \
-             without --hosts"
-        )
-    })
 }
 
 /// Chooses the nodes that check each reported file: one on each of a few other hosts, on the
@@ -67,10 +52,6 @@ pub fn weigh(answers: &Answer, members: &Members) -> Findings {
         let only_writer_reads = readers.iter().all(|&host| wrote(host, file));
         if readers.is_empty() || only_writer_reads && reports.len() > 1 {
             findings.confirmed.push(reports[0].clone());
-            let reason = format!("no other host can see {}, which it wrote", path.display());
-            let hidden =
-                readers.into_iter().filter(|_| matches!(flaw, Flaw::Missing | Flaw::FolderMissing));
-            reasons.extend(hidden.map(|writer| (writer, reason.clone())));
         } else {
             let reason = format!("it cannot read {} ({flaw}), and other hosts can", path.display());
             reasons.extend(reports.iter().map(|report| (report.seen_by, reason.clone())));

@@ -25,9 +25,6 @@ use crate::{
     saved::{ledger::Ledger, progress::LongestRunning},
 };
 
-/// How long a lone host waits for another to confirm that a file is missing.
-const WITNESS_WAIT: Duration = Duration::from_secs(30);
-
 /// The leader's view of what is going wrong, for one epoch.
 #[derive(Default)]
 pub struct Health {
@@ -47,10 +44,6 @@ pub struct Health {
     has_asked: bool,
     exclusions: Vec<Exclusion>,
     stalls: Vec<Failure>,
-    /// Until when a lone host waits for a second opinion, and why the job fails without one.
-    awaited_witness: Option<(Duration, String)>,
-    /// The time of the last report.
-    now: Duration,
 }
 
 /// A request for a new epoch.
@@ -81,7 +74,6 @@ impl Health {
         members: &mut Members,
         now: Duration,
     ) {
-        self.now = now;
         for failure in report.failures {
             if !self.seen.insert(failure.id()) {
                 continue;
@@ -130,12 +122,6 @@ impl Health {
         }
     }
 
-    /// Holds back all waves until another host joins, which opens a new epoch. If none joins in
-    /// time, the job fails with the message `otherwise`.
-    pub fn await_witness(&mut self, otherwise: String) {
-        self.awaited_witness.get_or_insert((self.now + WITNESS_WAIT, otherwise));
-    }
-
     /// Gives the next orders, if there is news.
     pub fn poll_orders(&mut self) -> Option<HealthOrders> {
         self.orders.standing.milestone = self.milestone;
@@ -167,7 +153,7 @@ impl Health {
 
     /// Whether a verdict on a host is pending, which a new wave should wait for.
     pub fn is_judging(&self, now: Duration) -> bool {
-        self.suspects.is_judging(now) || self.awaited_witness.is_some()
+        self.suspects.is_judging(now)
     }
 
     /// Whether work that has crashed nodes is about to run again, so that unsaved tasks are at
@@ -193,9 +179,7 @@ impl Health {
             true => is_idle.then(|| self.tasks.error_message(usize::MAX))?,
             false => self.tasks.error_message(1),
         };
-        let no_witness = self.awaited_witness.clone().filter(|(deadline, _)| self.now > *deadline);
-        let no_witness = no_witness.map(|(_, message)| message);
-        self.steps.fatal(self.milestone, members).or_else(bad_tasks).or(no_witness)
+        self.steps.fatal(self.milestone, members).or_else(bad_tasks)
     }
 
     pub fn longest_running(&self) -> Option<LongestRunning> {

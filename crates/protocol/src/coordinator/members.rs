@@ -9,11 +9,7 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 use logstep_store::ranges::RangeSet;
 
-use crate::{
-    budget::Budget,
-    file_names,
-    message::{orders::AssemblyOp, record::EpochRecord},
-};
+use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
 
 /// The nodes of an epoch.
 pub struct Members {
@@ -30,7 +26,6 @@ pub struct Members {
     avoided: RangeSet,
     hosts: Vec<MemberHost>,
     may_exclude_slow: bool,
-    has_absentees: bool,
 }
 
 /// A host of the epoch.
@@ -61,23 +56,12 @@ impl Members {
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: BTreeSet::new(),
             avoided: RangeSet::default(),
-            has_absentees: false,
             may_exclude_slow: view.room_for_slow_exclusions() > 0,
             hosts: view
                 .host_ranks()
                 .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
                 .collect(),
         }
-    }
-
-    /// As [`Self::of`], but also notes whether hosts are missing from the epoch.
-    pub fn of_epoch(EpochRecord { view, missing, .. }: &EpochRecord) -> Self {
-        Self { has_absentees: !missing.is_empty() && view.excluded.is_empty(), ..Self::of(view) }
-    }
-
-    /// Whether hosts are missing for no known reason, and so may return at any moment.
-    pub(super) fn has_absentees(&self) -> bool {
-        self.has_absentees
     }
 
     /// In the order of their ranks.

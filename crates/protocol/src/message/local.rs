@@ -59,7 +59,8 @@ pub enum ToNode {
     Answer {
         /// The id of the request that this answers.
         request_id: RequestId,
-        /// The reserved offset, if one was asked for, or else the `errno` of a failure.
+        /// The offset that was reserved, or the mount that was written to, or else the `errno` of a
+        /// failure.
         answer: Result<u64, i32>,
     },
 }
@@ -108,6 +109,8 @@ pub enum ToHost {
     Straggling,
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
+    /// The node has met something else in the place of the shared storage, which this describes.
+    WrongMount(String),
     /// An attempt has failed. The host keeps the failure for later leaders.
     Failed(Failure),
     /// A call that is no longer wanted does not heed its cancellation, so the node must be replaced.

@@ -37,6 +37,7 @@ use logstep_protocol::{
     shape::{Shape, reserved_for},
     snapshot::{PhaseWriter, SNAPSHOT_EVERY},
 };
+use logstep_store::anchor::Anchor;
 
 const LAUNCH: u64 = 1;
 const TICK: Duration = Duration::from_millis(200);
@@ -113,7 +114,8 @@ fn lead_all_epochs(options: &Options) -> Result<()> {
 fn lead(options: &Options, epoch: Epoch) -> Result<Cost> {
     let view = view_of(epoch, options.hosts);
     let log = CommitLog::open(&options.state, &epoch.to_string())?;
-    let folders = Folders::new(&options.state, &options.state.join("out"), Arc::default());
+    let folders =
+        Folders::new(&Anchor::new(&options.state), &options.state.join("out"), Arc::default());
     folders.create()?;
     let opened_at = log.count()?;
     ensure!(log.append(opened_at, &Record::Epoch(opening(view.clone())))?, "fenced");

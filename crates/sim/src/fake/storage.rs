@@ -20,7 +20,7 @@ pub use memory::{GONE, free_memory};
 pub use mount::Caching;
 pub use server::{Server, server};
 pub use tree::server_date;
-use tree::{Content, Entry, Inode};
+use tree::{Content, Entry, Inode, SHARED};
 
 use super::machines::MachineId;
 use crate::chance;
@@ -28,10 +28,12 @@ use crate::chance;
 /// What can be wrong with one machine's view of a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BadMount {
-    /// It sees none of the files that other machines have made there.
+    /// It finds the folders in it, and none of the files.
     Blind,
-    /// It reads and writes another folder, which is empty at first.
-    Elsewhere,
+    /// It reads and writes another folder, which is empty at first, as when a mount drops away.
+    Empty,
+    /// It reads and writes a copy of the folder.
+    Copy,
 }
 
 /// What can happen to a file.
@@ -45,7 +47,7 @@ pub enum Damage {
 impl Server {
     /// Makes a durable file that was last written an hour ago, and any folders above it.
     pub fn put(&mut self, path: &Path, bytes: Vec<u8>) {
-        let inode = self.tree.add(Content::File(bytes), 0o644, None);
+        let inode = self.tree.add(Content::File(bytes), 0o644, SHARED);
         self.tree.node(inode).set_modified(server_date() - Duration::from_secs(3600));
         self.set_durably(path, Some(inode));
     }
@@ -116,14 +118,30 @@ impl Server {
         self.mounts.values_mut().for_each(mount::Mount::drop_cache);
     }
 
-    /// Sets what is wrong with one machine's view of a folder.
-    pub fn set_mount(&mut self, machine: MachineId, folder: &Path, fault: Option<BadMount>) {
-        let (found, mount) = (self.tree.find(folder), self.mounts.entry(machine).or_default());
-        let hidden_by = |kind| found.filter(|_| fault == Some(kind));
-        let mut other = || self.tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
-        mount.blind_below = hidden_by(BadMount::Blind);
-        mount.detour = hidden_by(BadMount::Elsewhere).map(|hidden| (hidden, other()));
+    /// Spoils one machine's view of a folder, if there is one, and gives the way to mend it.
+    pub fn spoil_mount(
+        &mut self,
+        machine: MachineId,
+        folder: &Path,
+        fault: BadMount,
+    ) -> Option<impl FnOnce(&mut Self) + use<>> {
+        let (hidden, private) = (self.tree.find(folder)?, self.tree.next_mount());
+        let mount = self.mounts.entry(machine).or_default();
+        match fault {
+            BadMount::Blind => _ = mount.blind_below.insert(hidden),
+            BadMount::Empty => {
+                let empty = self.tree.add(Content::Folder(BTreeMap::new()), 0o755, private);
+                mount.detours.insert(hidden, empty);
+            }
+            BadMount::Copy => _ = mount.detours.insert(hidden, self.tree.copy(hidden, private)),
+        }
         mount.drop_cache();
+        Some(move |server: &mut Self| {
+            let mount = server.mounts.entry(machine).or_default();
+            mount.blind_below.remove(&hidden);
+            mount.detours.remove(&hidden);
+            mount.drop_cache();
+        })
     }
 
     fn set_durably(&mut self, path: &Path, inode: Option<Inode>) {
@@ -136,7 +154,7 @@ impl Server {
     fn make_entry(&mut self, path: &Path) -> Entry {
         let parent = path.parent().expect("the root is never changed");
         let folder = self.tree.find(parent).unwrap_or_else(|| {
-            let folder = self.tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
+            let folder = self.tree.add(Content::Folder(BTreeMap::new()), 0o755, SHARED);
             self.set_durably(parent, Some(folder));
             folder
         });

@@ -10,13 +10,16 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use logstep_store::run::MARKER;
+
 use crate::{
     chance,
     check::{Checker, checker},
     cluster::{OUTPUT, STATE},
     fake::{
         event::Call,
-        storage::{Damage, Server, server},
+        machines::MachineId,
+        storage::{BadMount, Damage, Server, server},
     },
     trace::{self, note},
 };
@@ -47,7 +50,8 @@ pub fn damage() {
     let kind = chance::among(["spill", "pack", "large", "part", "part"]);
     let mut files = unchecked_files();
     files.retain(|file| {
-        ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)))
+        let is_work = ["runs", "out"].iter().any(|it| file.starts_with(Path::new(STATE).join(it)));
+        is_work && !file.ends_with(MARKER)
     });
     let favoured = files.iter().filter(|file| file.extension().is_some_and(|it| it == kind));
     let Some(file) = chance::choose(favoured).or_else(|| chance::choose(&files)) else { return };
@@ -57,6 +61,19 @@ pub fn damage() {
     trace::count("files damaged", 1);
     checker(|checker| checker.note_damage(file));
     server(|server| server.damage(file, damage));
+}
+
+/// Gives the way to mend the mount, if the folder that was drawn exists.
+pub fn spoil_mount(machine: MachineId, fault: BadMount) -> Option<impl FnOnce()> {
+    let name = match fault {
+        BadMount::Blind => chance::among(["runs", "runs", "manifests"]),
+        _ => chance::among(["runs", "runs", "out", "manifests", "listings", "plans", "log"]),
+    };
+    let folder = Path::new(STATE).join(name);
+    let mend = server(|server| server.spoil_mount(machine, &folder, fault))?;
+    note!(Events, "machine {machine} sees {} wrongly", folder.display());
+    trace::count("mounts spoilt", 1);
+    Some(|| server(mend))
 }
 
 /// Spills are not synced, so a crash of the file server may damage them. Saved files must survive it.

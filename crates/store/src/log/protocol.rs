@@ -11,7 +11,7 @@ use super::{
     Appended, LogError,
     envelope::{Envelope, Unreadable},
 };
-use crate::storage::Storage;
+use crate::{anchor::WrongMount, storage::Storage};
 
 /// The pauses between tries double from the first to the last: about ten seconds in all.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -160,6 +160,7 @@ impl LogError {
     pub fn may_pass(&self) -> bool {
         use ErrorKind::*;
         match self {
+            Self::Io { cause, .. } if WrongMount::of(cause).is_some() => false,
             Self::Io { cause, .. } => !matches!(
                 cause.kind(),
                 PermissionDenied

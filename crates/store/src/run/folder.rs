@@ -12,24 +12,29 @@ use std::{
 };
 
 use logstep_io::{
-    fs::{self, Advice, File, OpenOptions},
+    fs::{self, Advice, File, MountId, OpenOptions},
     thread, time,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    storage::{is_local, refresh},
+    anchor::{Anchor, WrongMount},
+    storage::{is_local, refresh, sync},
     sum::{Sum, Summer},
 };
 
 /// The most levels of subfolders in a [nested](Folder::nested) folder.
 const NESTING: usize = 2;
 
+/// An empty file in each [marked](Folder::marked) folder. A host that sees the folder and not this
+/// is no judge of what else is missing there.
+pub const MARKER: &str = ".logstep";
+
 /// Why a run could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The file system refused. What was saved before is intact.
+    /// The file system refused, or this host has a [wrong mount](crate::anchor::WrongMount). What was saved before is intact.
     #[error("cannot {action} {}: {cause}", path.display())]
     Io {
         /// What was tried.
@@ -58,9 +63,6 @@ pub enum Flaw {
     /// There is no such file.
     #[error("it is missing")]
     Missing,
-    /// Nor is there the folder that it should be in, which suggests a bad mount.
-    #[error("it is missing, and so is its folder")]
-    FolderMissing,
     /// It has fewer bytes than these.
     #[error("it is cut short")]
     ShorterThan(u64),
@@ -85,9 +87,15 @@ pub enum Flaw {
 }
 
 /// A folder on shared storage, with a count of the bytes that pass. Clones share the count.
+///
+/// It opens no file that is not on the shared storage. So what it has written is there, and what it
+/// calls damaged is damaged there.
 #[derive(Clone)]
 pub struct Folder {
     path: Arc<Path>,
+    anchor: Anchor,
+    /// The [`MARKER`] of this folder or of the one around it, if there is one.
+    marker: Option<Arc<Path>>,
     /// Gives the subfolder that a file lies in, from its name.
     subfolder: fn(&str) -> PathBuf,
     traffic: Arc<Traffic>,
@@ -153,7 +161,8 @@ pub struct OwnedFile {
     kept: AtomicBool,
 }
 
-/// Starts a file, or joins its other writers. Its subfolders are made if they are missing.
+/// Starts a file, or joins its other writers. Its subfolders are made if they are missing. It is
+/// for the caller to have the file's mount [admitted](Folder::admit).
 pub fn open_to_write(path: &Path) -> io::Result<File> {
     let open = || OpenOptions::new().write(true).create(true).truncate(false).open(path);
     let opened = open().or_else(|error| match error.kind() {
@@ -179,9 +188,66 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
 }
 
 impl Folder {
-    /// A folder that exists already.
+    /// A folder that exists already, and counts as shared.
     pub fn new(path: &Path, traffic: Arc<Traffic>) -> Self {
-        Self { path: path.into(), subfolder: |_| PathBuf::new(), traffic }
+        let anchor = Anchor::new(path);
+        Self { path: path.into(), anchor, marker: None, subfolder: |_| PathBuf::new(), traffic }
+    }
+
+    /// A folder below an anchor's home, which has been or will be [made](Self::make).
+    pub fn marked(path: &Path, anchor: Anchor, traffic: Arc<Traffic>) -> Self {
+        Self { anchor, marker: Some(path.join(MARKER).into()), ..Self::new(path, traffic) }
+    }
+
+    /// Makes the folder and its marker durably, unless they exist.
+    pub fn make(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.path)?;
+        self.marker.as_deref().map(open_to_write).transpose()?;
+        self.anchor.sync_dir(&self.path)?;
+        self.anchor.sync_dir(self.anchor.home())
+    }
+
+    /// Fails if this host sees something else in the folder's place. It may have been deleted.
+    pub fn check_mount(&self) -> io::Result<()> {
+        match (&self.marker, self.anchor.find(&self.path)?) {
+            (Some(marker), Some(_)) if self.anchor.find(marker)?.is_none() => {
+                // The marker goes just before its folder does.
+                let folder = marker.parent().unwrap_or(marker);
+                self.anchor.find(folder)?.map_or(Ok(()), |_| Err(self.anchor.refuse(marker)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless a file that has been opened on `mount` is on the shared storage.
+    pub fn admit(&self, name: &str, mount: MountId) -> io::Result<()> {
+        self.anchor.admit(&self.path_of(name), mount)
+    }
+
+    /// Starts a file on the shared storage, or joins its other writers.
+    pub fn open_to_write(&self, name: &str) -> io::Result<File> {
+        let file = open_to_write(&self.path_of(name)).map_err(|error| self.explain(error))?;
+        self.admit(name, file.place()?.mount).map(|()| file)
+    }
+
+    /// Gives the cause of a failure to write, if that is a wrong mount or a deleted folder, and
+    /// otherwise the failure itself.
+    pub fn explain(&self, error: io::Error) -> io::Error {
+        match self.check_mount() {
+            Err(wrong) if WrongMount::of(&wrong).is_some() => wrong,
+            Ok(()) if error.kind() == io::ErrorKind::NotFound && !fs::exists(&self.path) => {
+                let folder = self.path.display();
+                let remedy = "run the same command again, and what it held will be made again";
+                io::Error::new(error.kind(), format!("{folder} has been removed: {remedy}"))
+            }
+            _ => error,
+        }
+    }
+
+    /// Makes the names in the folder or one of its subfolders durable. If that has been deleted,
+    /// whoever reads its files will find them missing.
+    pub fn sync_names(&self, folder: &Path) -> io::Result<()> {
+        self.anchor.find(folder)?.map_or_else(|| self.check_mount(), |folder| sync(&folder))
     }
 
     /// Keeps each file in the subfolder that its name leads to, which is made when it is needed.
@@ -193,6 +259,11 @@ impl Folder {
     /// Where a file lies.
     pub fn path_of(&self, name: &str) -> PathBuf {
         self.path.join((self.subfolder)(name)).join(name)
+    }
+
+    /// What it holds its files against.
+    pub fn anchor(&self) -> &Anchor {
+        &self.anchor
     }
 
     /// Where it is.
@@ -208,14 +279,14 @@ impl Folder {
 
     /// Starts or joins a file, to write a stretch of it that nobody else does.
     pub fn write_from(&self, name: String, offset: u64) -> Result<Appender, Error> {
-        let file = open_to_write(&self.path_of(&name)).map_err(self.failed("create", &name))?;
+        let file = self.open_to_write(&name).map_err(self.failed("create", &name))?;
         Ok(self.write_through(name, Stretch { file, end: AtomicU64::new(offset) }))
     }
 
     /// A folder within this one.
     #[must_use]
     pub fn child(&self, name: &str) -> Self {
-        Self::new(&self.path.join(name), self.traffic.clone())
+        Self { path: self.path.join(name).into(), subfolder: |_| PathBuf::new(), ..self.clone() }
     }
 
     /// Writes a file through the caller's own [`Medium`].
@@ -225,7 +296,11 @@ impl Folder {
 
     /// Opens a file that should be there.
     pub fn open(&self, name: &str) -> Result<Reader, Error> {
-        let file = File::open(self.path_of(name)).map_err(self.unreadable(name))?;
+        let Some(file) = self.anchor.find(&self.path_of(name)).map_err(self.unreadable(name))?
+        else {
+            self.check_mount().map_err(self.unreadable(name))?;
+            return Err(self.damaged(name, Flaw::Missing));
+        };
         Ok(Reader { folder: self.clone(), name: name.to_owned(), file })
     }
 
@@ -242,7 +317,7 @@ impl Folder {
         let file = self.open(name)?;
         file.distrust_cache();
         let is_there = match flaw {
-            Flaw::Missing | Flaw::FolderMissing => false,
+            Flaw::Missing => false,
             Flaw::ShorterThan(bytes) => file.size()? < bytes,
             Flaw::SizeIsNot(bytes) => file.size()? != bytes,
             Flaw::Checksum(extent) => return file.read(extent).map(drop),
@@ -261,13 +336,7 @@ impl Folder {
     }
 
     fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
-        move |cause| match cause.kind() {
-            io::ErrorKind::NotFound if self.path_of(name).parent().is_some_and(fs::is_dir) => {
-                self.damaged(name, Flaw::Missing)
-            }
-            io::ErrorKind::NotFound => self.damaged(name, Flaw::FolderMissing),
-            _ => self.failed("read", name)(cause),
-        }
+        self.failed("read", name)
     }
 }
 

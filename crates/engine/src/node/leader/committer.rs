@@ -20,7 +20,7 @@ use logstep_protocol::{
     },
     snapshot::PhaseWriter,
 };
-use logstep_store::run;
+use logstep_store::{anchor::WrongMount, run};
 
 use super::publication::{Asked, Next, Publication};
 use crate::{
@@ -77,10 +77,6 @@ impl Committer {
         }
     }
 
-    pub fn opening(&self) -> &EpochRecord {
-        &self.opening
-    }
-
     pub fn view(&self) -> &View {
         &self.opening.view
     }
@@ -121,8 +117,7 @@ impl Committer {
             return;
         }
         let record = Record::Halt(halt.clone());
-        let won =
-            self.commit_log().and_then(|commit_log| commit_log.append_last(self.next, &record));
+        let won = self.commit_log().append_last(self.next, &record);
         self.node_state.tell_host(match won {
             Ok(false) => ToHost::Fenced,
             Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),
@@ -131,16 +126,30 @@ impl Committer {
     }
 
     fn or_halt<T>(&mut self, result: Result<Option<T>>) -> Option<T> {
-        result
-            .map_err(|error| self.halt(Halt::Failed(self.node_state.describe(&error))))
-            .ok()
-            .flatten()
+        result.unwrap_or_else(|error| {
+            if !self.hand_over(&error) {
+                self.halt(Halt::Failed(self.node_state.describe(&error)));
+            }
+            None
+        })
+    }
+
+    /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves
+    /// the job to another.
+    fn hand_over(&self, error: &anyhow::Error) -> bool {
+        let wrong_now =
+            || WrongMount::of(&self.runtime.get()?.folders.check_mounts().err()?).cloned();
+        let Some(wrong) = files::wrong_mount_in(error).cloned().or_else(wrong_now) else {
+            return false;
+        };
+        self.node_state.tell_host(ToHost::WrongMount(wrong.to_string()));
+        self.view().hosts.len() > 1
     }
 
     fn recover(&mut self) -> Result<Ledger> {
         let (runtime, state) = (self.runtime()?, &self.node_state.spec.state);
         let (launch, shape) = (self.opening.launch.id, &runtime.plan.shape);
-        let logged = self.commit_log()?.ledger(self.next)?;
+        let logged = self.commit_log().ledger(self.next)?;
         let logged = logged.unwrap_or_else(|| Ledger::new(launch, shape.clone()));
         let mut ledger = logged.clone();
         if ledger.launch() != launch {
@@ -148,7 +157,7 @@ impl Committer {
             // The plan was checked against the saved work before this launch's first epoch. Check
             // again, since the previous launch may have saved more after that.
             let planned = plans::read_dependencies(state, launch)?;
-            let bad = self.commit_log()?.bad_tasks(self.next)?;
+            let bad = self.commit_log().bad_tasks(self.next)?;
             ledger =
                 resume::check(state, ledger, &bad, &planned)?.resumed_by(launch, shape.clone());
         }
@@ -243,7 +252,7 @@ impl Committer {
 
     fn publish(&mut self, is_done: bool) -> Result<Option<Outcome>> {
         let mut publication = self.publication.take().context("nothing has been sealed")?;
-        let (runtime, commit_log) = (self.runtime()?, self.commit_log()?);
+        let (runtime, commit_log) = (self.runtime()?, self.commit_log());
         let state = &self.node_state.spec.state;
         let ending = match publication.advance(is_done, state, &commit_log, &runtime.folders) {
             Ok(Next::Delegate(ops)) => {
@@ -254,6 +263,7 @@ impl Committer {
             Ok(Next::Done(Fate::Withdrawn(problem))) => {
                 return Ok(Some(Outcome::Withdrawn(publication.name, problem)));
             }
+            Err(error) if self.hand_over(&error) => return Ok(None),
             // No record may follow a valid seal, so this failure is reported to the host but not
             // logged.
             Err(error) => Ending::Halted(Halt::Failed(self.node_state.describe(&error))),
@@ -265,7 +275,7 @@ impl Committer {
 
     /// Says whether the record is durable. If not, a later epoch has fenced this one.
     fn append(&mut self, record: &Record) -> Result<bool> {
-        let won = self.commit_log()?.append(self.next, record)?;
+        let won = self.commit_log().append(self.next, record)?;
         if won {
             self.next += 1;
         } else {
@@ -274,11 +284,9 @@ impl Committer {
         Ok(won)
     }
 
-    fn commit_log(&self) -> Result<CommitLog> {
-        CommitLog::open(
-            &self.node_state.spec.state,
-            &format!("{}-{}", self.node_state.id, self.view().epoch),
-        )
+    fn commit_log(&self) -> CommitLog {
+        let writer = format!("{}-{}", self.node_state.id, self.view().epoch);
+        CommitLog::anchored(&self.node_state.anchor, &writer)
     }
 
     fn runtime(&self) -> Result<Arc<JobRuntime>> {

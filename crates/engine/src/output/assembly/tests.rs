@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::UNIX_EPOCH};
 
-use logstep_store::sum::Sum;
+use logstep_store::{anchor::Anchor, sum::Sum};
 
 use super::*;
 use crate::output::checksums::List;
@@ -14,7 +14,8 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let folders = Folders::new(dir.path(), &dir.path().join("out"), Arc::default());
+        let folders =
+            Folders::new(&Anchor::new(dir.path()), &dir.path().join("out"), Arc::default());
         folders.create().unwrap();
         let staging = folders.out.child("staging");
         fs::create_dir(staging.path()).unwrap();

@@ -18,8 +18,6 @@ impl Coordinator {
         self.repairs += 1;
         if self.repairs > MAX_REPAIRS {
             self.give_up_on_storage(&reported[0].to_string());
-        } else if let Some(doubt) = damage::needs_witness(reported, &self.members) {
-            self.health.await_witness(doubt);
         } else if self.members.hosts().len() == 1 {
             self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
         } else {

@@ -89,6 +89,7 @@ impl FileSystem for Client {
         call(Call::Rename, to, |view| {
             let inode = view.resolve(from, Lookup::Revalidated)?;
             let ((source, _), (target, replaced)) = (view.entry(from)?, view.entry(to)?);
+            view.check_same_mount(inode, target.0)?;
             match (view.tree.names(inode).is_ok(), replaced) {
                 (true, Some(replaced)) => is_empty_folder(&view.tree.node(replaced).content)?,
                 (false, Some(replaced)) => _ = view.tree.node(replaced).bytes()?,
@@ -153,6 +154,7 @@ fn remove(path: &Path, check: fn(&Content) -> Result<(), ErrorKind>) -> io::Resu
         let inode = view.resolve(path, Lookup::Revalidated)?;
         check(&view.tree.node(inode).content)?;
         let (entry, _) = view.entry(path)?;
+        view.check_same_mount(inode, entry.0).map_err(|_| ErrorKind::ResourceBusy)?;
         view.set_names([(entry, None)]);
         Ok(())
     })

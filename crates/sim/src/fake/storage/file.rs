@@ -1,6 +1,7 @@
 //! An open file on the server.
 
 use std::{
+    ffi::OsStr,
     io,
     ops::Range,
     path::PathBuf,
@@ -8,10 +9,10 @@ use std::{
     time::SystemTime,
 };
 
-use logstep_io::traits::{Advice, Mapping, Metadata, OpenFile};
+use logstep_io::traits::{Advice, Mapping, Metadata, MountId, OpenFile, Place};
 
 use super::{
-    mount::View,
+    mount::{Lookup, View},
     server::call,
     tree::{Inode, Node},
 };
@@ -20,6 +21,7 @@ use crate::{chance, fake::event::Call, trace};
 #[derive(Debug)]
 pub struct ServerFile {
     inode: Inode,
+    mount: MountId,
     /// The name that it was opened by.
     path: PathBuf,
     appends: bool,
@@ -31,7 +33,8 @@ pub struct ServerFile {
 impl ServerFile {
     pub fn new(view: &mut View<'_>, inode: Inode, path: PathBuf, appends: bool) -> Self {
         let losses = view.tree.node(inode).losses.into();
-        Self { inode, path, appends, position: AtomicU64::new(0), losses }
+        let mount = view.tree.node(inode).mount;
+        Self { inode, mount, path, appends, position: AtomicU64::new(0), losses }
     }
 
     fn on_node<T>(&self, kind: Call, effect: impl FnOnce(&mut Node) -> T) -> io::Result<T> {
@@ -83,6 +86,16 @@ impl OpenFile for ServerFile {
 
     fn metadata(&self) -> io::Result<Metadata> {
         self.on_node(Call::Stat, |node| node.metadata())
+    }
+
+    fn place(&self) -> io::Result<Place> {
+        Ok(Place { mount: self.mount, inode: self.inode as u64 })
+    }
+
+    fn holds(&self, name: &OsStr) -> io::Result<bool> {
+        call(Call::Stat, &self.path.join(name), |view| {
+            Ok(view.find_in(self.inode, name, Lookup::Cached).is_some())
+        })
     }
 
     fn set_modified(&self, date: SystemTime) -> io::Result<()> {

@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
+    ffi::OsStr,
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use std::{
 
 use logstep_io::{
     sync::Mutex,
-    traits::{Advice, FileKind, Mapping, Metadata, OpenFile},
+    traits::{Advice, FileKind, Mapping, Metadata, OpenFile, Place},
 };
 
 use super::file::copy_out;
@@ -92,6 +93,14 @@ impl OpenFile for MemoryFile {
     fn metadata(&self) -> io::Result<Metadata> {
         let (kind, bytes) = (FileKind::File, self.bytes.lock().len() as u64);
         Ok(Metadata { kind, bytes, modified: UNIX_EPOCH, mode: 0o500, owner: (0, 0) })
+    }
+
+    fn place(&self) -> io::Result<Place> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn holds(&self, _name: &OsStr) -> io::Result<bool> {
+        Err(io::ErrorKind::NotADirectory.into())
     }
 
     fn set_modified(&self, _date: SystemTime) -> io::Result<()> {

@@ -5,7 +5,7 @@
 //! folder drops what is cached of the names in it. But nothing gets past a cached "absent".
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     io::{self, ErrorKind},
     path::Path,
@@ -32,10 +32,10 @@ pub struct Caching {
 pub struct Mount {
     names: BTreeMap<Entry, (Option<Inode>, Duration)>,
     listings: BTreeMap<Inode, (Vec<OsString>, Duration)>,
-    /// Below this folder it sees no file that another machine has made.
-    pub blind_below: Option<Inode>,
-    /// In place of the first folder it sees the second.
-    pub detour: Option<(Inode, Inode)>,
+    /// Below these folders it finds no file, though it can make some.
+    pub blind_below: BTreeSet<Inode>,
+    /// In place of each of these folders it sees another.
+    pub detours: BTreeMap<Inode, Inode>,
 }
 
 /// One call's access to the server.
@@ -62,17 +62,21 @@ impl Mount {
 
 impl View<'_> {
     pub fn resolve(&mut self, path: &Path, lookup: Lookup) -> io::Result<Inode> {
-        let (mut inode, mut is_blind) = (ROOT, false);
+        let mut inode = ROOT;
         for name in path.iter().skip(1) {
             self.tree.names(inode)?;
-            is_blind |= self.mount.blind_below == Some(inode);
-            let found = self.look_up(inode, name, lookup).filter(|&it| !is_blind || self.sees(it));
-            inode = match (found.ok_or(ErrorKind::NotFound)?, self.mount.detour) {
-                (found, Some((hidden, seen))) if found == hidden => seen,
-                (found, _) => found,
-            };
+            let found = self.find_in(inode, name, lookup).ok_or(ErrorKind::NotFound)?;
+            inode = self.mount.detours.get(&found).copied().unwrap_or(found);
         }
         Ok(inode)
+    }
+
+    /// What this machine finds under a name in a folder, before it follows any mount.
+    pub fn find_in(&mut self, folder: Inode, name: &OsStr, lookup: Lookup) -> Option<Inode> {
+        let found = self.look_up(folder, name, lookup)?;
+        let is_file = self.tree.names(found).is_err();
+        let is_hidden = |&top: &Inode| is_file && self.tree.is_within(folder, top);
+        (!self.mount.blind_below.iter().any(is_hidden)).then_some(found)
     }
 
     /// Where a path's last name lies, and what the server has under it.
@@ -88,6 +92,7 @@ impl View<'_> {
     /// Gives a free name to a file or a folder.
     pub fn add_name(&mut self, path: &Path, inode: Inode) -> io::Result<()> {
         let (entry, found) = self.entry(path)?;
+        self.check_same_mount(inode, entry.0)?;
         if found.is_some() {
             // The client asked the server, and so knows better now.
             self.mount.names.remove(&entry);
@@ -98,8 +103,16 @@ impl View<'_> {
     }
 
     pub fn create(&mut self, path: &Path, content: Content, mode: u32) -> io::Result<Inode> {
-        let inode = self.tree.add(content, mode, Some(self.machine));
+        let ((folder, _), _) = self.entry(path)?;
+        let mount = self.tree.node(folder).mount;
+        let inode = self.tree.add(content, mode, mount);
         self.add_name(path, inode).map(|()| inode)
+    }
+
+    /// Neither a link nor a rename leads from one mount to another.
+    pub fn check_same_mount(&mut self, one: Inode, other: Inode) -> io::Result<()> {
+        let mount = self.tree.node(one).mount;
+        (mount == self.tree.node(other).mount).then_some(()).ok_or(ErrorKind::CrossesDevices.into())
     }
 
     pub fn set_names<const N: usize>(&mut self, names: [(Entry, Option<Inode>); N]) {
@@ -157,11 +170,6 @@ impl View<'_> {
         let lifetime = if truth.is_some() { self.caching.present } else { self.caching.absent };
         self.mount.names.insert(entry, (truth, expiry(lifetime)));
         truth
-    }
-
-    fn sees(&mut self, inode: Inode) -> bool {
-        let node = self.tree.node(inode);
-        matches!(node.content, Content::Folder(_)) || node.creator == Some(self.machine)
     }
 }
 

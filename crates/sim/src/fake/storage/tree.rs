@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use logstep_io::traits::{FileKind, Metadata};
+use logstep_io::traits::{FileKind, Metadata, MountId};
 
 use crate::{chance, executor, fake::machines::MachineId};
 
@@ -17,6 +17,9 @@ use crate::{chance, executor, fake::machines::MachineId};
 pub type Inode = usize;
 
 pub const ROOT: Inode = 0;
+
+/// The mount of the file server.
+pub const SHARED: MountId = MountId(0);
 
 /// One name in one folder.
 pub type Entry = (Inode, OsString);
@@ -30,7 +33,8 @@ pub struct Tree {
 pub struct Node {
     pub content: Content,
     pub mode: u32,
-    pub creator: Option<MachineId>,
+    /// [`SHARED`], unless it lies in a folder of one machine's own.
+    pub mount: MountId,
     /// How often a crash has taken some of its bytes.
     pub losses: u32,
     modified: SystemTime,
@@ -39,6 +43,7 @@ pub struct Node {
     unsynced: Vec<(MachineId, Range<usize>)>,
 }
 
+#[derive(Clone)]
 pub enum Content {
     File(Vec<u8>),
     Folder(BTreeMap<OsString, Inode>),
@@ -59,17 +64,33 @@ pub fn server_date() -> SystemTime {
 impl Default for Tree {
     fn default() -> Self {
         let mut tree = Self { nodes: Vec::new(), unsynced_names: Vec::new() };
-        tree.add(Content::Folder(BTreeMap::new()), 0o755, None);
+        tree.add(Content::Folder(BTreeMap::new()), 0o755, SHARED);
         tree
     }
 }
 
 impl Tree {
     /// Makes a file or a folder that has no name yet.
-    pub fn add(&mut self, content: Content, mode: u32, creator: Option<MachineId>) -> Inode {
+    pub fn add(&mut self, content: Content, mode: u32, mount: MountId) -> Inode {
         let (modified, late_date, unsynced) = (server_date(), None, Vec::new());
-        self.nodes.push(Node { content, mode, creator, losses: 0, modified, late_date, unsynced });
+        self.nodes.push(Node { content, mode, mount, losses: 0, modified, late_date, unsynced });
         self.nodes.len() - 1
+    }
+
+    /// Makes a durable copy of a file or a folder, which has no name yet.
+    pub fn copy(&mut self, inode: Inode, mount: MountId) -> Inode {
+        let content = match self.nodes[inode].content.clone() {
+            Content::Folder(names) => Content::Folder(
+                names.into_iter().map(|(name, it)| (name, self.copy(it, mount))).collect(),
+            ),
+            other => other,
+        };
+        self.add(content, self.nodes[inode].mode, mount)
+    }
+
+    /// A number for a new mount.
+    pub fn next_mount(&self) -> MountId {
+        MountId(self.nodes.len() as u64)
     }
 
     pub fn node(&mut self, inode: Inode) -> &mut Node {
@@ -85,6 +106,12 @@ impl Tree {
 
     pub fn get(&self, folder: Inode, name: &OsStr) -> Option<Inode> {
         self.names(folder).ok()?.get(name).copied()
+    }
+
+    /// Whether a folder is `top`, or lies below it.
+    pub fn is_within(&self, folder: Inode, top: Inode) -> bool {
+        let below = |names: &BTreeMap<_, _>| names.values().any(|&it| self.is_within(folder, it));
+        folder == top || self.names(top).is_ok_and(below)
     }
 
     /// What a path leads to in truth.

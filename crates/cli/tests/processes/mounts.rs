@@ -1,0 +1,137 @@
+//! A host whose mount goes wrong in mid-job saves nothing that counts, and is named.
+
+use std::thread;
+
+use crate::harness::{Host, Job, machine, wait_until};
+
+const TASKS: usize = 40;
+
+/// The first tasks wait for the file `go`, and the last for `end`.
+const GATES: &str = "until [ -e go ]; do sleep 0.1; done; sleep 0.1
+    [ $LOGSTEP_TASK != 39 ] || until [ -e end ]; do sleep 0.1; done";
+
+/// Three hosts that have begun their first tasks, each with mounts of its own.
+fn start(job: &Job, options: &str) -> Vec<Host> {
+    let list = Job::loopback_hosts(3);
+    let start = |index| {
+        let options =
+            format!("{list} --host-index {index} --threads 2 --save-every 100ms {options}");
+        job.start_under(&["unshare", "--mount"], &options)
+    };
+    let hosts = (0..3).map(start).collect();
+    wait_until("every host is at work", || job.attempts().len() >= 6);
+    hosts
+}
+
+/// Runs a script among a host's own mounts.
+fn on_host(job: &Job, host: &Host, script: &str) {
+    let pid = host.nodes()[0].parent;
+    job.sh(&format!("nsenter --target {pid} --mount --wd sh -c '{script}'"));
+}
+
+fn empty(folder: &str) -> String {
+    format!("mount -t tmpfs none {folder}")
+}
+
+/// The copy is on the same file system. Files may be deleted while it is made.
+fn copy(folder: &str) -> String {
+    format!("cp -a {folder} copy; mount --bind copy {folder}")
+}
+
+/// Has the job save all that it can, and then resumes it on a sound host.
+fn assert_saved_work_holds(job: &Job, hosts: Vec<Host>) {
+    job.await_saved_over(TASKS - 2);
+    hosts.into_iter().for_each(Host::kill);
+    let attempts = job.attempts().len();
+    job.write("end", "");
+    job.finish([job.start("")]);
+    assert_eq!(job.tasks_since(attempts), 1, "tasks that were announced as saved ran again");
+}
+
+#[test]
+fn no_phase_counts_a_file_that_went_to_a_private_folder() {
+    if !machine::have_root() {
+        return;
+    }
+    let cases = [
+        (2, empty("out.state/runs")),
+        (0, empty("out.state/runs")),
+        (1, copy("out.state/runs")),
+        (0, empty("out.state/manifests")),
+        (0, empty("out.state/log")),
+        (0, copy("out.state/log")),
+        (2, empty("out.state")),
+        (0, copy("out.state")),
+    ];
+    thread::scope(|scope| {
+        for (sick, script) in &cases {
+            scope.spawn(move || {
+                let job = Job::numbered(TASKS, GATES, "");
+                let hosts = start(&job, "");
+                on_host(&job, &hosts[*sick], script);
+                job.write("go", "");
+                job.await_saved_over(TASKS - 2);
+                job.assert_excluded(*sick, "not on the storage that the job shares");
+                assert_saved_work_holds(&job, hosts);
+            });
+        }
+    });
+}
+
+#[test]
+fn nor_one_that_went_to_a_mount_which_comes_and_goes() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let hosts = start(&job, "");
+    let flap = "cp -a out.state/runs copy; touch go; for turn in $(seq 100); do
+        mount --bind copy out.state/runs; sleep 0.01; umount -l out.state/runs; done";
+    on_host(&job, &hosts[0], flap);
+    assert_saved_work_holds(&job, hosts);
+}
+
+#[test]
+fn the_shared_storage_may_be_mounted_afresh() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let hosts = start(&job, "");
+    hosts.iter().for_each(|host| on_host(&job, host, "mount --bind out.state out.state"));
+    job.write("go", "");
+    job.await_saved_over(TASKS - 2);
+    assert_eq!((job.count("epoch"), job.excluded()), (1, vec![]));
+    assert_saved_work_holds(&job, hosts);
+}
+
+#[test]
+fn parts_count_only_in_the_shared_folder_on_whichever_file_system_that_is() {
+    if !machine::have_root() {
+        return;
+    }
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let apart = format!("--state {}/state", elsewhere.path().display());
+    for (sick, options, folder) in [(0, "", "out.state/out"), (1, &*apart, ".out.logstep-*")] {
+        let job = Job::numbered(TASKS, GATES, "");
+        let mut hosts = start(&job, options);
+        on_host(&job, &hosts[sick], &empty(folder));
+        job.sh("touch go end");
+        let _sick = hosts.remove(sick);
+        hosts.into_iter().for_each(|host| host.wait().assert_success());
+        job.assert_answer();
+        let log = job.sh(&format!("cat host-{sick}.log"));
+        assert!(log.contains("excluded") && log.contains("that the job shares"), "{log}");
+    }
+}
+
+#[test]
+fn a_job_whose_runs_are_deleted_under_it_says_how_to_go_on() {
+    let job = Job::numbered(TASKS, GATES, "");
+    let host = job.start("--nodes 2 --threads 2 --save-every 100ms");
+    wait_until("it is at work", || !job.attempts().is_empty());
+    job.sh("rm -r out.state/runs; touch go");
+    host.wait().assert_refused(&["out.state/runs has been removed", "same command again"]);
+    job.write("end", "");
+    job.finish([job.start("--nodes 4")]);
+}

@@ -1,0 +1,184 @@
+//! Knowing that a file lies on the storage that all hosts share.
+//!
+//! A path leads to different places on two hosts only by way of a mount: one has dropped away, or
+//! another lies over it. So a process finds out once which mount is the shared one, and holds every
+//! file that it opens against that. The kernel knows the mount of an open file, so this asks
+//! nothing of the file server, and no mount can change between the check and the use.
+
+use std::{
+    fmt,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use logstep_io::{
+    fs::{File, MountId, Place},
+    sync::Mutex,
+};
+
+use crate::storage::{refresh, sync, until_seen};
+
+/// This host does not see the shared storage at some path. That says nothing about the files there.
+///
+/// It travels inside an [`io::Error`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "on this host, {} is not on the storage that the job shares: check this host's mounts, then \
+     run the same command again",
+    .0.display()
+)]
+pub struct WrongMount(pub PathBuf);
+
+/// A folder that all hosts share, by whose mount the files below it are judged.
+#[derive(Clone)]
+pub struct Anchor(Arc<Inner>);
+
+struct Inner {
+    home: PathBuf,
+    witness: OnceLock<PathBuf>,
+    /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
+    held: Mutex<Option<(Place, File)>>,
+    alarm: Alarm,
+}
+
+type Alarm = Arc<dyn Fn(&WrongMount) + Send + Sync>;
+
+impl WrongMount {
+    /// The one inside an error, if that is what it is.
+    pub fn of(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl Anchor {
+    /// Touches nothing. Whatever is at `home` when it is first used counts as the shared folder.
+    pub fn new(home: &Path) -> Self {
+        Self::with_alarm(home, |_| {})
+    }
+
+    /// As [`Self::new`], and calls `alarm` whenever it finds a wrong mount.
+    pub fn with_alarm(home: &Path, alarm: impl Fn(&WrongMount) + Send + Sync + 'static) -> Self {
+        Self::at(home, Arc::new(alarm))
+    }
+
+    /// An anchor with the same alarm, for a folder on another file system.
+    #[must_use]
+    pub fn elsewhere(&self, home: &Path) -> Self {
+        Self::at(home, self.0.alarm.clone())
+    }
+
+    /// The folder.
+    pub fn home(&self) -> &Path {
+        &self.0.home
+    }
+
+    /// Names a file that is known to be in the shared folder, so that a folder without it is not
+    /// taken for that one. A new file tells an old copy from the original too. Only the first call
+    /// counts.
+    pub fn expect(&self, witness: PathBuf) {
+        let _ = self.0.witness.set(witness);
+    }
+
+    /// Finds the shared folder now, before a mount can change. If that fails, the next use tries
+    /// again and reports it.
+    pub fn settle(&self) {
+        if self.held().is_none() {
+            let _ = self.find_home();
+        }
+    }
+
+    /// Fails unless what was opened at `path`, and lies on `mount`, is on the shared storage.
+    pub fn admit(&self, path: &Path, mount: MountId) -> io::Result<()> {
+        if self.held().is_some_and(|held| held.mount == mount) || self.find_home()? == Some(mount) {
+            return Ok(());
+        }
+        Err(self.refuse(path))
+    }
+
+    /// Opens a file or a folder to read it, if it is on the shared storage.
+    pub fn open(&self, path: &Path) -> io::Result<File> {
+        let file = File::open(path)?;
+        self.admit(path, file.place()?.mount).map(|()| file)
+    }
+
+    /// Makes the names in a folder durable, if it is on the shared storage.
+    pub fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        sync(&self.open(path)?)
+    }
+
+    /// Opens a file or a folder below the home. It gives nothing only if the shared storage has no
+    /// such name, whereas [`Self::open`] may be looking at another mount when it finds none.
+    pub fn find(&self, path: &Path) -> io::Result<Option<File>> {
+        let look = || {
+            match self.open(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                opened => return opened.map(|file| Some(Some(file))),
+            }
+            let below_home = path.parent().zip(path.file_name()).filter(|_| path != self.home());
+            let (parent, name) = below_home.ok_or_else(|| self.refuse(path))?;
+            // Ask the open folder and not the path, since a mount may come and go at any moment. If
+            // it has the name after all, a cache or a mount was in the way, so look again.
+            let is_there = self.find(parent)?.map_or(Ok(false), |folder| folder.holds(name))?;
+            Ok((!is_there).then_some(None))
+        };
+        until_seen(look)?.ok_or_else(|| self.refuse(path))
+    }
+
+    /// Raises the alarm, and gives the error.
+    pub fn refuse(&self, path: &Path) -> io::Error {
+        let wrong = WrongMount(path.to_owned());
+        (self.0.alarm)(&wrong);
+        io::Error::other(wrong)
+    }
+
+    fn at(home: &Path, alarm: Alarm) -> Self {
+        let (witness, held) = Default::default();
+        Self(Arc::new(Inner { home: home.to_owned(), witness, held, alarm }))
+    }
+
+    fn held(&self) -> Option<Place> {
+        self.0.held.lock().as_ref().map(|(place, _)| *place)
+    }
+
+    /// Gives the mount of what is at the home now, if that is the shared folder. After the storage
+    /// has been mounted afresh the folder has the inode number that it had, and a copy has another.
+    fn find_home(&self) -> io::Result<Option<MountId>> {
+        let Some(home) = open_if_there(self.home())? else { return Ok(None) };
+        let place = home.place()?;
+        let is_shared = match self.held() {
+            Some(held) if held.mount == place.mount => return Ok(Some(place.mount)),
+            Some(held) if held.inode != place.inode => false,
+            _ => self.has_witness_on(place.mount)?,
+        };
+        if is_shared {
+            let _released = self.0.held.lock().replace((place, home));
+        }
+        Ok(is_shared.then_some(place.mount))
+    }
+
+    fn has_witness_on(&self, mount: MountId) -> io::Result<bool> {
+        let Some(witness) = self.0.witness.get() else { return Ok(true) };
+        let look = || {
+            let found = open_if_there(witness)?;
+            if found.is_none() {
+                witness.parent().into_iter().for_each(refresh);
+            }
+            io::Result::Ok(found)
+        };
+        until_seen(look)?.map_or(Ok(false), |file| Ok(file.place()?.mount == mount))
+    }
+}
+
+impl fmt::Debug for Anchor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Anchor").field(&self.home()).finish()
+    }
+}
+
+fn open_if_there(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}

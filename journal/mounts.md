@@ -1,0 +1,45 @@
+# Wrong mounts
+
+Code: `crates/store/src/anchor.rs`. Tests: `mounts.rs` and `saved_work.rs` in `crates/cli/tests/processes`.
+
+## The problem
+With an empty folder mounted over one host's `runs`, that host saved into it, and the leader announced the
+phase. In a review of 40ce9da, `saved_tasks` reached 96 and then fell to 81. And a host that was alone in an
+epoch discarded what it could not see. The simulator knew of both, and excused them.
+
+## Options
+Only the last was built. The others fail on a case that is now a test.
+
+| Option | Fails when |
+| --- | --- |
+| Check each mount as its host joins | The mount changes in mid-job. |
+| A marker in each folder, looked for after each sync | The private folder is a copy, marker and all. A mount that comes and goes slips between the two looks. And a folder that the user has emptied looks like a wrong mount. |
+| The leader looks for each file before it commits | The leader has the wrong mount. It is also a request for each host and phase, all from one process. |
+| **Hold the mount of each open file against that of the state folder** | See the limits below. |
+
+A path leads to different places on two hosts only by way of a mount, and `statx` tells which mount an open
+file lies on without asking the server. So the check is on the very handle that is written or read, and costs
+no request. It also tells a deleted `runs` from a hidden one, with no second host.
+
+- **Which mount is the shared one?** A node takes the state folder's, once it has found the record of its first
+  epoch there. No earlier copy has that record. This costs two opens for each node's life.
+- **A file is missing** only if an open handle on its folder, on the shared mount, lacks the name. The folder's
+  marker must be in sight too, for a client that lists folders and finds no files.
+- **Storage may be mounted afresh.** A new mount is accepted if the state folder has its old inode number.
+- **A host that meets a wrong mount resigns** at once. A leader does not record a failure, so the job goes on.
+- **Parts on another file system** than the state are held against the folder around the output. A launch
+  refuses to make their folder anew while the log names parts in it.
+
+The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "its folder is missing".
+
+## Wrong guesses
+- That a host with a wrong mount should refuse to plan. The second such refusal ends the launch for all, so
+  two of them could keep a sound third host from working. Now it plans, and resigns when its nodes start.
+- That a name which a folder holds, but which cannot be opened, proves a mount in the way. A client's cache of
+  a deleted name looks the same, so the host looks again for four seconds.
+
+## Limits
+- A host that *starts* alone, on a private folder in the place of the whole state, cannot know it. It runs a job
+  of its own there.
+- Before Linux 5.8 the device stands in for the mount, so a private folder of the same file system passes.
+- If the output is on another file system, a copy of the whole folder around it passes for a node that starts later.

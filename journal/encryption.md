@@ -34,3 +34,18 @@ were the same. The first two columns are medians, and each ratio is taken within
 
 The goal was under 2% of a campaign. The median meets it, but two rounds of the five do not, and runs this short vary by
 more than 2%. The allgather, which lost `sendfile`, was not timed apart.
+
+## A replayed hello
+The hello's tag proves nothing, since whoever listens on a dead host's port is sent one. Yet only *silent*
+connections counted towards the cap of 256, and one that had sent a hello was held for two minutes. A stranger who
+resent one hello used up a host's 4,096 descriptors, and the job failed.
+
+| Option | Outcome |
+| --- | --- |
+| The answerer speaks first, so that the hello is the proof | Not built. A true caller's hello is usually there when its connection is accepted. With this it never is, so every burst of callers would look like an attack. |
+| Refuse a nonce that is already held | Kept, since it makes one hello worth one place. But a listener can collect many. |
+| Count a connection until its proof | Not enough alone. The caller took its link for open once it had sent the proof, so displacing a true caller would have broken a shuffle. |
+| **That, and a fourth message that says the proof was taken** | Chosen. A caller that gets no welcome dials again. It costs one more packet a link, and the caller one more round trip. |
+
+The kind that is more numerous, silent or challenged, gives way, so idle connections cannot displace a caller that
+has sent its hello.

@@ -1,6 +1,7 @@
 //! One port for each process, and the links that are opened to and from it.
 
 mod handshake;
+mod unproven;
 
 #[cfg(test)]
 mod tests;
@@ -15,16 +16,16 @@ use logstep_io::{
     time::{sleep, timeout},
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
-use self::handshake::Credentials;
+use self::{
+    handshake::{Credentials, Hello},
+    unproven::Unproven,
+};
 use crate::{Channel, Label, Link, LinkError};
 
 /// How long a connection may stay silent before its hello.
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
-/// How many connections may await their hello at once. A new one displaces the oldest, so idle
-/// connections cannot lock anyone out.
-const MAX_SILENT: usize = 256;
 /// How long a peer may take over a step of the handshake. It is long, because a peer whose
 /// machine acknowledges our bytes is most likely waiting for a core.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
@@ -89,7 +90,10 @@ impl Endpoint {
                 is_within_host,
             );
             match timeout(HANDSHAKE_LIMIT, call).await.map_err(io::Error::from)? {
-                Ok(link) => return Ok(link),
+                Ok(Some(link)) => return Ok(link),
+                // The peer is ours and alive, and has more callers than places. Some of them get
+                // through each time, so there is no limit to these attempts.
+                Ok(None) => redials = 1,
                 Err(LinkError::Closed) if redials < REDIALS => redials += 1,
                 Err(error) => return Err(error),
             }
@@ -190,41 +194,46 @@ fn is_current(label: &Label, oldest: Epoch) -> bool {
     label.epoch == Epoch(0) || label.epoch >= oldest
 }
 
+/// Runs the handshake of each incoming connection, as two tasks in turn. Any error just closes the
+/// connection, and is left to the dialling side to report.
 async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lobby>) {
-    let mut calls = JoinSet::new();
-    // Dropping one of these hangs up on its caller, unless the hello has come.
-    let mut silent = VecDeque::<oneshot::Sender<()>>::new();
+    let (mut hearing, mut challenging) = (JoinSet::new(), JoinSet::new());
+    let mut unproven = Unproven::default();
     loop {
-        let accepted = listener.accept().await;
-        while calls.try_join_next().is_some() {}
-        silent.retain(|call| !call.is_closed());
-        if accepted.is_err() || silent.len() == MAX_SILENT {
-            silent.pop_front();
+        tokio::select! {
+            biased;
+            Some(_) = challenging.join_next() => {}
+            Some(heard) = hearing.join_next() => {
+                if let Ok(Some((stream, hello @ Hello { nonce, .. }))) = heard
+                    && !unproven.is_replay(nonce)
+                {
+                    let call = challenge(stream, credentials, hello, Arc::clone(&lobby));
+                    unproven.add_challenged(nonce, challenging.spawn(call));
+                }
+            }
+            accepted = listener.accept() => match accepted {
+                Ok(stream) => unproven.add_silent(hearing.spawn(hear(stream, credentials))),
+                // Out of descriptors, most likely. The caller waits in the backlog.
+                Err(_) => {
+                    unproven.displace_one();
+                    sleep(Duration::from_millis(10)).await;
+                }
+            },
         }
-        let Ok(stream) = accepted else {
-            // Out of descriptors, most likely. The caller waits in the backlog.
-            sleep(Duration::from_millis(10)).await;
-            continue;
-        };
-        let (place, displaced) = oneshot::channel();
-        silent.push_back(place);
-        calls.spawn(answer(stream, credentials, displaced, Arc::clone(&lobby)));
     }
 }
 
-/// Runs the handshake for one incoming connection. Any error just closes it, and is left to the
-/// dialling side to report.
-async fn answer(
-    mut stream: Stream,
+async fn hear(mut stream: Stream, credentials: Credentials) -> Option<(Stream, Hello)> {
+    let hello = timeout(HELLO_LIMIT, handshake::hear(&mut stream, credentials)).await.ok()?.ok()?;
+    Some((stream, hello))
+}
+
+async fn challenge(
+    stream: Stream,
     credentials: Credentials,
-    displaced: oneshot::Receiver<()>,
+    hello: Hello,
     lobby: Arc<Lobby>,
 ) -> Option<()> {
-    let hello = tokio::select! {
-        biased;
-        hello = timeout(HELLO_LIMIT, handshake::hear(&mut stream, credentials)) => hello.ok()?.ok()?,
-        _ = displaced => return None,
-    };
     stream.configure(socket_options(hello.label.channel, hello.patience())).ok()?;
     let challenge = handshake::challenge(stream, credentials, &hello);
     lobby.park(hello.label, timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?);

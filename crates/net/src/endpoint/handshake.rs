@@ -4,10 +4,13 @@
 //! caller    hello   magic, nonce, identity, label, patience    tag(hello)
 //! answerer  answer  nonce, identity                            tag(hello, answer)
 //! caller    proof                                              tag(hello, answer)
+//! answerer  welcome                                            tag(hello, answer)
 //! ```
 //!
 //! Each tag is keyed by the secret and names its step, so none can be reflected as another. The
-//! first could be replayed and proves nothing, but it lets strangers be turned away at once.
+//! first could be replayed and proves nothing, but it lets strangers be turned away at once. Until
+//! the proof has come, the connection may be displaced by newer ones. The welcome tells the caller
+//! that it was not.
 //!
 //! The link's two keys are hashed from the secret and both messages, so each link has new ones. There
 //! is no key exchange for forward secrecy: whoever can read the secret can read the job's data too.
@@ -25,6 +28,8 @@ const MAGIC: [u8; 8] = *b"logstep\x03";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 
+pub(super) type Nonce = [u8; 16];
+
 /// Who this end is, and how it proves it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Credentials {
@@ -36,7 +41,7 @@ pub(super) struct Credentials {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Hello {
     magic: [u8; 8],
-    nonce: [u8; 16],
+    pub nonce: Nonce,
     pub caller: u64,
     pub label: Label,
     patience_ms: u32,
@@ -49,7 +54,7 @@ impl Hello {
     }
 }
 
-/// The caller's whole part.
+/// The caller's whole part. `None` if the right peer answered, and then hung up.
 pub(super) async fn call(
     mut stream: Stream,
     Credentials { me, secret }: Credentials,
@@ -57,7 +62,7 @@ pub(super) async fn call(
     label: Label,
     patience: Duration,
     is_within_host: bool,
-) -> Result<Link, LinkError> {
+) -> Result<Option<Link>, LinkError> {
     let patience_ms = patience.as_millis().try_into().unwrap_or(u32::MAX);
     let hello = encode(&Hello {
         magic: MAGIC,
@@ -77,9 +82,19 @@ pub(super) async fn call(
     if expected.is_some_and(|expected| expected != answerer) {
         return Err(LinkError::Replaced);
     }
-    write(&mut stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;
+    let welcome = async {
+        write(&mut stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;
+        read(&mut stream).await
+    };
+    let (_, tag) = match welcome.await {
+        Err(LinkError::Closed) => return Ok(None),
+        welcome => welcome?,
+    };
+    if tag != secret.tag(Step::Welcome, &hello, &answer) {
+        return Err(LinkError::Stranger);
+    }
     let [sending, receiving] = secret.ciphers(&hello, &answer, is_within_host);
-    Ok(Link { stream, peer: answerer, sending, receiving })
+    Ok(Some(Link { stream, peer: answerer, sending, receiving }))
 }
 
 /// The first half of the answerer's part.
@@ -111,13 +126,14 @@ pub(super) async fn challenge(
     if tag != secret.tag(Step::Proof, &hello, &answer) {
         return Err(LinkError::Stranger);
     }
+    write(&mut stream, &BLANK, secret.tag(Step::Welcome, &hello, &answer)).await?;
     let [receiving, sending] = secret.ciphers(&hello, &answer, is_within_host);
     Ok(Link { stream, peer: caller, sending, receiving })
 }
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
-    nonce: [u8; 16],
+    nonce: Nonce,
     answerer: u64,
 }
 
@@ -125,6 +141,7 @@ enum Step {
     Hello,
     Answer,
     Proof,
+    Welcome,
     /// The tags of this step and the next are never sent. They are the link's two keys.
     CallerSends,
     AnswererSends,

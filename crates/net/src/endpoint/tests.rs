@@ -3,7 +3,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-use super::*;
+use super::{unproven::MAX_UNPROVEN, *};
 use crate::frame::FrameError;
 
 const SECRET: Secret = Secret::new([7; 32]);
@@ -81,7 +81,12 @@ async fn a_recorded_handshake_opens_no_link() {
         near.read_exact(&mut proof).await.unwrap();
         [hello, proof].concat()
     };
-    let (_, recorded) = tokio::join!(dial, record);
+    let recorded = tokio::select! {
+        recorded = record => recorded,
+        _ = dial => panic!("the proof was not passed on"),
+    };
+    // By the end of another handshake, the target has seen the recorded connection close.
+    join(&caller, &target, label(2)).await;
 
     let mut replay = TcpStream::connect(target.address).await.unwrap();
     replay.write_all(&recorded).await.unwrap();
@@ -98,11 +103,65 @@ async fn noise_and_silence_lock_nobody_out() {
     assert!(is_closed(&mut noisy).await);
 
     let mut silent = Vec::new();
-    for _ in 0..=MAX_SILENT {
+    for _ in 0..=MAX_UNPROVEN {
         silent.push(TcpStream::connect(target.address).await.unwrap());
     }
     join(&bind(1, SECRET), &target, label(1)).await;
     assert!(is_closed(&mut silent[0]).await);
+}
+
+/// What a stranger gets by listening on the port of a host that is down.
+async fn recorded_hello() -> [u8; 96] {
+    let (caller, trap) = (bind(1, SECRET), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let mut hello = [0; 96];
+    let record = async { trap.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap() };
+    tokio::select! {
+        _ = record => hello,
+        _ = caller.dial(trap.local_addr().unwrap(), None, label(1), PATIENCE) => panic!("no hello"),
+    }
+}
+
+/// The connection, if the hello is answered.
+async fn replay(hello: &[u8], target: &Endpoint) -> Option<TcpStream> {
+    let mut stream = TcpStream::connect(target.address).await.unwrap();
+    stream.write_all(hello).await.unwrap();
+    stream.read_exact(&mut [0; 96]).await.ok().map(|_| stream)
+}
+
+#[tokio::test]
+async fn one_replayed_hello_holds_one_connection() {
+    let (hello, target) = (recorded_hello().await, bind(2, SECRET));
+    let _held = replay(&hello, &target).await.unwrap();
+    assert!(replay(&hello, &target).await.is_none());
+}
+
+#[tokio::test]
+async fn many_replayed_hellos_hold_no_more_than_the_cap_and_lock_nobody_out() {
+    let target = bind(2, SECRET);
+    let mut held = Vec::new();
+    for _ in 0..MAX_UNPROVEN + 20 {
+        held.push(replay(&recorded_hello().await, &target).await.unwrap());
+    }
+    join(&bind(1, SECRET), &target, label(1)).await;
+    for stream in &mut held[..20] {
+        assert_eq!(timeout(PATIENCE, is_closed(stream)).await.ok(), Some(true));
+    }
+}
+
+#[tokio::test]
+async fn callers_that_displace_each_other_all_get_a_link_that_works() {
+    const CALLERS: usize = MAX_UNPROVEN + 100;
+    let (caller, target) = (bind(1, SECRET), bind(2, SECRET));
+    let mut dials = JoinSet::new();
+    for _ in 0..CALLERS {
+        let (caller, address) = (caller.clone(), target.address);
+        dials.spawn(async move { caller.dial(address, None, label(1), PATIENCE).await.unwrap() });
+    }
+    let mut links = Vec::new();
+    while let Some(link) = dials.join_next().await {
+        links.push(link.unwrap());
+    }
+    assert_eq!(target.lobby.parked().links.len(), CALLERS);
 }
 
 #[tokio::test]
@@ -134,13 +193,13 @@ async fn an_eavesdropper_between_hosts_reads_nothing_and_a_replay_closes_only_th
     let relay_handshake = async {
         let mut from = tap.accept().await.unwrap().0;
         let mut to = tokio::net::TcpStream::connect(answerer.address).await.unwrap();
-        for _ in 0..3 {
+        for _ in 0..4 {
             let mut message = [0; 96];
             from.read_exact(&mut message).await.unwrap();
             to.write_all(&message).await.unwrap();
             std::mem::swap(&mut from, &mut to);
         }
-        (to, from)
+        (from, to)
     };
     let (out, (mut from_caller, mut to_answerer)) = tokio::join!(dial, relay_handshake);
     let mut receiver = answerer.accept(label(1)).await.split(100).1;

@@ -63,7 +63,43 @@ kernel's cache and equal outputs. A file server was not tried.
 ## The traps' blind spots
 Three forms still lost lines with status 0: a pipeline that ends an `eval`, one in the background, and `( (a) | (b) )`.
 In each, no simple command runs in the shell that waits for the pipeline, so no trap does. We first only documented them.
-Wrapping `eval` in a function breaks `eval set --`, and `pipefail` turns `if a | grep -q b` false. So `blind_spots.rs`
-parses the command with tree-sitter, and inserts a command that does nothing.
-The independent check then showed `cat <(gzip -dc absent)`, whose status the shell drops. That command is now made the
-first stage of a pipeline. A stage that exits with 141 of its own accord still cannot be told from one that got SIGPIPE.
+Wrapping `eval` in a function breaks `eval set --`, and `pipefail` turns `if a | grep -q b` false. So we
+parsed the command with tree-sitter, and inserted a command that does nothing.
+The independent check then showed `cat <(gzip -dc absent)`, whose status the shell drops. That command was made the
+first stage of a pipeline. Watchers have since replaced all of this but the `eval`'s.
+
+## SIGPIPE from a socket
+Every status of 141 was excused. So when a client's server hung up in `perl m.pl | cat`, 100 lines of 9,000 were
+committed. SIGPIPE is harmless only if the next stage had closed the pipe, and statuses cannot show that: by the
+time that they are known, `cat` has seen the end of its input and exited too.
+
+| Option | Outcome |
+| --- | --- |
+| Ignore SIGPIPE, so that stages get an error | Not built. `sort \| head` would then fail. |
+| Excuse it only before `head`, `grep -m` and the like | Not built. No list holds every `awk` or Python program that leaves early. |
+| Put a relay between the stages | Not built. It copies every byte once more. |
+| **Give each early stage a parent that holds its output open** | Chosen. The next stage cannot see the end of its input while this *watcher* lives. So if the pipe has no reader when the stage dies, the reader left of its own accord. `read -t 0` tells that without writing a byte. |
+
+There is no race for a true `head`: a pipe that has raised SIGPIPE never gets a reader back. The watcher also judges every
+other status, wherever its pipeline is. So the same insertion serves background jobs, `<(a)`, `>(a)` and nested subshells, and
+three special cases went. The command is rewritten once, in the plan, and `bash -n` checks the result.
+
+It costs two forks for each early stage of each attempt. These are CPU seconds for 1,000 tasks of 600 lines, one run each on a
+busy machine. The outputs were equal.
+
+| Mapper | Traps alone (40ce9da) | Watchers |
+| --- | --- | --- |
+| `cat` | 3.5 | 3.5 |
+| `sort \| head -1` | 4.7 | 6.3 |
+| `yes \| head -1` | 4.4 | 6.4 |
+| `gzip \| zcat \| awk '{print; exit}'` | 6.6 | 9.7 |
+
+What we got wrong on the way:
+
+- We hoped to delete the traps. But only they see the text of an `eval`, a sourced file or an exported function. A watcher
+  turns a harmless 141 into 0, so a 141 that a trap sees is one that nobody judged, and gets a warning.
+- A watcher in braces never runs its `EXIT` trap in a background job. It must be in parentheses.
+- The grammar takes `x && a 2>f | b` for a pipeline that starts with `x`, so we work back from each `|`. It cannot parse
+  `cat <<E | a &` at all, so here-documents are blanked before the parse that counts.
+- A watcher's process is what `$!` names. It passes a kill on to its stage, but cannot pass on SIGKILL. So in a command that uses
+  `kill`, the last stage of a background job has no watcher, and the job warns of that.

@@ -20,9 +20,10 @@ use logstep_stream::{Options, Stream, TaskSize};
 /// task. Drop it by its content, as in `--map "sed '/^id,name$/d'"`.
 ///
 /// Commands are run by bash. An attempt fails if its command exits with anything but 0, or if any
-/// stage of a pipeline in it does, other than by SIGPIPE. Only then is its stderr shown. grep exits
-/// with 1 when it finds nothing: write `{ grep PATTERN || test $? = 1; }`. A job refuses to go on if
-/// a script that a command runs has been edited. Give any other file that they read with --share.
+/// stage of a pipeline in it does, other than by SIGPIPE when the next has had enough. Only then is
+/// its stderr shown. grep exits with 1 when it finds nothing: write `{ grep PATTERN || test $? = 1; }`.
+/// A job refuses to go on if a script that a command runs has been edited. Give any other file that
+/// they read with --share.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {

@@ -7,7 +7,6 @@
 //! for any bytes, as long as the mapper treats each line, and the reducer each key, on its own.
 //! The crate uses only the API that any other job would use.
 
-mod blind_spots;
 mod inputs;
 mod lines;
 mod memory;
@@ -21,6 +20,7 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 mod text;
+mod watchers;
 
 use std::{
     io::Write,
@@ -28,11 +28,15 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
+use logstep_api::{
+    Context, Emit, FileStamp, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
-use crate::{lines::Splitter, scripts::Scripts, shell::Shell, table::Table, text::Parked};
+use crate::{
+    lines::Splitter, scripts::Scripts, shell::Shell, table::Table, text::Parked, watchers::Watched,
+};
 
 /// The digest of this job's code.
 pub const DIGEST: &str = env!("DIGEST");
@@ -69,10 +73,24 @@ type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
 /// The start of the plan's data. The table of tasks follows.
 #[derive(Serialize, Deserialize)]
-struct AllScripts {
-    map: Scripts,
-    combine: Scripts,
-    reduce: Scripts,
+struct Commands {
+    map: Command,
+    combine: Command,
+    reduce: Command,
+}
+
+/// What planning has made of one command.
+#[derive(Serialize, Deserialize)]
+struct Command {
+    text: Watched,
+    scripts: Scripts,
+}
+
+impl Command {
+    fn plan(given: Option<&str>) -> Result<Self> {
+        let given = given.unwrap_or_default();
+        Ok(Self { text: Watched::new(given), scripts: Scripts::of(given)? })
+    }
 }
 
 impl Stream {
@@ -81,10 +99,10 @@ impl Stream {
         Self { options, parked: Parked::default() }
     }
 
-    fn planned<'a>(&self, cx: &'a Context) -> Result<(AllScripts, Table<'a>)> {
-        let (scripts, table) =
+    fn planned<'a>(&self, cx: &'a Context) -> Result<(Commands, Table<'a>)> {
+        let (commands, table) =
             postcard::take_from_bytes(cx.plan_data()).context("the plan is damaged")?;
-        Ok((scripts, Table::new(table)?))
+        Ok((commands, Table::new(table)?))
     }
 }
 
@@ -105,17 +123,20 @@ impl Job for Stream {
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;
-        let of = |command: &Option<String>| Scripts::of(command.as_deref().unwrap_or_default());
-        let scripts = AllScripts { map: of(map)?, combine: of(combine)?, reduce: of(reduce)? };
-        let settings = (scripts.map.settings("--map"))
-            .chain(scripts.combine.settings("--combine"))
-            .chain(scripts.reduce.settings("--reduce").map(Setting::for_last_reduce));
+        let commands = Commands {
+            map: Command::plan(map.as_deref())?,
+            combine: Command::plan(combine.as_deref())?,
+            reduce: Command::plan(reduce.as_deref())?,
+        };
+        let settings = (commands.map.scripts.settings("--map"))
+            .chain(commands.combine.scripts.settings("--combine"))
+            .chain(commands.reduce.scripts.settings("--reduce").map(Setting::for_last_reduce));
         let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
         Ok(Plan {
             combine: combine.is_some(),
             settings: settings.collect(),
             shared: shared.iter().map(path::absolute).collect::<Result<_, _>>()?,
-            data: [postcard::to_stdvec(&scripts)?, plan.data].concat(),
+            data: [postcard::to_stdvec(&commands)?, plan.data].concat(),
             ..plan
         })
     }
@@ -125,17 +146,17 @@ impl Job for Stream {
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (scripts, table) = self.planned(cx)?;
+        let (Commands { map, .. }, table) = self.planned(cx)?;
         let whole = table.task(task).filter(|_| self.options.task_size == TaskSize::WholeFile);
         let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
         match &self.options.map {
-            Some(command) => {
-                let shell = Shell::new("--map", command, cx)
+            Some(_) => {
+                let shell = Shell::new("--map", &map.text, cx)
                     .task(task)
                     .input(whole.as_ref().map(|(file, _)| file.path));
-                scripts.map.guard(|| shell.filter(source, sink))?;
+                map.scripts.guard(|| shell.filter(source, sink))?;
                 // The command may have read the file for itself.
                 whole.map_or(Ok(()), |(file, _)| {
                     file.stamp.check_same(FileStamp::of(file.path)?, file.path)
@@ -147,21 +168,33 @@ impl Job for Stream {
     }
 
     fn combine(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let Some(command) = &self.options.combine else { return pairs.copy_to(out) };
+        if self.options.combine.is_none() {
+            return pairs.copy_to(out);
+        }
+        let Command { text, scripts } = self.planned(cx)?.0.combine;
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell = Shell::new("--combine", command, cx);
-        self.planned(cx)?.0.combine.guard(|| shell.filter(source, sink))?;
+        scripts.guard(|| Shell::new("--combine", &text, cx).filter(source, sink))?;
         splitter.finish()
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut source = |sink: Sink| lines::join(pairs, sink, cx);
         let sink = &mut |bytes: &[u8]| Ok(out.write_all(bytes)?);
-        let Some(command) = &self.options.reduce else { return source(sink) };
-        let shell = Shell::new("--reduce", command, cx);
-        self.planned(cx)?.0.reduce.guard(|| shell.filter(source, sink))
+        if self.options.reduce.is_none() {
+            return source(sink);
+        }
+        let Command { text, scripts } = self.planned(cx)?.0.reduce;
+        scripts.guard(|| Shell::new("--reduce", &text, cx).filter(source, sink))
+    }
+
+    fn finish(&self, _: &WrittenPart, cx: &Context) -> Result<Finish> {
+        let Commands { map, combine, reduce } = self.planned(cx)?.0;
+        let warnings = [("--map", map), ("--combine", combine), ("--reduce", reduce)]
+            .into_iter()
+            .filter_map(|(option, command)| command.text.warning(option));
+        Ok(Finish { warnings: warnings.collect(), ..Finish::default() })
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

@@ -8,12 +8,13 @@ use std::{
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
     process::{Child, Command},
+    sync::Once,
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, TaskId};
-use logstep_io::process::kill_tree;
+use logstep_io::process::{kill_tree, print_line};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -21,9 +22,10 @@ use rustix::{
 };
 
 use crate::{
-    Sink, blind_spots, buffer_bytes,
+    Sink, buffer_bytes,
     memory::Sampler,
-    stages::{self, Stages},
+    stages::{self, FailedStage, Report},
+    watchers::Watched,
 };
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
@@ -38,7 +40,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// A command that is yet to start.
 pub struct Shell<'a> {
     option: &'static str,
-    script: &'a str,
+    script: &'a Watched,
     task: Option<TaskId>,
     input: Option<&'a Path>,
     cx: &'a Context,
@@ -46,7 +48,7 @@ pub struct Shell<'a> {
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
-    pub fn new(option: &'static str, script: &'a str, cx: &'a Context) -> Self {
+    pub fn new(option: &'static str, script: &'a Watched, cx: &'a Context) -> Self {
         Self { option, script, task: None, input: None, cx }
     }
 
@@ -75,6 +77,20 @@ impl<'a> Shell<'a> {
         running.finish()
     }
 
+    /// Each node says it once.
+    fn warn_of_unjudged_sigpipe(&self) {
+        static WARNED: Once = Once::new();
+        WARNED.call_once(|| {
+            print_line(&format!(
+                "logstep: warning: in {}, a stage ended by SIGPIPE, and logstep cannot tell \
+                 whether the next stage had had enough. If not, lines are missing. Write that \
+                 pipeline in the command itself, not in an `eval`, a sourced file or an exported \
+                 function",
+                self.option
+            ));
+        });
+    }
+
     fn spawn(self, sink: Sink<'a>) -> io::Result<Running<'a>> {
         let (their_stdin, stdin) = io::pipe()?;
         let (stdout, their_stdout) = io::pipe()?;
@@ -89,7 +105,7 @@ impl<'a> Shell<'a> {
         let mut command = Command::new("bash");
         command
             .arg("-c")
-            .arg(stages::PROLOGUE.clone() + &blind_spots::expose(self.script))
+            .arg(stages::PROLOGUE.clone() + &self.script.rewritten)
             .env("LOGSTEP_SHARED", self.cx.shared_dir());
         match self.task {
             Some(task) => command.env("LOGSTEP_TASK", task.to_string()),
@@ -108,7 +124,7 @@ impl<'a> Shell<'a> {
             stdout: Some(stdout),
             stderr: Some(stderr),
             stderr_end: Vec::new(),
-            failed_stages: None,
+            failed_stage: None,
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: Duration::from_micros(50),
             shell: self,
@@ -133,7 +149,7 @@ struct Running<'a> {
     stdout: Option<PipeReader>,
     stderr: Option<PipeReader>,
     stderr_end: Vec<u8>,
-    failed_stages: Option<Stages>,
+    failed_stage: Option<FailedStage>,
     buffer: Vec<u8>,
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
@@ -213,8 +229,12 @@ impl Running<'_> {
     fn read_stderr(&mut self) -> Result<usize> {
         let bytes = read(&mut self.stderr, &mut self.buffer)?;
         self.stderr_end.extend_from_slice(bytes);
-        let reported = Stages::extract(&mut self.stderr_end);
-        self.failed_stages = self.failed_stages.take().or(reported);
+        while let Some(report) = Report::extract(&mut self.stderr_end) {
+            match report {
+                Report::Failed(stage) => _ = self.failed_stage.get_or_insert(stage),
+                Report::Unjudged => self.shell.warn_of_unjudged_sigpipe(),
+            }
+        }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())
     }
@@ -231,12 +251,12 @@ impl Running<'_> {
     }
 
     fn check_stages(&self) -> Result<()> {
-        let failed = self.failed_stages.as_ref();
-        failed.map_or(Ok(()), |stages| self.fail(stages, Some(stages.status().into())))
+        let failed = self.failed_stage.as_ref();
+        failed.map_or(Ok(()), |stage| self.fail(stage, Some(stage.status)))
     }
 
     fn fail(&self, how: &dyn Display, status: Option<i32>) -> Result<()> {
-        let Shell { option, script, .. } = self.shell;
+        let (option, script) = (self.shell.option, &self.shell.script.given);
         let failed = format!("the {option} command `{script}` failed ({how})");
         let shown = &self.stderr_end[self.stderr_end.len().saturating_sub(STDERR_SHOWN_BYTES)..];
         let stderr = String::from_utf8_lossy(shown);

@@ -11,40 +11,50 @@ pub static PROLOGUE: LazyLock<String> = LazyLock::new(|| {
 });
 
 const MARK: &[u8] = b"\0logstep stages: ";
-const SIGPIPE_STATUS: u8 = 141;
+const SIGPIPE_STATUS: i32 = 141;
 
-/// The exit status of each stage of a pipeline in which one failed.
-pub struct Stages(Vec<u8>);
+/// What the prologue says on a command's stderr.
+pub enum Report {
+    Failed(FailedStage),
+    /// A stage with no watcher ended by SIGPIPE, which may or may not have been harmless.
+    Unjudged,
+}
 
-impl Stages {
-    /// Takes the prologue's reports out of a command's stderr, and gives the first.
+/// A command that failed within the script.
+pub struct FailedStage {
+    pub status: i32,
+    /// In a pipeline, its number from 1 and the number of stages.
+    place: Option<(i32, i32)>,
+}
+
+impl Report {
+    /// Takes the first report out of a command's stderr.
     pub fn extract(stderr: &mut Vec<u8>) -> Option<Self> {
         let start = memmem::find(stderr, MARK)?;
         let end = start + MARK.len() + memchr(0, &stderr[start + MARK.len()..])?;
         let report: Vec<u8> = stderr.drain(start..=end).collect();
-        let statuses = String::from_utf8_lossy(&report[MARK.len()..report.len() - 1]);
-        Self::extract(stderr);
-        Some(Self(statuses.split(' ').flat_map(str::parse).collect()))
-    }
-
-    /// The status of the first stage that failed.
-    pub fn status(&self) -> u8 {
-        self.0.get(self.culprit()).copied().unwrap_or(1)
-    }
-
-    fn culprit(&self) -> usize {
-        self.0.iter().position(|&status| status != 0 && status != SIGPIPE_STATUS).unwrap_or(0)
+        let text = String::from_utf8_lossy(&report[MARK.len()..report.len() - 1]);
+        if text == "unjudged" {
+            return Some(Self::Unjudged);
+        }
+        let mut numbers = text.split(' ').flat_map(str::parse);
+        let status = numbers.next().unwrap_or(1);
+        Some(Self::Failed(FailedStage { status, place: numbers.next().zip(numbers.next()) }))
     }
 }
 
-impl fmt::Display for Stages {
+impl fmt::Display for FailedStage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.0.len() > 1 {
-            write!(f, "stage {} of a pipeline of {}, ", self.culprit() + 1, self.0.len())?;
+        if let Some((stage, stages)) = self.place {
+            write!(f, "stage {stage} of a pipeline of {stages}, ")?;
         }
-        match self.status() {
-            status @ 129.. => write!(f, "exit status: {status}, as after signal {}", status - 128),
-            status => write!(f, "exit status: {status}"),
+        write!(f, "exit status: {}", self.status)?;
+        match self.status {
+            SIGPIPE_STATUS => {
+                write!(f, ", as after SIGPIPE, though its output was still being read")
+            }
+            status @ 129.. => write!(f, ", as after signal {}", status - 128),
+            _ => Ok(()),
         }
     }
 }

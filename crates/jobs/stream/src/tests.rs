@@ -313,12 +313,62 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "exec 2>/dev/null; false | cat; exit 0",
         "echo $(false | cat; true); head -c 1000000 /dev/zero >&2",
         "sh -c 'kill -9 $$'; echo",
+        "cat <<E | false | cat & wait\nx\nE",
+        "cat <<E | false &\nx\nE\nwait",
+        "false <<E | cat &\nx\nE\nwait",
+        "cat | false & wait",
+        "sleep 9 & p=$!; false | cat & wait $!; kill $p",
+        "tee >(false)",
+        "tee >(cat >/dev/null; exit 1) | cat",
+        "echo `(false) | (cat)`",
+        "exec false | cat",
+        "set -e; { false; echo; } | cat & wait",
+        "for i in 1; do (exit 1) 2>/dev/null | (cat) & done; wait",
     ] {
         let error = Fixture::one_task(b"line\n", Some(script)).map(0).expect_err(script);
         assert!(error.to_string().contains("exit status: 1"), "{error}");
     }
     let error = Fixture::one_task(b"", Some("cat | sh -c 'kill -9 $$' | sort")).error();
     assert!(error.contains("stage 2 of a pipeline of 3") && error.contains("signal 9"), "{error}");
+}
+
+#[test]
+fn sigpipe_fails_the_attempt_if_the_next_stage_still_reads() {
+    // It writes to a socket that is closed, as a client does when its server has gone.
+    const CLIENT: &str = "client() { perl -MSocket -e \
+        'socketpair A, B, AF_UNIX, SOCK_STREAM, 0; close B; syswrite A, 1'; }";
+    for script in [
+        "client | cat",
+        "cat | client | sort",
+        "cat | client; echo",
+        "client; echo",
+        "{ client; echo; } | cat",
+        "client >file; echo",
+        "client | head -n 1",
+        "if client | grep -q y; then :; fi",
+        "echo $(client | cat)",
+        "cat <(client)",
+        "client | cat & wait",
+        "client & wait",
+        "client >file & wait",
+        "(exit 141) | cat",
+        "sh -c 'exit 141' | cat",
+    ] {
+        let mapped = Fixture::one_task(b"line\n", Some(&format!("{CLIENT}; {script}"))).map(0);
+        let error = mapped.expect_err(script).to_string();
+        assert!(error.contains("exit status: 141"), "{error}");
+    }
+}
+
+#[test]
+fn what_cannot_be_watched_gets_a_warning() {
+    let warnings = |script| {
+        let fixture = Fixture::one_task(b"", Some(script));
+        fixture.job.finish(&WrittenPart::default(), &fixture.cx).unwrap().warnings.concat()
+    };
+    assert_eq!(warnings("sort | head -n 1 & wait"), "");
+    assert!(warnings("sleep 9 & kill $!").contains("--map uses `kill`"));
+    assert!(warnings("shopt -s extglob\necho @(y) | cat").contains("cannot parse --map"));
 }
 
 #[test]
@@ -336,13 +386,42 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "eval false || eval set -- y; echo $1",
         "yes | head -n 1 & wait",
         "head -n 1 <(yes)",
+        "yes | head -n 100000 | sort | head -n 1",
+        "{ echo y; seq 300000; } | gzip -1 | zcat | awk '{ print; exit }'",
+        "yes |& grep -m1 y",
+        "{ yes; yes; } | head -n 1",
+        "while echo y; do :; done | head -n 1",
+        "f() { yes | cat; }; x=$(f | head -n 1); echo $x",
+        "set -euo pipefail; IFS=$'\\n'; yes | head -n 1",
+        "false; echo $? | tr 1 y",
+        "x=n; x=y && echo $x 2>/dev/null | cat; test $x = y",
+        "sleep 600 & jobs -p | xargs kill -9; echo y",
+        "echo | false || echo ${PIPESTATUS[1]} | tr 1 y",
+        "echo y | cat 2>/dev/null | cat",
+        "! echo n | grep -q y && echo y",
+        "time -p echo y | cat",
+        "echo y | # comment\n cat \\\n | cat",
+        "cat <<E | tr n y | cat\n$(echo n | cat)\nE",
+        "cat <<E | tr 3 y\n$((1 | 2))\nE",
+        "cat <<-'E' | awk '\n/a . b &$/ { print \"y\" }'\n\ta | b &\n\tE",
+        "cat <<E | grep -cx 'a | b' | tr 1 y & wait\na | b\na | b &\nE",
+        "sh -c 'echo n >&2' >/dev/null |& cat; echo y",
+        "case y in n|y) echo y;; esac | cat",
+        "[[ y =~ n|y ]] && ((1 | 2)) && echo y",
+        "tee >(wc -l | tr 1 y) >/dev/null",
+        "grep -q absent & wait; echo y",
+        "sleep 600 & kill -9 $!; echo y",
+        "yes | (: >up; exec sleep 600) & until [ -e up ]; do :; done; kill -9 $!; echo y",
+        "sh -c ': >up; exec sleep 600' | cat & until [ -e up ]; do :; done; kill $(jobs -p); echo y",
         "join <(echo y) <(echo y | sort # comment\n)",
         "cat <(cat <(eval echo y))",
         "(yes | eval head -n 1 & wait)",
         "echo $(( 1 | 2 )) '( (a) | b ) &' | grep -q '^3 ( (a) | b ) &$' && echo y",
     ] {
         let mapped = Fixture::one_task(b"line\n", Some(script)).map(0);
-        assert_eq!(mapped.expect(script), pairs(&[("y", "")]));
+        assert_eq!(mapped.expect(script), pairs(&[("y", "")]), "{script}");
+        let warning = Watched::new(script).warning("--map");
+        assert_eq!(warning.is_some(), script.contains("kill"), "{script}");
     }
 }
 

@@ -27,3 +27,28 @@ with an error, and the first needs time to save.
   `logstep status` before it believes that.
 - `--signal=USR1@100` on a two-minute limit stopped a job three times, each with status 75 and a requeue, and the fourth
   allocation finished it. The test sends the signal itself, because Slurm looks at time limits only twice a minute.
+
+## A script of many steps
+Each step of a Python script is a launch, and each met anew. So after a host was lost, the next step waited five minutes
+for it and failed. With `--hosts` there is no meeting, but every later step waited 2 s for the dead host.
+
+| Option | Outcome |
+| --- | --- |
+| Meet again, with a short wait | Not built. Every step would pay that wait, somebody would have to replace the first host, and 8,000 hosts would make 8,000 files a step. |
+| Give each step only the hosts that finished the one before | Not built. A host that was paused for a minute would be out for good, and hosts could disagree on the list. |
+| **Meet once, keep the roster, and don't wait for whoever the last step ended without** | Chosen. The roster is in a file in the script's memory (`series.rs`). The missing hosts are in the last step's log already. They keep their seats, so one that wakes joins like any late host. |
+
+Seconds for each of twelve empty steps on three hosts of a `--hosts` list, the first of which exits after the fourth step.
+It is one run on a busy machine, so only the waits mean anything.
+
+| | Steps 1 to 4 | Step 5 | Steps 6 to 12 |
+| --- | --- | --- | --- |
+| 40ce9da | 0.1 to 0.3 | 2.3 | 2.1 to 2.3 |
+| With a series | 0.1 | 2.1 | 0.05 to 0.06 |
+
+A host that is lost during a step costs the next one nothing either.
+
+Steps can now end without a host, which opened a race. Of two scripts on that host, one might find the step's result and
+skip it, while the other's engine waited for it. So once a step has run, a script starts the engine for every later one.
+
+A host keeps its port's number between steps, but not the port. If another program takes it meanwhile, that host is lost.

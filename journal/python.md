@@ -30,8 +30,8 @@ Pickling whole modules by value would have been shorter, but fails on any module
 We expected to need nodes that stay up from step to step, which would have meant a second kind of launch in the
 host and the node. Then we timed an empty `stream` job on 32 nodes: 30 to 40 ms, on a file system in memory. What is
 slow to start is Python, and the workers stay. So each step starts its own nodes, and has the five promises with no
-new code. The price is higher on a file server, where a step's few records each take several round trips, and a dead
-host costs each later step 2 s.
+new code. The price is higher on a file server, where a step's few records each take several round trips.
+[A lost host](launchers.md#a-script-of-many-steps) costs later steps nothing.
 
 ## Where a result is cut into tasks
 The obvious borders are those of the parts, but they depend on the cluster. With a combiner that rounds, so would

@@ -11,7 +11,7 @@ import sys
 import sysconfig
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -22,6 +22,8 @@ STOPPED = 75
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
+# Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
+_LATER_START_WAIT = "2s"
 
 
 def _module_digest() -> str:
@@ -31,6 +33,43 @@ def _module_digest() -> str:
 
 
 _MODULE_DIGEST = _module_digest()
+
+
+class Series:
+    """Launches a script's steps, until it is closed.
+
+    The hosts meet before the first step that runs. The engine keeps their list in a file of ours, so
+    later steps can start without a host that has been lost, whichever it is.
+    """
+
+    def __init__(self, options: dict[str, Any]) -> None:
+        self._file = os.memfd_create("logstep-series")
+        self._options = {**options, "series": f"/proc/{os.getpid()}/fd/{self._file}"}
+        self._has_begun = False
+
+    def must_run(self, folder: str) -> bool:
+        """Whether to launch the step whose result is to be `folder`.
+
+        Once a step has run, other hosts may finish the next at any moment. The scripts that a
+        launcher has started on one host share an engine, so none may skip a step that another runs.
+        """
+        return self._has_begun or not os.path.exists(folder)
+
+    def run_step(self, arguments: list[str]) -> None:
+        """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
+        _run_engine([*arguments, *flags(self._options)])
+        self._has_begun = True
+        self._options.setdefault("start_wait", _LATER_START_WAIT)
+
+    def close(self) -> None:
+        os.close(self._file)
+
+
+def note_published(state: str, output: str) -> None:
+    """Tells `logstep status` that the script is complete, and not only its latest step."""
+    # Another host has done it, or the state folder of a finished job is read-only.
+    with suppress(OSError):
+        os.symlink(output, os.path.join(state, "published"))
 
 
 def flags(options: dict[str, Any]) -> list[str]:
@@ -47,8 +86,7 @@ def flags(options: dict[str, Any]) -> list[str]:
     return words
 
 
-def run_step(arguments: list[str]) -> None:
-    """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
+def _run_engine(arguments: list[str]) -> None:
     command = [_program(), "python-step", f"--module={_MODULE_DIGEST}", *arguments]
     started, said = time.monotonic(), []
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:

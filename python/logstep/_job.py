@@ -18,8 +18,6 @@ from ._keys import Key
 from ._result import Result
 from ._worker import serve
 
-# Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
-_LATER_START_WAIT = "2s"
 _NOTHING: Any = object()
 
 
@@ -54,10 +52,12 @@ class Job:
         if self._has_output() and not any(Path(self._state).glob("step-*")):
             raise JobFailed(f"{self._output} exists and is not this job's output: remove it")
         self._is_open = True
+        self._series = _engine.Series(self._options)
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._is_open = False
+        self._series.close()
         if self._has_worked and os.path.isdir(self._state):
             self._ended.touch()
         if error_type is None and self._results:
@@ -101,7 +101,7 @@ class Job:
         identity = Identity(parts, number, self._state, self._output, self._ended)
 
         is_saved = os.path.exists(folder)
-        if not is_saved:
+        if self._series.must_run(folder):
             self._launch(Step(items, map, combine, reduce, extra), identity, folder)
         result = Result(folder, identity.classes)
         if changes := identity.changes_from(result._settings):
@@ -125,16 +125,14 @@ class Job:
             self._has_worked = True
             self._ended.unlink(missing_ok=True)
         with workers(prepare, lambda node: serve(node, step, watch)) as address:
-            _engine.run_step(
+            self._series.run_step(
                 [
                     f"--output={folder}",
                     f"--workers={address}",
                     f"--tasks={step.task_count()}",
                     *(f"--setting={name}={value}" for name, value in identity.settings.items()),
-                    *_engine.flags(self._options),
                 ]
             )
-        self._options.setdefault("start_wait", _LATER_START_WAIT)
 
     def _has_output(self) -> bool:
         """An empty folder, as a workflow manager makes, is none."""
@@ -162,6 +160,7 @@ class Job:
                 f"{self._output} is from an earlier run, with another result: remove it, and run "
                 "this script again. Its steps are saved"
             )
+        _engine.note_published(self._state, self._output)
 
 
 def _link_or_copy(source: str, target: str) -> None:

@@ -154,6 +154,43 @@ def test_the_steps_after_a_host_has_died_go_on_without_it(start):
     assert survivor.communicate(timeout=120)[0] == "[(0, 3)]\n"
 
 
+def test_a_script_is_not_complete_when_only_its_latest_step_is(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(1, 1)])
+            if os.path.exists("stop"): sys.exit(3)
+    """
+    Path("stop").touch()
+    run(script, status=3)
+    assert '"state":"stopped"' in os.popen("logstep status out.state --json").read()
+    Path("stop").unlink()
+    run(script)
+    assert '"state":"complete"' in os.popen("logstep status out.state --json").read()
+
+
+def test_no_step_waits_for_a_host_that_the_step_before_ended_without(start):
+    script = """
+        hosts = [f"127.1.{sys.argv[1]}.{n}" for n in (1, 2, 3)]
+        def die_on_first_host(n):
+            while not os.path.exists("dying"):
+                if os.environ["HOST"] == "0":
+                    open("dying", "w")
+                    os.kill(int(os.environ["SCRIPT"]), 9)
+                time.sleep(0.01)
+            yield 0, n
+        os.environ.update(HOST=sys.argv[2], SCRIPT=str(os.getpid()))
+        cluster = dict(threads=1, hosts=hosts, host_index=sys.argv[2], start_wait="1h")
+        with logstep.Job("out", **cluster) as job:
+            pairs = job.run(range(30), map=die_on_first_host, reduce=lambda _, v: sum(v))
+            for _ in range(3):
+                pairs = job.run(pairs, map=lambda pair: [(0, pair[1] + 1)])
+            print(list(pairs))
+    """
+    subnet = str(random.randrange(1, 255))
+    for survivor in [start(script, subnet, index) for index in "012"][1:]:
+        assert survivor.communicate(timeout=120)[0] == "[(0, 438)]\n"
+
+
 @pytest.mark.parametrize(
     "function",
     [

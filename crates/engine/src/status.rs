@@ -118,6 +118,11 @@ pub fn read(state: &Path) -> Result<Status> {
     Ok(status)
 }
 
+/// [`Status::lost_hosts`] alone, which needs no look at the hosts or the output.
+pub(crate) fn lost_hosts(state: &Path) -> Result<String> {
+    Ok(LogTail::read(state)?.saved().lost_hosts)
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { epoch, live_nodes, live_hosts, saved_tasks, total_tasks, .. } = self;

@@ -11,13 +11,14 @@ pub mod options;
 mod rendezvous;
 pub mod resources;
 mod roster;
+mod series;
 mod task;
 pub mod ulimits;
 
 use std::{
     collections::HashSet,
     net::{Ipv4Addr, SocketAddr},
-    path::Path,
+    path::{Path, PathBuf},
     process::ExitCode,
     thread,
     time::{Duration, Instant},
@@ -25,6 +26,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::View;
+use serde::{Deserialize, Serialize};
 
 use self::{local_ranks::LocalRanks, resources::Resources, task::LauncherRank};
 use crate::options::ClusterOptions;
@@ -45,6 +47,8 @@ pub struct Placement {
     pub threads: u16,
     /// The memory budget of each node.
     pub memory_bytes: u64,
+    /// The state folder of the job that these hosts ran last, in a series of jobs.
+    pub previous_state: Option<PathBuf>,
 }
 
 /// Runs `host` in one process on each host, however many a launcher has started there. All of them
@@ -84,10 +88,14 @@ pub fn host_name(options: &ClusterOptions) -> String {
 pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
     let task = launched(options);
     let nodes = options.nodes.or(task.as_ref().map(|task| task.local_tasks)).unwrap_or(1);
-    let seat = match (&options.hosts, &task) {
-        (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port)?,
-        (None, Some(task)) => HostEntry::launched(task, nodes, options, state)?,
-        (None, None) => HostEntry::alone(machine_name(), options.port),
+    let find_seat = || match (&options.hosts, &task) {
+        (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port),
+        (None, Some(task)) => HostEntry::launched(task, nodes, options, state),
+        (None, None) => Ok(HostEntry::alone(machine_name(), options.port)),
+    };
+    let (seat, previous_state) = match &options.series {
+        Some(file) => series::next(file, state, find_seat)?,
+        None => (find_seat()?, None),
     };
     let resources = Resources::of_this_machine();
     resources.memory.check_shared(shared_bytes)?;
@@ -95,7 +103,7 @@ pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Resul
     let (memory_bytes, threads) =
         Resources { memory, ..resources }.node_size(options, nodes, shared_bytes)?;
     let HostEntry { roster, names, index } = seat;
-    Ok(Placement { roster, names, index, nodes, threads, memory_bytes })
+    Ok(Placement { roster, names, index, nodes, threads, memory_bytes, previous_state })
 }
 
 impl Placement {
@@ -115,6 +123,12 @@ impl Placement {
         index.map_or_else(|| address.ip().to_string(), |index| self.names[index].clone())
     }
 
+    /// The place in the roster of each host of a Slurm hostlist, unless it is not one.
+    pub fn places_named(&self, list: &str) -> impl Iterator<Item = usize> {
+        let named: HashSet<_> = hostlist::expand(list).into_iter().flatten().collect();
+        (0..self.names.len()).filter(move |&place| named.contains(&self.names[place]))
+    }
+
     /// The other hosts that a view lacks, as a Slurm hostlist.
     pub fn missing_from(&self, view: &View) -> String {
         let members = view.hosts.iter().map(|host| host.address);
@@ -125,7 +139,7 @@ impl Placement {
 }
 
 /// The roster, and this host's place in it.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct HostEntry {
     roster: Vec<SocketAddr>,
     names: Vec<String>,

@@ -79,6 +79,10 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,
 
+    /// A file of this host's own, empty at first, in which a script's jobs pass on the list of hosts
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub series: Option<PathBuf>,
+
     /// Check the inputs and the file system, print the plan, and run nothing
     #[arg(long)]
     pub dry_run: bool,

@@ -338,6 +338,7 @@ impl<N: NodeSide> World<N> {
                 host,
                 suspect_after: setup.suspect_after,
                 start_wait: Some(setup.start_wait),
+                absent: Default::default(),
             };
             process.membership = Some(Membership::new(config, now, seen));
             world.replace_nodes(pid, |_| false);

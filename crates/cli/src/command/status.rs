@@ -2,15 +2,15 @@
 
 use std::{
     io::{self, IsTerminal, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use logstep_engine::status::{self, Rate, State};
-use logstep_python::latest_step;
+use logstep_engine::status::{self, Rate, State, Status};
+use logstep_python::{latest_step, published_output};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -39,7 +39,7 @@ impl Args {
         let (mut out, mut rate) = (io::stdout(), Rate::default());
         let separator = if out.is_terminal() { CLEAR_SCREEN } else { "\n" };
         loop {
-            let status = status::read(&latest_step(&self.state))?;
+            let status = read(&self.state)?;
             let (done, total) = (status.done_tasks, status.total_tasks);
             match (self.json, self.watch) {
                 (true, _) => writeln!(out, "{}", serde_json::to_string(&status)?)?,
@@ -55,4 +55,18 @@ impl Args {
             thread::sleep(WATCH_PERIOD);
         }
     }
+}
+
+/// A Python script stands where its latest step does, but is complete only once it has an output.
+fn read(state: &Path) -> Result<Status> {
+    let step = latest_step(state);
+    let mut status = status::read(&step)?;
+    if step != state && status.state == State::Complete {
+        status.output = published_output(state);
+        if status.output.is_none() {
+            status.state = State::Stopped;
+            status.waiting_for = Some("the script to start its next step, or to end".to_owned());
+        }
+    }
+    Ok(status)
 }

@@ -41,6 +41,34 @@ with logstep.Job('out') as job:
 }
 
 #[test]
+fn a_python_script_outlives_its_first_host_and_no_later_step_waits_for_that() {
+    const SCRIPT: &str = "import logstep, os, time
+def wait_for_crash(n):
+    open('mapping', 'w')
+    while not os.path.exists('crashed'):
+        time.sleep(0.01)
+    yield 0, n
+with logstep.Job('out', start_wait='1h') as job:
+    pairs = job.run(range(30), map=wait_for_crash, reduce=lambda _, v: sum(v))
+    for _ in range(5):
+        # One of each host's scripts is late, and so is one whole host.
+        time.sleep(0.2 * (os.environ['SLURM_PROCID'] in '345'))
+        pairs = job.run(pairs, map=lambda it: [(0, it[1] + 1)])
+    answer = list(pairs)
+print(answer, file=open('answers', 'a'))";
+    let Some(slurm) = Slurm::up(3, 17_800) else { return };
+    slurm.home.write("job.py", SCRIPT);
+    let srun = "srun --nodes=3 --ntasks=6 --no-kill --kill-on-bad-exit=0";
+    slurm.sh(&format!("{srun} {} job.py >log 2>&1 </dev/null &", PYTHON.join(" ")));
+    wait_until("the first step runs", || slurm.home.path("mapping").exists());
+    slurm.rig("crash", "h1");
+    slurm.home.write("crashed", "");
+    let answers = || fs::read_to_string(slurm.home.path("answers")).unwrap_or_default();
+    wait_until("the other hosts' scripts end", || answers().lines().count() == 4);
+    assert_eq!(answers(), "[(0, 440)]\n".repeat(4));
+}
+
+#[test]
 fn a_batch_job_outlives_a_host_and_its_time_limit_and_ends_on_fewer_hosts() {
     let Some(slurm) = Slurm::up(4, 17_200) else { return };
     let job = Job::paced(&data::skewed(MIB), 100);

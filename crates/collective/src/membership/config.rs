@@ -27,6 +27,9 @@ pub struct Config {
     /// How long after the last arrival a launch starts without the missing hosts. `None` waits
     /// for all.
     pub start_wait: Option<Duration>,
+    /// The seats that a launch does not wait for at all, because the job before this one ended
+    /// without them. They may still take part.
+    pub absent: BTreeSet<Seat>,
 }
 
 /// The hosts that the user named, in order. Only hosts with the same roster work together.

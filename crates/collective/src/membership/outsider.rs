@@ -295,7 +295,8 @@ impl Outsider {
 
     fn has_gathered(&self, host_state: &HostState, handicap: Duration) -> bool {
         let HostState { config, roll, timing, now, .. } = host_state;
-        let everyone = config.roster.size();
+        let is_away = |seat: &&Seat| !roll.applicants().contains(seat.index());
+        let everyone = config.roster.size() - config.absent.iter().filter(is_away).count();
         let decided = || roll.able_applicants().count() + roll.failed_launchers().count();
         if roll.applicants().count() == everyone && decided() == everyone {
             return true;

@@ -1,6 +1,6 @@
 //! From the command line to a running host.
 
-use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::{
@@ -34,7 +34,7 @@ use super::{
     storage_threads::{LogClient, may_pass},
     supervisor::ReapLock,
 };
-use crate::{panics, state::files};
+use crate::{panics, state::files, status};
 
 /// How long to wait for a port that is in use, since a run that was just killed takes a moment to
 /// free its ports. The wait is extended while such a process is still stuck in a call to storage.
@@ -51,6 +51,7 @@ struct Findings {
     log_client: LogClient,
     log_status: LogStatus<LoggedEpoch, Ending>,
     placement: Placement,
+    absent: BTreeSet<Seat>,
     secret: Secret,
     state_is_new: bool,
 }
@@ -97,10 +98,10 @@ async fn take_part(
     reap_lock: ReapLock,
     signals: StopSignals,
 ) -> Result<Ending> {
-    let Findings { log_client, log_status, placement, secret, .. } = findings;
+    let Findings { log_client, log_status, placement, absent, secret, .. } = findings;
     check_room(&placement)?;
     let endpoint = listen(placement.address(), id.0, secret).await?;
-    let config = configure(&*workload, &placement, id, endpoint.port());
+    let config = configure(&*workload, &placement, absent, id, endpoint.port());
     let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
@@ -175,7 +176,17 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
         let state = workload.state();
         sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
     }
-    Ok(Some(Findings { log_client, log_status, placement, secret, state_is_new }))
+    let absent = lost_by_previous_job(&placement);
+    Ok(Some(Findings { log_client, log_status, placement, absent, secret, state_is_new }))
+}
+
+/// The other seats that the previous job of a series ended without. If its log cannot be read, this
+/// job merely waits for them a little.
+fn lost_by_previous_job(placement: &Placement) -> BTreeSet<Seat> {
+    let previous = placement.previous_state.as_deref().filter(|_| placement.roster.len() > 1);
+    let lost = previous.and_then(|state| status::lost_hosts(state).ok()).unwrap_or_default();
+    let others = placement.places_named(&lost).filter(|&place| place != placement.index);
+    others.map(|place| Seat(place as u32)).collect()
 }
 
 /// Says what a slow call to storage waits for, since there is no console yet.
@@ -222,7 +233,13 @@ fn check_room(placement: &Placement) -> Result<()> {
     Ok(())
 }
 
-fn configure(workload: &dyn Workload, placement: &Placement, id: HostId, port: u16) -> Config {
+fn configure(
+    workload: &dyn Workload,
+    placement: &Placement,
+    absent: BTreeSet<Seat>,
+    id: HostId,
+    port: u16,
+) -> Config {
     let options = workload.options();
     let mut addresses = placement.roster.clone();
     addresses[placement.index].set_port(port);
@@ -242,5 +259,6 @@ fn configure(workload: &dyn Workload, placement: &Placement, id: HostId, port: u
         host,
         suspect_after: options.suspect_after,
         start_wait: (!workload.is_benchmark()).then_some(options.start_wait),
+        absent,
     }
 }

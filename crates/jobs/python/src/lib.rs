@@ -32,6 +32,11 @@ pub fn latest_step(state: &Path) -> PathBuf {
     steps.take_while(|step| step.is_dir()).last().unwrap_or_else(|| state.to_owned())
 }
 
+/// The output of the script whose state folder this is, if that has been put in place.
+pub fn published_output(state: &Path) -> Option<PathBuf> {
+    state.join("published").canonicalize().ok()
+}
+
 /// What the Python module says about a step.
 #[derive(clap::Args, Clone, Debug)]
 pub struct Options {

@@ -46,6 +46,7 @@ a MooseFS file server on one machine.
 - [What is saved between the two stages](evidence.md): evidence small enough to keep.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The built-in caller](caller.md): haplotypes without dynamic programming, and error rates that are learnt.
+- [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples share a file.

@@ -129,5 +129,5 @@ stutter, a QUAL from 15 to 30 is wrong about six times as often as it says.
 - No whole genome has been scored. Real reads here are 200 kb that an earlier alignment had chosen, so
   none comes from a paralogue elsewhere. The real sets were also looked at while tuning.
 - Reads that do not align are dropped, even if their mates do. That limits an insertion to somewhat
-  more than a read's length.
+  more than a read's length. Their absence now [lowers the confidence](doubt.md) in the reference.
 - Errors are taken to be independent, apart from strand artefacts and a spread of slip rates.

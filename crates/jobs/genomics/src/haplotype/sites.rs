@@ -75,6 +75,8 @@ impl<'a> Locus<'a> {
                         && duplication::source(event, reference).is_some())
             };
             alleles.iter().position(|(known, _)| is_same(known)).or_else(|| {
+                // The cohort's prior knows only its length, so the likelihoods must keep the rest.
+                let prior = prior - duplication::odds_against_difference(event, reference);
                 alleles.push((&event.allele, prior));
                 Some(alleles.len() - 1)
             })

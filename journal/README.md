@@ -19,6 +19,7 @@ a MooseFS file server on one machine.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
 - [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
 - [The last check of the output](last-check.md): damage between the seal and the rename.
+- [The output at the campaign's size](output-at-size.md): one checksum a file, and notes that are merged.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
 - [Slow hosts](sick-hosts.md): checks by comparison, and probation.

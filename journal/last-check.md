@@ -25,8 +25,9 @@ as long, nor to let saved data and the output be one file.
 A node sets a part's modification time, its *date*, two seconds in the past, and then checks the part. Any later write moves the date, even
 where the clock ticks once a second. After the seal and the report, the leader deletes the parts' saved
 names, looks at each file's size and date, and renames. A file with another date is read by checksum,
-and then all are looked at again. So a joined file, which was never read back before, now is: once, by
-the leader. Whoever finishes for a dead leader trusts no date and reads everything.
+and then all are looked at again. So a joined file, which was never read back before, now is. A small output,
+of up to 1,000 files and 128 MiB, is read whatever its dates say. The seal has the date, so whoever finishes for a
+dead leader makes the same check.
 
 If the check fails, the folder is renamed to `.withdrawn`. A folder can be renamed only once, so the
 file system decides between a process that publishes and one that withdraws, with no record. A withdrawn
@@ -61,9 +62,8 @@ is now listed last. A part that is missing from that list counts as damage.
 
 ## Thousands of parts
 The last check is a few requests for each part, and the leader made them all, 16 at a time. With over 64
-files, or over 256 MiB to read, the nodes now do it (`output/delegation.rs`). Each deletes the saved names of
-its share and looks at the files, and the leader only lists the folder and renames it. If a node finds anything
-amiss, the leader makes the whole check itself, so no one host's word withdraws a seal. The nodes also delete the
+files, or over 256 MiB to read, the nodes did it, up to 40ce9da. Each deleted the saved names of
+its share and looked at the files, and the leader only listed the folder and renamed it. The nodes also delete the
 work behind the output, a folder each.
 
 An output of 2,045 parts, from 4 hosts on MooseFS and a busy machine, alternately:
@@ -74,7 +74,27 @@ An output of 2,045 parts, from 4 hosts on MooseFS and a busy machine, alternatel
 | The nodes | 2.45, 2.86, 2.62 s | 15,600 to 15,900 | 13,400 to 14,400 |
 
 Two seconds of each are the wait for dates. Beyond 10,000 parts, consecutive ones are joined into one file,
-which writes them a second time. Whoever finishes for a dead leader still does it all alone.
+which writes them a second time.
+
+That gain of 0.7 s cost a second way to make the check, which the model checker never ran, so we gave it up. Now whoever
+publishes calls `inspect`, and `logstep verify` and a rerun use its pieces. The nodes only read back a large joined
+file beforehand (`output/delegation.rs`). If one finds anything amiss, `inspect` reads that file itself, so no one host's word
+withdraws a seal.
+
+## What is left of the window
+The independent check's seed 12013 flipped a bit in a part whose saved name had been deleted by the time of the write. A
+write through a descriptor that is already open can land after any check, and after the rename too. So that cannot be
+closed, but it can be found: the output holds [its checksums](output-at-size.md), taken as the bytes were written.
+
+A bit that flips on a disk moves no date, and on a local disk we used to trust dates even for a small output. In a 9 MB `stream` job, we
+changed a byte in the staging folder and put the date back, within 30 ms of the part's appearing there. Of 100 jobs each, alternately, 40 were hit in time:
+
+| | Wrong, with status 0 | Of those, named by `logstep verify` |
+| --- | --- | --- |
+| 40ce9da | 40 of 40 | It has no such command |
+| Now | 3 of 40 | 3 |
+
+For a large output such a flip goes unseen from the time that a node has read the file back, until somebody runs `verify`.
 
 ## A third: that a deleted folder can be told from a removed output
 A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was

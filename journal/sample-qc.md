@@ -10,8 +10,8 @@ only the last stage can write files, so the VCF and every CRAM would have crosse
 
 - What a sample's own evidence tells (depth, sex, fingerprint) is summed in the first stage, and travels with its key.
 - What takes the cohort (Ts/Tv, contamination) is summed by each reducer, and rides in its part's note: about 30
-  bytes a sample. That is the one cost that grows with samples times parts. For 1,000 samples and 8,000 parts it
-  would be 240 MB in the process that completes the output. The fingerprints would have been ten times that.
+  bytes a sample. Notes are [merged as they are collected](output-at-size.md). For 1,000 samples and 8,000 nodes the
+  process that completes the output reads 240 MB of them. The fingerprints would have been ten times that.
 
 ## One person twice
 Comparing genotypes takes N^2 sums over all sites. KING's kinship needs only the squared distance between two

@@ -33,7 +33,7 @@ impl JobSpec {
         };
         ensure!(
             !state.starts_with(&output),
-            "the state folder {} lies inside the output, which must not exist until the job is done",
+            "the state folder {} lies inside the output, which must be absent or empty until the job is done",
             state.display()
         );
         Ok(Self { job, output, state, options: options.clone() })

@@ -54,6 +54,8 @@ fn an_output_of_many_files_leaves_no_work_behind() {
     job.start_hosts(&[2, 3], "--threads 2").into_iter().for_each(|it| it.wait().assert_success());
     job.sh("seq 0 99 >all; for key in $(cat all); do cat out/keys/$key/tasks; done | cmp - all");
     assert_eq!(job.sh("find out -type f -links +1; find out.state -name '*.part'"), "");
+    let complaints = job.sh("logstep verify out && rm -r out/keys/7 && ! logstep verify out 2>&1");
+    assert!(complaints.contains("out/keys/7/tasks is missing"), "{complaints}");
 }
 
 #[test]

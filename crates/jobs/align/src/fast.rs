@@ -4,6 +4,7 @@
 //! minimizer. So once the lists of `n` disjoint windows have been checked, every other place differs
 //! from the read at least `n` times. For most pairs that is proof enough. For the others, `search`
 //! goes on to all their minimizers, rarest first, and looks for each mate beside the other.
+//! A pair that still fits poorly may be of a divergent haplotype, so other k-mers are guessed for it.
 //!
 //! | Module | What it knows |
 //! | --- | --- |

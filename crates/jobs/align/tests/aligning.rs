@@ -200,6 +200,19 @@ fn among_repeats_a_sure_read_is_seldom_wrong_and_as_many_are_sure_as_with_minibw
 }
 
 #[test]
+fn pairs_that_differ_at_one_base_in_ten_are_placed_without_minibwa() {
+    let reads = sequence(9, 1000, UNIQUE, 0.125);
+    let hits = align(fast(), reads.iter().map(|read| &read.0), Some(INSERT));
+    let long = (0..reads.len()).filter(|&read| (140..=240).contains(&reads[read].0.len()));
+    let is_placed = |&read: &usize| {
+        let is_right = |hit: Hit| hit.start.abs_diff(reads[read].1 as u64) < 150;
+        hits.get(read).is_some_and(is_right) && hits.method(read) != Method::Minibwa
+    };
+    let (placed, all) = (long.clone().filter(is_placed).count(), long.count());
+    assert!(100 * placed >= 96 * all, "{placed} of {all}");
+}
+
+#[test]
 fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
     let letters = &WORLD.letters[5000..];
     let check = |read: Vec<u8>, expected: &dyn Fn(&[Operation], [u32; 2]) -> bool| {

@@ -4,6 +4,7 @@
 //!    assemble into (`assembly`).
 //! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
 //!    likelihood that allows for slips (`diplotypes`).
+//!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
 //! 3. The neighbours of the best pair join the haplotypes, and step 2 is repeated. They differ from
 //!    it by one known event, or by one gap that a misfitting read needs (`realignment`).
 //! 4. The pairs are projected onto single sites (`sites`).
@@ -12,6 +13,7 @@ mod alignment;
 mod assembly;
 mod candidates;
 mod diplotypes;
+mod divergence;
 pub mod duplication;
 mod event;
 mod proposals;
@@ -72,6 +74,14 @@ impl Window {
         }
 
         let mut diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
+        let known = candidates.haplotypes.len();
+        if self.snps.len() > 1 {
+            let best = diplotypes.best(&candidates.haplotypes);
+            divergence::assemble_misfits(&mut candidates, best);
+        }
+        if candidates.haplotypes.len() > known {
+            diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
+        }
         let mut explored = None;
         for _ in 0..ROUNDS {
             let (best, known) =
@@ -94,7 +104,7 @@ impl Window {
         Verdict {
             sites: sites::sites(&candidates, &diplotypes, pile, &model.slippage),
             realigned: realigned(&candidates, u32::MAX),
-            explained: realigned(&candidates, realignment::MISFIT),
+            explained: realigned(&candidates, candidates::MISFIT),
         }
     }
 }
@@ -105,10 +115,11 @@ const ROUNDS: usize = 3;
 const MOST_EVENTS: usize = 10;
 
 /// A long insertion may have been spelt by a single read, errors and all. So each haplotype of `pair`
-/// that has an insertion is spelt again, by the vote of all its reads.
+/// that has an insertion, or many events, is spelt again, by the vote of all its reads.
 fn polish(candidates: &mut Candidates, [a, b]: [usize; 2]) {
     for (host, other) in [(a, b), (b, a)] {
-        if candidates.haplotypes[host].events.iter().any(|event| event.change() > 0) {
+        let events = &candidates.haplotypes[host].events;
+        if events.len() > diplotypes::ORDINARY || events.iter().any(|event| event.change() > 0) {
             candidates.add(candidates.consensus(host, if other == host { 0 } else { other }));
         }
     }

@@ -10,6 +10,9 @@ pub const WINDOW: usize = 32;
 const MASK: u32 = (1 << K) - 1;
 const LAST: u32 = (WINDOW - K) as u32;
 
+/// Those of a window's k-mers. There are 16, to fill a vector.
+const OFFSETS: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 11, 11, 11, 11];
+
 /// The planes of 32 bases, and of their reverse complement.
 #[derive(Clone, Copy)]
 pub struct Window {
@@ -58,20 +61,41 @@ impl Window {
         Kmer { canonical: forward.min(reverse), flipped: reverse < forward }
     }
 
-    /// Ties go to the least `offset ^ flip`. The loop has 16 rounds to fill a vector.
+    /// The window with A for G or C for T at `offset`, or the other way round.
+    #[inline(always)]
+    pub fn with_transition(mut self, offset: usize) -> Self {
+        self.forward[1] ^= 1 << offset;
+        self.reverse[1] ^= 1 << (WINDOW - 1 - offset);
+        self
+    }
+
+    /// A bit for each offset, set if that k-mer's hash is in the lowest one of so many `parts`. The
+    /// lower it is, the likelier is the k-mer to be a minimizer, whatever its neighbours.
+    #[inline(always)]
+    pub fn lowest(self, parts: u32) -> u32 {
+        let (mut bits, limit) = (0, u32::MAX / parts);
+        for &offset in std::hint::black_box(&OFFSETS) {
+            bits |= u32::from(self.hash(offset) < limit) << offset;
+        }
+        bits
+    }
+
+    /// Ties go to the least `offset ^ flip`.
     #[inline(always)]
     fn least(self, flip: u32) -> usize {
-        const OFFSETS: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 11, 11, 11, 11];
         let mut least = u32::MAX;
         for &offset in std::hint::black_box(&OFFSETS) {
-            // A sum over both strands is the same from either.
-            let sum = |plane: usize| {
-                (self.forward[plane] >> offset & MASK)
-                    + (self.reverse[plane] >> (LAST - offset) & MASK)
-            };
-            let hash = sum(0).wrapping_mul(0x9e37_79b1) ^ sum(1).wrapping_mul(0x85eb_ca6b);
-            least = least.min(hash & !15 | (offset ^ flip));
+            least = least.min(self.hash(offset) & !15 | (offset ^ flip));
         }
         (least & 15 ^ flip) as usize
+    }
+
+    #[inline(always)]
+    fn hash(self, offset: u32) -> u32 {
+        // A sum over both strands is the same from either.
+        let sum = |plane: usize| {
+            (self.forward[plane] >> offset & MASK) + (self.reverse[plane] >> (LAST - offset) & MASK)
+        };
+        sum(0).wrapping_mul(0x9e37_79b1) ^ sum(1).wrapping_mul(0x85eb_ca6b)
     }
 }

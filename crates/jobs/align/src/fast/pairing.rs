@@ -11,6 +11,9 @@ use super::{
 };
 use crate::InsertSize;
 
+/// With this many copies, a place is taken for one of a family of repeats.
+const FAMILY: u32 = 3;
+
 /// The best that is known for a pair, or for a single read.
 #[derive(Clone, Copy, Default)]
 pub struct Verdict {
@@ -25,8 +28,12 @@ pub struct Choice {
     pub place: usize,
     /// How much worse the best known rival is.
     seen_margin: i32,
+    /// How much worse the best copy is, [discounted](discount) for how poorly the read fits here.
+    copy_margin: i32,
     /// How many rivals are hardly worse.
     close_rivals: u32,
+    /// How many copies have been seen.
+    seen_copies: u32,
     /// How much worse a rival that has not been found must be.
     unseen_margin: i32,
 }
@@ -113,13 +120,16 @@ impl Choice {
         let phred = |margin: i32, quarters: i32| {
             if margin >= DECISIVE * 12 / quarters { 60 } else { margin * quarters / 4 }
         };
-        let seen = phred(self.seen_margin, if proper { 12 } else { 6 })
-            - 3 * (self.close_rivals + 1).ilog2() as i32;
+        let is_in_family = copies.is_some() || self.seen_copies >= FAMILY;
+        let margin =
+            if is_in_family { self.seen_margin.min(self.copy_margin) } else { self.seen_margin };
+        let seen =
+            phred(margin, if proper { 12 } else { 6 }) - 3 * (self.close_rivals + 1).ilog2() as i32;
         let unseen = match copies {
             Some(copies) => {
                 3 * (self.unseen_margin.min(4 * DECISIVE) - copies.max(1).ilog2() as i32)
             }
-            None => (3 * self.unseen_margin.min(DECISIVE)).max(if proper { 30 } else { 15 }),
+            None => (3 * self.unseen_margin.min(DECISIVE)).max(if proper { 40 } else { 15 }),
         };
         seen.min(unseen).clamp(0, 60) as u8
     }
@@ -129,10 +139,11 @@ impl Choice {
     fn paired(mates: &[Mate; 2], pairs: &[Pair], best: &Pair, this: usize) -> Self {
         let (mate, other) = (&mates[this], &mates[1 - this]);
         let chosen = &mate.places[best.places[this]];
+        let differences = chosen.penalty() + other.places[best.places[1 - this]].penalty();
         let mut choice = Self::unrivalled(best.places[this]);
         for pair in pairs.iter().filter(|pair| pair.places[this] != best.places[this]) {
             if chosen.rivals(&mate.places[pair.places[this]]) {
-                choice.add_rival(pair.penalty - best.penalty);
+                choice.add_copy(pair.penalty - best.penalty, differences);
             }
         }
         let mut unseen = mate.unseen + other.unseen.min(other.least + UNPAIRED);
@@ -152,7 +163,6 @@ impl Choice {
             unseen = unseen.min(place.penalty() + mate.unseen);
         }
         // An unseen pair's fragment would on average be no likelier than this one's.
-        let differences = chosen.penalty() + other.places[best.places[1 - this]].penalty();
         Self { unseen_margin: unseen - differences, ..choice }
     }
 
@@ -165,14 +175,29 @@ impl Choice {
         let mut choice = Self::unrivalled(index);
         choice.add_rival(paired);
         for place in mate.places.iter().filter(|place| best.rivals(place)) {
-            choice.add_rival(place.penalty() - best.penalty());
+            choice.add_copy(place.penalty() - best.penalty(), 2 * best.penalty());
         }
         Some(Self { unseen_margin: mate.unseen - best.penalty(), ..choice })
     }
 
     #[inline(always)]
     fn unrivalled(place: usize) -> Self {
-        Self { place, seen_margin: INFINITE, close_rivals: 0, unseen_margin: INFINITE }
+        Self {
+            place,
+            seen_margin: INFINITE,
+            copy_margin: INFINITE,
+            seen_copies: 0,
+            close_rivals: 0,
+            unseen_margin: INFINITE,
+        }
+    }
+
+    /// Adds another copy of the sequence, for a read or pair whose `differences` have this penalty.
+    #[inline(always)]
+    fn add_copy(&mut self, margin: i32, differences: i32) {
+        self.add_rival(margin);
+        self.copy_margin = self.copy_margin.min(discount(margin, differences));
+        self.seen_copies += 1;
     }
 
     #[inline(always)]
@@ -180,6 +205,16 @@ impl Choice {
         self.seen_margin = self.seen_margin.min(margin);
         self.close_rivals += u32::from(margin <= SHORTEST_GAP);
     }
+}
+
+/// What a `margin` over a rival is worth, if the best place itself has this penalty for `differences`.
+/// A read that is far from two copies of a repeat is likely to come from a third, which the
+/// reference lacks, and it tells little that it is nearer to one of them.
+#[inline(always)]
+fn discount(margin: i32, differences: i32) -> i32 {
+    const USUAL: i32 = 2 * MISMATCH;
+    const HALVING: i32 = 4 * MISMATCH;
+    margin * HALVING / (HALVING + (differences - USUAL).max(0))
 }
 
 #[inline(always)]

@@ -86,7 +86,7 @@ impl Bits {
 
     /// The 32 bits from `at` on, which must all lie within.
     #[inline(always)]
-    fn window(&self, at: usize) -> u32 {
+    pub fn window(&self, at: usize) -> u32 {
         funnel(self.0[at / 64 % WORDS], self.0[(at / 64 + 1) % WORDS], at) as u32
     }
 

@@ -9,11 +9,11 @@ use super::{
     mate::Mate,
     minimizer::WINDOW,
     pairing::{Pair, Verdict, list_pairs},
-    penalty::{DECISIVE, INFINITE, MISMATCH, UNPAIRED},
+    penalty::{self, DECISIVE, INFINITE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
     reference::Reference,
     rescue,
-    seeds::Seeds,
+    seeds::{Guess, Seeds},
     table::Entry,
 };
 use crate::{Hit, InsertSize, Method, Operation};
@@ -40,6 +40,13 @@ const ROUNDS: [Effort; 5] = [
     Effort { dense: true, longest_list: 40, places: 80, rescues: 3, sample: 4 },
     Effort { dense: true, longest_list: COMMON, places: 1000, rescues: 8, sample: 64 },
 ];
+
+/// A read fits poorly if more than one in so many of its bases differs.
+const POOR_FIT: i32 = 25;
+
+/// The round that follows a [`Guess`].
+const GUESSING: Effort =
+    Effort { dense: true, longest_list: 8, places: 128, rescues: 3, sample: 0 };
 
 /// A seed with more places than this is never checked in full.
 const COMMON: usize = 500;
@@ -113,6 +120,12 @@ impl<'a> Search<'a> {
                 break;
             }
         }
+        if reads[0].is_dense && self.poor_fits(reads) > 0 {
+            self.guess(Guess::Exact, reads, name, insert);
+            if !self.verdict.proper && self.poor_fits(reads) == reads.len() {
+                self.guess(Guess::Transition, reads, name, insert);
+            }
+        }
         self.copies = if reads[0].is_dense && !self.is_distinct() { copies(reads) } else { None };
         let method = if reads[0].is_dense { Method::Search } else { Method::Proof };
         (self.is_sound() || self.is_foreign(reads)).then_some(method)
@@ -153,6 +166,43 @@ impl<'a> Search<'a> {
         }
         for read in reads {
             read.find_lists(table);
+        }
+    }
+
+    /// How many reads have no place, or one so poor that a better may have no minimizer in common
+    /// with it.
+    #[inline(always)]
+    fn poor_fits(&self, reads: &[Seeds]) -> usize {
+        let is_poor =
+            |(mate, read): &(&Mate, &Seeds)| mate.least > MISMATCH * read.len() as i32 / POOR_FIT;
+        if self.is_final(reads.len()) {
+            0
+        } else {
+            self.mates.iter().zip(reads).filter(is_poor).count()
+        }
+    }
+
+    /// The last resort, for a haplotype that is far from the reference: it looks up k-mers that
+    /// the table might have in place of the reads' minimizers.
+    #[inline(always)]
+    fn guess(
+        &mut self,
+        guess: Guess,
+        reads: &mut [Seeds<'a>],
+        name: &CStr,
+        insert: Option<InsertSize>,
+    ) {
+        let table = self.reference.table;
+        for read in &mut *reads {
+            read.guess(guess, table);
+        }
+        for read in &mut *reads {
+            read.keep_rare_guesses(GUESSING.longest_list, table);
+        }
+        if self.queue_rarest(reads, &GUESSING) {
+            self.check_queue(reads);
+            self.settle(reads, insert, GUESSING.rescues);
+            self.verdict = Verdict::new(&self.mates, &self.pairs, name);
         }
     }
 
@@ -266,7 +316,7 @@ impl<'a> Search<'a> {
         let paired =
             self.pairs.iter().min_by_key(|pair| pair.penalty).map_or(INFINITE, differences);
         let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
-        let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
+        let (mut best, mut least) = (None, penalty::horizon(paired.min(apart)));
         for (number, mate) in self.mates.iter().enumerate() {
             let other = &self.mates[1 - number];
             let hope = if paired <= apart { other.unseen } else { other.unseen.min(other.least) };

@@ -3,7 +3,7 @@
 use super::{
     minimizer::{K, WINDOW, Window},
     place::Diagonal,
-    planes::{LONGEST_READ, Strand},
+    planes::{Bits, LONGEST_READ, Strand},
     reference::Reference,
     table::{Entries, Entry, Key, SeedTable},
 };
@@ -20,6 +20,8 @@ pub struct Seeds<'a> {
     pub seeds: Vec<Seed<'a>>,
     /// Whether the seeds are all its minimizers.
     pub is_dense: bool,
+    /// Those that are on their way through the table.
+    guesses: Vec<Seed<'a>>,
 }
 
 /// A minimizer of the read.
@@ -32,6 +34,16 @@ pub struct Seed<'a> {
     pub offset: usize,
     /// Whether all its places have been compared with the read.
     pub checked: bool,
+}
+
+/// Which k-mers to look up for a read that is too far from the genome to share a minimizer with it.
+#[derive(Clone, Copy)]
+pub enum Guess {
+    /// Those of its own whose hashes are in the lowest third, as those of 97% of minimizers are.
+    Exact,
+    /// Those that differ from its own by one transition, and whose hashes are in the lowest
+    /// 4%. Two in three SNPs are transitions.
+    Transition,
 }
 
 impl<'a> Seeds<'a> {
@@ -89,6 +101,60 @@ impl<'a> Seeds<'a> {
         self.is_dense = true;
     }
 
+    /// Lists k-mers that are no minimizers of the read, but may well be the genome's.
+    #[inline(always)]
+    pub fn guess(&mut self, guess: Guess, table: &SeedTable) {
+        const STEP: usize = WINDOW - K + 1;
+        let (mut taken, last) = (Bits::default(), self.len() - WINDOW);
+        self.seeds.iter().for_each(|seed| taken.set(seed.offset));
+        for first in (0..last + STEP).step_by(STEP) {
+            // The last window overlaps the one before it.
+            let start = first.min(last);
+            let (window, new) = (self.window(start), u32::MAX << (first - start));
+            match guess {
+                Guess::Exact => {
+                    let offsets = window.lowest(3) & new & !taken.window(start);
+                    self.add_kmers(window, start, offsets, table);
+                }
+                Guess::Transition => {
+                    for changed in 0..WINDOW {
+                        let window = window.with_transition(changed);
+                        let covering = (((1u64 << K) - 1) << changed >> (K - 1)) as u32;
+                        self.add_kmers(window, start, window.lowest(24) & new & covering, table);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Makes seeds of the guesses that the table has, up to so many times. That it lacks one does
+    /// not show that the genome does.
+    #[inline(always)]
+    pub fn keep_rare_guesses(&mut self, longest_list: usize, table: &'a SeedTable) {
+        for seed in &mut self.guesses {
+            seed.list = table.bucket(seed.key);
+        }
+        for seed in self.guesses.drain(..) {
+            let list = seed.key.list(seed.list);
+            if (1..=longest_list).contains(&list.len()) {
+                self.seeds.push(Seed { list, ..seed });
+            }
+        }
+    }
+
+    /// Guesses the k-mers of `window`, which stands at `start`, whose bits are set in `offsets`.
+    #[inline(always)]
+    fn add_kmers(&mut self, window: Window, start: usize, mut offsets: u32, table: &SeedTable) {
+        while offsets != 0 {
+            let offset = offsets.trailing_zeros() as usize;
+            offsets &= offsets - 1;
+            if self.is_known(start, offset) {
+                let (key, offset) = (table.key(window.kmer(offset)), start + offset);
+                self.guesses.push(Seed { list: &[], key, offset, checked: false });
+            }
+        }
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.strands[0].len
@@ -96,14 +162,22 @@ impl<'a> Seeds<'a> {
 
     #[inline(always)]
     fn minimizer(&self, start: usize, table: &SeedTable) -> Option<(usize, Key)> {
-        let [forward, reverse] = &self.strands;
-        let window = Window::with_reverse(
-            forward.window(start),
-            reverse.window(self.len() - WINDOW - start),
-        );
+        let window = self.window(start);
         let offset = window.first_minimizer();
-        let is_known = forward.unknown_in_window(start) >> offset << (WINDOW - K) == 0;
+        let is_known = self.is_known(start, offset);
         if is_known { Some((start + offset, table.key(window.kmer(offset)))) } else { None }
+    }
+
+    #[inline(always)]
+    fn window(&self, start: usize) -> Window {
+        let [forward, reverse] = &self.strands;
+        Window::with_reverse(forward.window(start), reverse.window(self.len() - WINDOW - start))
+    }
+
+    /// Whether the k-mer at `offset` of the window at `start` has no unknown base.
+    #[inline(always)]
+    fn is_known(&self, start: usize, offset: usize) -> bool {
+        self.strands[0].unknown_in_window(start) >> offset << (WINDOW - K) == 0
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! This is done once for each candidate haplotype, and never for a read.
 
+use crate::allele;
+
 /// Bases that only one side has, before `position` of the reference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
@@ -53,9 +55,17 @@ pub fn differing<'a>(a: &'a [u8], b: &'a [u8]) -> (usize, [&'a [u8]; 2]) {
 }
 
 /// Roughly the odds against each difference in decibels, given that there is another nearby.
-const MISMATCH: u32 = 22;
-const GAP_OPENING: u32 = 36;
-const GAP_EXTENSION: u32 = 3;
+const TRANSITION: u32 = 16;
+const TRANSVERSION: u32 = 21;
+const GAP_OPENING: u32 = 26;
+const DELETED_BASE: u32 = 3;
+/// It costs more, since it could have been any of four.
+const INSERTED_BASE: u32 = 9;
+
+fn substitution(old: u8, new: u8) -> u32 {
+    let is_transition = allele::code(old) ^ allele::code(new) == 3;
+    u32::from(old != new) * if is_transition { TRANSITION } else { TRANSVERSION }
+}
 
 const MOST_CELLS: usize = 1 << 17;
 
@@ -66,34 +76,35 @@ const INSERTION: usize = 2;
 
 /// Global alignment with affine gaps, no two of which touch.
 fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
-    const NEVER: u32 = u32::MAX / 2;
+    const NEVER: u32 = u32::MAX / 16;
     let width = bases.len() + 1;
     // For each cell, two bits for each state: the state before it.
     let mut trace = vec![0u8; (reference.len() + 1) * width];
     let mut row = vec![[NEVER; 3]; width];
-    let cheapest =
-        |costs: [u32; 3]| (0..3).map(|state| (costs[state], state)).min().unwrap_or_default();
-    let gap = |from: [u32; 3], state: usize| {
-        let (cost, before) = (from[MATCH] + GAP_OPENING, MATCH).min((from[state], state));
-        (cost + GAP_EXTENSION, before)
+    // A cost and the state that has it are one number, so that choosing takes no branch.
+    let way = |cost: u32, state: usize| cost << 2 | state as u32;
+    let cheapest = |[a, b, c]: [u32; 3]| way(a, MATCH).min(way(b, DELETION)).min(way(c, INSERTION));
+    let gap = |from: [u32; 3], state: usize, each: u32| {
+        way(from[MATCH] + GAP_OPENING + each, MATCH).min(way(from[state] + each, state))
     };
     for (i, trace) in trace.chunks_mut(width).enumerate() {
         let (mut diagonal, mut left) = ([NEVER; 3], [NEVER; 3]);
+        let old = reference.get(i.wrapping_sub(1)).copied().unwrap_or(0);
         for (j, (cell, trace)) in row.iter_mut().zip(trace).enumerate() {
-            let (cost, before) = if i + j == 0 { (0, MATCH) } else { cheapest(diagonal) };
-            let differ = i > 0 && j > 0 && reference[i - 1] != bases[j - 1];
-            let steps = [
-                (cost + MISMATCH * u32::from(differ), before),
-                gap(*cell, DELETION),
-                gap(left, INSERTION),
+            let new = bases.get(j.wrapping_sub(1)).copied().unwrap_or(0);
+            let ways = [
+                if i + j == 0 { 0 } else { cheapest(diagonal) + (substitution(old, new) << 2) },
+                gap(*cell, DELETION, DELETED_BASE),
+                gap(left, INSERTION, INSERTED_BASE),
             ];
-            *trace = (steps[0].1 | steps[1].1 << 2 | steps[2].1 << 4) as u8;
-            (diagonal, left) = (*cell, steps.map(|(cost, _)| cost));
+            *trace = (ways[0] & 3 | (ways[1] & 3) << 2 | (ways[2] & 3) << 4) as u8;
+            (diagonal, left) = (*cell, ways.map(|way| way >> 2));
             *cell = left;
         }
     }
 
-    let (mut i, mut j, mut state) = (reference.len(), bases.len(), cheapest(row[bases.len()]).1);
+    let (mut i, mut j) = (reference.len(), bases.len());
+    let mut state = cheapest(row[bases.len()]) as usize & 3;
     let (mut gaps, mut later) = (Vec::<Gap>::new(), MATCH);
     while i + j > 0 {
         let before = usize::from(trace[i * width + j] >> (2 * state) & 3);

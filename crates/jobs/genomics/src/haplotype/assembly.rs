@@ -72,12 +72,18 @@ const TIP: usize = 18;
 /// The bases that one round of votes adds.
 const STRIDE: usize = 20;
 
-struct Text {
-    bases: Vec<u8>,
-    qualities: Vec<u8>,
+/// A read, or a part of one.
+pub struct Text {
+    pub bases: Vec<u8>,
+    pub qualities: Vec<u8>,
 }
 
 impl Text {
+    pub fn reversed(&self) -> Self {
+        let backwards = |text: &[u8]| text.iter().rev().copied().collect();
+        Self { bases: backwards(&self.bases), qualities: backwards(&self.qualities) }
+    }
+
     /// Whether errors can explain how its bases from `first` on differ from `other`.
     fn agrees(&self, first: usize, other: &[u8]) -> bool {
         // One good base may be wrong, or a few poor ones.
@@ -109,7 +115,7 @@ fn grow(mut contig: Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> 
 }
 
 /// Adds up to a [`STRIDE`] of bases, as far as any read reaches.
-fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
+pub fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
     let Some(tip) = contig.last_chunk::<TIP>() else { return };
     let mut votes = [[0u64; 4]; STRIDE];
     for read in reads {

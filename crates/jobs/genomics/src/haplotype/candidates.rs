@@ -15,6 +15,9 @@ use crate::{
     pile::{Pile, Reference, Spelling},
 };
 
+/// More than one wrong base costs, in decibels.
+pub const MISFIT: u32 = 65;
+
 /// A window's reads and haplotypes. The first haplotype is the reference.
 pub struct Candidates<'a> {
     pub reference: &'a Reference,
@@ -121,6 +124,14 @@ impl<'a> Candidates<'a> {
             duplicated,
             doubled_reads,
         });
+    }
+
+    /// The reads that fit none of these haplotypes.
+    pub fn misfits(&self, hosts: &[usize]) -> impl Iterator<Item = usize> {
+        (0..self.reads.len()).filter(|&read| {
+            let least = self.reads[read].expected_cost + MISFIT;
+            hosts.iter().all(|&host| u32::from(self.haplotypes[host].misfits[read]) >= least)
+        })
     }
 
     /// A read's bases, and the cost of each if it is wrong.

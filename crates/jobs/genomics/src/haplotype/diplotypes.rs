@@ -47,7 +47,7 @@ impl Diplotypes {
         let sites = |index: usize| haplotypes[index].events.iter().map(Event::site);
         let kin = self.slips.iter().filter(|slip| slip.from != 0 && slip.to != 0);
         let kin = kin.filter(|slip| !sites(slip.from).eq(sites(slip.to)));
-        let by_events = |index: usize| haplotypes[index].priors.iter().sum::<f64>();
+        let by_events = |index: usize| together(haplotypes[index].priors.iter().copied());
         let mut relief = vec![0.0; self.haplotypes];
         for &Slip { from, to, prior, .. } in kin.clone() {
             relief[to] = f64::max(relief[to], by_events(to) - by_events(from) - prior);
@@ -55,10 +55,12 @@ impl Diplotypes {
 
         let prior = |[a, b]: [usize; 2]| {
             let second = haplotypes[b].events.iter().zip(&haplotypes[b].priors);
-            let is_shared = |event| haplotypes[a].events.contains(event);
-            let second =
-                second.map(|(event, &odds)| if is_shared(event) { SECOND_COPY } else { odds });
-            by_events(a) + second.sum::<f64>() - relief[a].max(relief[b])
+            let own = second.filter(|(event, _)| !haplotypes[a].events.contains(event));
+            let shared = haplotypes[b].events.len() - own.clone().count();
+            together(haplotypes[a].priors.iter().copied())
+                + together(own.map(|(_, &odds)| odds))
+                + SECOND_COPY * shared.min(ORDINARY) as f64
+                - relief[a].max(relief[b])
         };
         let mut priors: Vec<f64> = genotypes(self.haplotypes).map(prior).collect();
         for &Slip { from, to, prior, .. } in kin {
@@ -77,6 +79,27 @@ impl Diplotypes {
         best.map_or([0, 0], |(pair, _)| pair)
     }
 }
+
+/// The odds in decibels against a haplotype, from those against each of its events. Once it has a
+/// few, it is known to be a divergent one, on which more are much likelier.
+fn together(priors: impl Iterator<Item = f64>) -> f64 {
+    let (mut count, mut alone, mut among_many) = (0.0, 0.0, 0.0);
+    for odds in priors {
+        count += 1.0;
+        alone += odds;
+        among_many += (odds - RELIEF).max(odds.min(LIKELIEST));
+    }
+    let share = (ORDINARY as f64 / count).min(1.0);
+    share * alone + (1.0 - share) * among_many
+}
+
+/// A haplotype with up to so many events in a window is not taken for a divergent one.
+pub const ORDINARY: usize = 3;
+
+/// On a divergent haplotype one base in ten may differ, and not one in a thousand. In decibels, the
+/// odds against an event fall by the first of these, but not below the second.
+const RELIEF: f64 = 20.0;
+const LIKELIEST: f64 = 12.0;
 
 /// The odds in decibels against the other chromosome's having an event too.
 pub const SECOND_COPY: f64 = 3.0;

@@ -3,15 +3,15 @@
 //! An aligner knows only the reference, and sees no reason to prefer whole units of a repeat. So it
 //! may clip a read or give it an odd gap where another length of the repeat would fit exactly.
 
-use super::{assembly::places, candidates::Candidates, event::Event};
+use super::{
+    assembly::places,
+    candidates::{Candidates, MISFIT},
+    event::Event,
+};
 
 /// Adds the likeliest haplotypes that one gap makes of those of `pair`, for reads that fit neither.
 pub fn explain_misfits(candidates: &mut Candidates, pair: [usize; 2]) {
-    let fits_neither = |&read: &usize| {
-        let least = candidates.reads[read].expected_cost + MISFIT;
-        pair.iter().all(|&host| u32::from(candidates.haplotypes[host].misfits[read]) >= least)
-    };
-    let misfits = (0..candidates.reads.len()).filter(fits_neither);
+    let misfits = candidates.misfits(&pair);
     let mut found = Vec::new();
     for read in misfits.take(MOST_READS) {
         let hosts = &pair[..1 + usize::from(pair[0] != pair[1])];
@@ -21,8 +21,6 @@ pub fn explain_misfits(candidates: &mut Candidates, pair: [usize; 2]) {
     found.into_iter().for_each(|(_, bases)| candidates.add(bases));
 }
 
-/// More than one wrong base costs, in decibels.
-pub const MISFIT: u32 = 65;
 const MOST_READS: usize = 6;
 
 /// Each end of a read is placed by this many bases, in at most so many ways.

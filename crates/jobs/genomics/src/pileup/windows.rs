@@ -18,9 +18,20 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
     seeds.sort_by_key(|seed| seed.span.start);
 
     let mut windows = Vec::<Window>::new();
+    // How far the gaps so far reach, with their margins.
+    let mut gaps_end = i32::MIN;
     for mut seed in seeds {
+        let (start, reach) = (seed.span.start, gaps_end);
+        if seed.longest_gap > 0 {
+            gaps_end = gaps_end.max(seed.span.end);
+        }
         // Only the margins may overlap, or else the two become one.
-        match windows.last_mut().filter(|last| seed.span.start + MARGIN < last.span.end) {
+        match windows.last_mut().filter(|last| start + MARGIN < last.span.end) {
+            Some(last) if reach <= start && is_crowded(last.span.start..start, snps) => {
+                seed.span.end = seed.span.end.max(last.span.end);
+                last.span.end = start;
+                windows.push(seed);
+            }
             Some(last) if (last.span.start..seed.span.end).len() <= Window::LONGEST => {
                 last.span.end = last.span.end.max(seed.span.end);
                 last.longest_gap = last.longest_gap.max(seed.longest_gap);
@@ -30,13 +41,26 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
             _ => {}
         }
     }
-    // A SNP that stands alone needs only its column.
-    windows.retain(|window| window.longest_gap > 0 || window.span.len() > 2 * MARGIN as usize + 1);
     for window in &mut windows {
-        let index = |position| snps.partition_point(|snp| snp.position < position);
-        window.snps = snps[index(window.span.start)..index(window.span.end)].to_vec();
+        window.snps = within(window.span.clone(), snps).to_vec();
     }
+    // A SNP that stands alone needs only its column.
+    windows.retain(|window| {
+        let is_cluster = window.snps.iter().any(|snp| snp.position != window.snps[0].position);
+        window.longest_gap > 0 || is_cluster
+    });
     windows
+}
+
+/// Whether a window should end after `span`, if no gap is near. On a divergent haplotype, SNPs
+/// follow each other closely for longer than any read, and only a few can be weighed together.
+fn is_crowded(span: Range<i32>, snps: &[Event]) -> bool {
+    within(span, snps).len() >= 4
+}
+
+fn within(span: Range<i32>, snps: &[Event]) -> &[Event] {
+    let index = |position| snps.partition_point(|snp| snp.position < position);
+    &snps[index(span.start)..index(span.end)]
 }
 
 /// An aligner prefers a few mismatches to a gap this near a read's end.

@@ -29,6 +29,37 @@ fn indels_too_long_for_any_read_to_be_given_a_gap_are_assembled() {
 }
 
 #[test]
+fn a_haplotype_that_differs_at_one_base_in_ten_is_called() {
+    let (mut cohort, rng) = (Cohort::new(&[8000], &[]), &mut Rng::with_seed(5));
+    let transition = |at: usize| match &cohort.genome[at..=at] {
+        "A" => "G",
+        "G" => "A",
+        "C" => "T",
+        _ => "C",
+    };
+    let snps: Vec<Edit> =
+        (2000..6000).filter(|_| rng.usize(..10) == 0).map(|at| (at, 1, transition(at))).collect();
+    for edits in [&snps[..], &[]] {
+        let chromosome = cohort.chromosome(0..8000, edits);
+        let starts = (edits.len() % 2..7600).step_by(10);
+        let fragment = |start: usize| &chromosome[start..][..rng.usize(300..400)];
+        cohort.sequence("a", &starts.map(fragment).collect::<Vec<_>>());
+    }
+    let (called, expected) = (changes(&cohort), |&(at, ..): &Edit| (at + 1, 0, "0/1".to_owned()));
+    let right = snps.iter().filter(|snp| called.contains(&expected(snp))).count();
+    assert!(100 * right >= 92 * snps.len() && right == called.len(), "{right} of {}", snps.len());
+}
+
+#[test]
+fn an_inversion_is_not_spelt_as_many_small_variants() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let inverted = reverse_complement(&cohort.genome[1500..1560]);
+    cohort.tile("a", 1000..2000, &[(1500, 60, &inverted)]);
+    cohort.tile("a", 1000..2000, &[]);
+    assert_eq!(changes(&cohort), []);
+}
+
+#[test]
 fn two_lengths_of_a_long_repeat_make_no_snps() {
     let repeat = format!("GT{}GG", "CA".repeat(20));
     let mut cohort = Cohort::new(&[3000], &[(1498, &repeat)]);

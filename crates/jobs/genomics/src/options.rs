@@ -30,7 +30,8 @@ pub struct Options {
     #[arg(long)]
     pub cram: bool,
 
-    /// How much of a lane's first file each task takes [default: 4MiB to 64MiB, by the file's size]
+    /// How much of a lane's first file each task takes [default: all of a lane of up to 200MiB, or
+    /// else 4MiB to 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_task_size)]
     pub task_size: Option<NonZeroU64>,
 

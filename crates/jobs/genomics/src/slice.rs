@@ -1,8 +1,12 @@
-//! How a large lane is cut into tasks, by the size of its first file alone.
+//! How a large lane is cut into tasks, by the sizes of its own files alone.
 
 use std::{num::NonZeroU64, ops::Range};
 
 use serde::{Deserialize, Serialize};
+
+/// A lane whose files add up to no more than this is one task, of some seconds. Facilities cut genomes
+/// into lanes of about 100 MB so that each is a task, and slices of those would only wait for each other.
+const WHOLE_LANE_BYTES: u64 = 200 << 20;
 
 /// One task's part of a lane: the records that start within a range of the first file's bytes, and
 /// their mates.
@@ -20,12 +24,14 @@ impl Slice {
     /// A lane that is a single task.
     pub const WHOLE: Self = Self { index: 0, count: 1, bytes: u64::MAX };
 
-    /// The first slice of a lane whose first file has `file_bytes`. Unless a `size` is given, there
-    /// are about 256, of 4 to 64 MiB, and a file of up to 8 MiB is left whole.
-    pub fn first(file_bytes: u64, size: Option<NonZeroU64>) -> Self {
+    /// The first slice of a lane whose files have these sizes. Unless a `size` is given, a lane is
+    /// either left whole or cut into about 256 slices, of 4 to 64 MiB of its first file.
+    pub fn first(sizes: &[u64], size: Option<NonZeroU64>) -> Self {
+        let file_bytes = sizes.first().copied().unwrap_or_default();
+        let lane_bytes = sizes.iter().fold(0, |sum: u64, &bytes| sum.saturating_add(bytes));
         let bytes = match size {
             Some(size) => size.get(),
-            None if file_bytes <= 8 << 20 => u64::MAX,
+            None if lane_bytes <= WHOLE_LANE_BYTES => u64::MAX,
             None => (file_bytes / 256).clamp(4 << 20, 64 << 20),
         };
         Self { index: 0, count: file_bytes.div_ceil(bytes).max(1), bytes }
@@ -39,5 +45,21 @@ impl Slice {
     /// Its bytes of the first file. The last slice's range may run past the file's end.
     pub fn range(self) -> Range<u64> {
         self.index.saturating_mul(self.bytes)..(self.index + 1).saturating_mul(self.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_of_about_100_mb_are_one_task_and_larger_ones_many() {
+        const MB: u64 = 1_000_000;
+        let tasks = |sizes: &[u64]| Slice::first(sizes, None).count;
+        for sizes in [&[][..], &[50 * MB, 55 * MB], &[100 * MB], &[100 * MB, 100 * MB]] {
+            assert_eq!(tasks(sizes), 1, "{sizes:?}");
+        }
+        assert_eq!(tasks(&[150 * MB, 150 * MB]), 36);
+        assert_eq!(tasks(&[500_000 * MB, 500_000 * MB]), 7451);
     }
 }

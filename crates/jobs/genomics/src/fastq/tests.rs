@@ -28,7 +28,7 @@ fn read(contents: &[&[u8]]) -> Result<Vec<String>> {
     };
     let size = files[0].1.bytes;
     let slices = |count| {
-        let first = Slice::first(size, NonZeroU64::new(size / count + 1));
+        let first = Slice::first(&[size], NonZeroU64::new(size / count + 1));
         (0..first.count).map(|index| Slice { index, ..first }).collect::<Vec<_>>()
     };
     let (whole, read_bytes) = read_all(&[Slice::WHOLE], 32 << 20).inspect_err(|error| {

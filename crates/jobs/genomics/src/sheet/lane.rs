@@ -49,6 +49,7 @@ impl Lane {
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {
-        Slice::first(self.files.first().map_or(0, |(_, stamp)| stamp.bytes), size)
+        let sizes: Vec<_> = self.files.iter().map(|(_, stamp)| stamp.bytes).collect();
+        Slice::first(&sizes, size)
     }
 }

@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "SHEET.csv")]
     samples: PathBuf,
 
-    /// The folder for cohort.vcf.gz, its index, qc.tsv and evidence/. It appears all at once, complete
+    /// The folder for cohort.vcf.gz, its index, qc.tsv, unreliable.bed and evidence/. It appears all at once, complete
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
 

@@ -55,6 +55,26 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
 }
 
 #[test]
+fn a_missing_paralogue_is_masked_alike_on_any_nodes_and_from_the_evidence() {
+    let _turn = machine::take_turn(4);
+    let job = Job::new().args(CALL.split(' ')).args(["--samples", "sim/samples.csv"]);
+    // The genome is longer than a sample's usual depth is sent, and is cut into many ranges.
+    job.sh(&format!(
+        "logstep simulate --output sim --patients 1 --genome-size 2500k --depth 16
+         logstep index sim/ref.fa
+         (echo '>copy'; grep -v '>' sim/ref.fa | sed -n '9001,11000s/^A/C/;9001,11000p') >copy.fa
+         logstep simulate --output sim/copy --patients 1 --reference copy.fa --depth 16
+         echo 'P0001,P0001,copy,copy/reads/P0001/*_R1.fq.gz,copy/reads/P0001/*_R2.fq.gz' >>sim/samples.csv
+         {CALL} --samples sim/samples.csv --serial --output serial && test -s serial/unreliable.bed"
+    ));
+    for options in ["--nodes 4 --threads 3", "--nodes 3 --threads 2 --reuse serial"] {
+        job.reset();
+        job.run(options).assert_success();
+        job.sh("diff -r -x evidence -x checksums.tsv serial out");
+    }
+}
+
+#[test]
 fn a_sample_whose_files_have_changed_is_aligned_again() {
     let job = cohort();
     // Duplicates that tie. Which is flagged must not depend on the tasks of other samples.

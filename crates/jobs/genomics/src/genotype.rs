@@ -1,26 +1,28 @@
 //! The second stage: genotypes all samples of a window together.
 //!
-//! The evidence stays encoded. One pass finds the candidate loci, and further passes gather every
-//! sample's reads for as many of them as fit in memory.
+//! The evidence stays encoded. One pass over a block finds the candidate loci and the unreliable
+//! regions. Further passes over each window gather every sample's reads, for as many loci as fit.
 
 mod candidate;
 mod census;
 mod model;
 mod spool;
+mod unreliable;
 mod variant;
 
-use std::{cmp::Reverse, collections::BTreeMap, mem, path::Path};
+use std::{cmp::Reverse, collections::BTreeMap, mem, ops::Range, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use logstep_align::Genome;
 use logstep_api::Values;
 
 pub use self::{
     candidate::{Call, Candidate, Class, Genotypes},
     model::call_builtin,
+    unreliable::{Bed, Reason, Verdict},
     variant::Variant,
 };
-use self::{census::Census, spool::Spool};
+use self::{census::Census, spool::Spool, unreliable::Judge};
 use crate::{
     allele::{Allele, Kind},
     evidence::{Evidence, Locus},
@@ -36,7 +38,10 @@ pub trait Sink {
     /// Takes the number of one sample's reads that start in `window`.
     fn arrivals(&mut self, window: u32, reads: u32);
 
-    fn variant(&mut self, variant: &Variant) -> Result<()>;
+    fn variant(&mut self, variant: &Variant, verdict: Verdict) -> Result<()>;
+
+    /// Takes the regions of a block, after its variants.
+    fn unreliable(&mut self, regions: Bed);
 }
 
 /// Turns one block of windows after another into variants.
@@ -44,13 +49,13 @@ pub struct Genotyper<'a> {
     genome: &'a Genome,
     study: &'a Study,
     model: Model,
-    /// The current window's evidence, of every sample that has any.
+    /// The current block's evidence, of every sample that has any.
     spool: Spool<'a>,
-    /// Whose each value of the spool is.
-    spooled: Vec<usize>,
+    /// The window and the sample of each value of the spool.
+    spooled: Vec<(u32, usize)>,
     evidence: Evidence,
-    /// By offset, each allele that a sample may carry, and the decibels for it over all samples.
-    suggestions: BTreeMap<(u32, Kind), BTreeMap<Allele, u32>>,
+    /// By position, each allele that a sample may carry, and the decibels for it over all samples.
+    suggestions: BTreeMap<(u64, Kind), BTreeMap<Allele, u32>>,
     /// Those that wait for the model.
     batch: Vec<Candidate>,
     batch_size: usize,
@@ -78,45 +83,66 @@ impl<'a> Genotyper<'a> {
         values: &mut Values,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        let (blocks, mut current) = (Blocks::new(self.study.samples.len()), None);
+        let blocks = Blocks::new(self.study.samples.len());
+        let span = grid::window_start(block)..grid::window_start(block + blocks.windows());
+        let mut judge = Judge::new(self.genome, self.study, span);
         while let Some(pair) = values.next_pair()? {
-            let (window, sample) = blocks.locate(block, pair.order);
-            if let Some(last) = current.replace(window).filter(|&last| last != window) {
-                self.finish_window(last, sink)?;
-            }
-            self.load(sample, pair.value)?;
-            sink.arrivals(window, self.evidence.arrivals);
-        }
-        current.map_or(Ok(()), |last| self.finish_window(last, sink))?;
-        self.call_batch(sink)
-    }
-
-    fn load(&mut self, sample: usize, bytes: &[u8]) -> Result<()> {
-        self.evidence.decode_sites(bytes)?;
-        for (site, allele, decibels) in self.evidence.suggestions() {
-            let alleles = self.suggestions.entry((site.offset, site.kind)).or_default();
-            let sum = alleles.entry(allele.clone()).or_default();
-            *sum = sum.saturating_add(decibels);
-        }
-        self.spooled.push(sample);
-        self.spool.push(bytes)
-    }
-
-    fn finish_window(&mut self, window: u32, sink: &mut impl Sink) -> Result<()> {
-        let origin = grid::window_start(window);
-        let mut censuses = Vec::new();
-        for ((offset, kind), alleles) in mem::take(&mut self.suggestions) {
-            let locus = self.shortlist(origin + u64::from(offset), kind, alleles);
-            censuses.extend(locus.map(|locus| Census::new(locus, self.study)));
-            if self.batch.len() + censuses.len() == self.batch_size {
-                self.observe(origin, mem::take(&mut censuses))?;
-                self.call_batch(sink)?;
+            match blocks.locate(block, pair.order) {
+                (None, sample) => judge.add_histogram(sample, pair.value)?,
+                (Some(window), sample) => {
+                    self.load(window, sample, pair.value)?;
+                    judge.add_sites(sample, grid::window_start(window), &self.evidence);
+                    sink.arrivals(window, self.evidence.arrivals);
+                }
             }
         }
-        self.observe(origin, censuses)?;
+        judge.deliberate();
+
+        let mut take = |variant: Variant| sink.variant(&variant, judge.judge(&variant));
+        let mut done = 0;
+        while let Some(&(window, _)) = self.spooled.get(done) {
+            let end = self.spooled.partition_point(|&(other, _)| other <= window);
+            self.genotype_window(window, done..end, &mut take)?;
+            done = end;
+        }
+        self.call_batch(&mut take)?;
+        sink.unreliable(judge.finish());
         self.spool.clear();
         self.spooled.clear();
         Ok(())
+    }
+
+    fn load(&mut self, window: u32, sample: usize, bytes: &[u8]) -> Result<()> {
+        self.evidence.decode_sites(bytes)?;
+        for (site, allele, decibels) in self.evidence.suggestions() {
+            let position = grid::window_start(window) + u64::from(site.offset);
+            let alleles = self.suggestions.entry((position, site.kind)).or_default();
+            let sum = alleles.entry(allele.clone()).or_default();
+            *sum = sum.saturating_add(decibels);
+        }
+        self.spooled.push((window, sample));
+        self.spool.push(bytes)
+    }
+
+    /// `values` are the window's numbers in the spool. Some of its loci may be left in the batch.
+    fn genotype_window(
+        &mut self,
+        window: u32,
+        values: Range<usize>,
+        take: &mut impl FnMut(Variant) -> Result<()>,
+    ) -> Result<()> {
+        let (origin, end) = (grid::window_start(window), grid::window_start(window + 1));
+        let mut censuses = Vec::new();
+        while let Some(next) = self.suggestions.first_entry().filter(|next| next.key().0 < end) {
+            let ((position, kind), alleles) = next.remove_entry();
+            let locus = self.shortlist(position, kind, alleles);
+            censuses.extend(locus.map(|locus| Census::new(locus, self.study)));
+            if self.batch.len() + censuses.len() == self.batch_size {
+                self.observe(origin, values.clone(), mem::take(&mut censuses))?;
+                self.call_batch(take)?;
+            }
+        }
+        self.observe(origin, values, censuses)
     }
 
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
@@ -142,13 +168,17 @@ impl<'a> Genotyper<'a> {
     }
 
     /// Asks each sample about some loci of the window at `origin`, and adds them to the batch.
-    fn observe(&mut self, origin: u64, mut censuses: Vec<Census>) -> Result<()> {
+    fn observe(
+        &mut self,
+        origin: u64,
+        values: Range<usize>,
+        mut censuses: Vec<Census>,
+    ) -> Result<()> {
         if censuses.is_empty() {
             return Ok(());
         }
-        let mut samples = self.spooled.iter();
-        self.spool.for_each(|bytes| {
-            let &sample = samples.next().context("evidence of no sample")?;
+        self.spool.for_each(values, |number, bytes| {
+            let (_, sample) = self.spooled[number];
             self.evidence.decode(bytes)?;
             censuses.iter_mut().for_each(|census| census.count(sample, &self.evidence, origin));
             Ok(())
@@ -157,11 +187,10 @@ impl<'a> Genotyper<'a> {
         Ok(())
     }
 
-    fn call_batch(&mut self, sink: &mut impl Sink) -> Result<()> {
+    fn call_batch(&mut self, take: &mut impl FnMut(Variant) -> Result<()>) -> Result<()> {
         let settled = (self.model)(&self.batch, self.study)?;
         let variants = self.batch.drain(..).zip(settled);
-        let mut variants = variants.filter_map(|(site, genotypes)| Variant::new(site, genotypes?));
-        variants.try_for_each(|variant| sink.variant(&variant))
+        variants.filter_map(|(site, genotypes)| Variant::new(site, genotypes?)).try_for_each(take)
     }
 }
 

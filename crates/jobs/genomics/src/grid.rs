@@ -30,10 +30,10 @@ pub enum ReadKey {
         sample: u32,
         region: u32,
     },
-    /// A chunk of evidence from an earlier output, by its place in its file.
+    /// A region's evidence from an earlier output, whose orders are window numbers.
     Archived {
         sample: u32,
-        chunk: u32,
+        region: u32,
     },
     /// The earlier output that has the sample's CRAM file.
     ArchivedCram {
@@ -57,7 +57,8 @@ pub struct Blocks {
 /// A key of the second shuffle. Blocks sort in the genome's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKey {
-    /// Named by its first window. Its values come by window, and then by sample.
+    /// Named by its first window. Its values are histograms of depth, and then evidence by window
+    /// and sample.
     Block(u32),
     /// The pieces of one sample's file.
     File(FileKey),
@@ -119,15 +120,27 @@ impl Blocks {
         Self { windows, samples: samples as u64 }
     }
 
+    /// How many are in a block.
+    pub fn windows(self) -> u32 {
+        self.windows
+    }
+
     /// The key and the order of one sample's evidence for `window`.
     pub fn place(self, window: u32, sample: u32) -> (EvidenceKey, u64) {
         let within = window % self.windows;
-        (EvidenceKey::Block(window - within), u64::from(within) * self.samples + u64::from(sample))
+        let order = u64::from(within + 1) * self.samples + u64::from(sample);
+        (EvidenceKey::Block(window - within), order)
     }
 
-    /// The window and the sample that have this order in `block`.
-    pub fn locate(self, block: u32, order: u64) -> (u32, usize) {
-        (block.saturating_add((order / self.samples) as u32), (order % self.samples) as usize)
+    /// The same for a histogram of the sample's depths around `block`.
+    pub fn place_histogram(self, block: u32, sample: u32) -> (EvidenceKey, u64) {
+        (EvidenceKey::Block(block), sample.into())
+    }
+
+    /// The window and the sample that have this order in `block`. A histogram has no window.
+    pub fn locate(self, block: u32, order: u64) -> (Option<u32>, usize) {
+        let within = ((order / self.samples) as u32).checked_sub(1);
+        (within.map(|it| block.saturating_add(it)), (order % self.samples) as usize)
     }
 }
 
@@ -143,7 +156,7 @@ impl ReadKey {
     pub fn encode(self) -> [u8; 8] {
         match self {
             Self::Region { sample, region } => join(sample, region),
-            Self::Archived { sample, chunk } => join(sample, ARCHIVED + chunk),
+            Self::Archived { sample, region } => join(sample, ARCHIVED + region),
             Self::ArchivedCram { sample } => join(sample, ARCHIVED_CRAM),
             Self::Tally { sample } => join(sample, TALLY),
         }
@@ -153,7 +166,7 @@ impl ReadKey {
         Ok(match split(key)? {
             (sample, TALLY) => Self::Tally { sample },
             (sample, ARCHIVED_CRAM) => Self::ArchivedCram { sample },
-            (sample, number @ ARCHIVED..) => Self::Archived { sample, chunk: number - ARCHIVED },
+            (sample, number @ ARCHIVED..) => Self::Archived { sample, region: number - ARCHIVED },
             (sample, region) => Self::Region { sample, region },
         })
     }

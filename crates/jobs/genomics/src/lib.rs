@@ -11,6 +11,7 @@
 //!
 //! The built-in caller is `pileup`. It keeps its reads in a `pile`, learns their `errors`, and hands
 //! the hard places to `haplotype`. `repeat` and `prior` say what to expect of a tandem repeat.
+//! `baseline` tells the last stage how deep each sample usually is.
 //!
 //! Every step is a function of the input alone, down to the last bit of each number.
 
@@ -19,6 +20,7 @@ mod allele;
 mod annotation;
 mod archive;
 mod bam;
+mod baseline;
 mod bcftools;
 mod campaign;
 mod cram;

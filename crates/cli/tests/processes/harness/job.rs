@@ -102,7 +102,8 @@ impl Job {
         let data = data.to_str().unwrap();
         let (reference, samples) = (format!("{data}/ref.fa"), format!("{data}/samples.csv"));
         let mut job = Self::new();
-        job.answer = "gzip -dc cohort.vcf.gz && cksum cohort.* qc.tsv | sed 's/^/#/'";
+        job.answer =
+            "gzip -dc cohort.vcf.gz && cksum cohort.* qc.tsv unreliable.bed | sed 's/^/#/'";
         job.sh(&format!(
             "logstep simulate --output '{data}' {simulate_options} && logstep index '{reference}' &&
              logstep call --reference '{reference}' --samples '{samples}' --output serial --serial &&

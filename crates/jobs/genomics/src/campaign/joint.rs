@@ -14,7 +14,7 @@ use crate::{
     archive::{Manifest, Packer, Receipt},
     bcftools,
     cram::Checksums,
-    genotype::{self, Genotyper, Model, Sink, Variant},
+    genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::{EvidenceKey, FileKey, FileKind},
     qc::Summary,
     study::Study,
@@ -32,6 +32,7 @@ pub struct Joint<'a> {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Note {
     tiles: Tiles,
+    unreliable: Bed,
     summary: Summary,
     receipts: BTreeMap<u32, Receipt>,
     crams: BTreeMap<u32, Checksums>,
@@ -42,8 +43,10 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { tiles, summary, receipts, crams } = postcard::from_bytes(&part.note)?;
+            let Self { tiles, unreliable, summary, receipts, crams } =
+                postcard::from_bytes(&part.note)?;
             all.tiles.append(tiles, part.offset);
+            all.unreliable.append(unreliable);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
             all.crams.extend(crams);
@@ -102,6 +105,7 @@ impl Joint<'_> {
             files: vec![
                 all.tiles.index(Campaign::VCF, self.genome)?,
                 ("qc.tsv".into(), report.tsv.into_bytes()),
+                (Bed::FILE.into(), all.unreliable.text(self.genome).into_bytes()),
                 Manifest::write(self.study, all.receipts, &all.crams)?,
             ],
             tables: report.tables,
@@ -148,13 +152,17 @@ impl<W: Write> Sink for Output<'_, W> {
         self.note.summary.hot_spots.add(window, reads);
     }
 
-    fn variant(&mut self, variant: &Variant) -> Result<()> {
-        let record = Record::new(variant, self.joint.filters());
+    fn variant(&mut self, variant: &Variant, verdict: Verdict) -> Result<()> {
+        let record = Record::new(variant, verdict, self.joint.filters());
         if record.passes() {
             self.note.summary.add_variant(variant, self.joint.study);
         } else {
             self.note.summary.add_filtered(variant);
         }
         Ok(record.write(self.joint.genome, &mut self.records)?)
+    }
+
+    fn unreliable(&mut self, regions: Bed) {
+        self.note.unreliable.append(regions);
     }
 }

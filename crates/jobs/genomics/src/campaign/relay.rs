@@ -2,13 +2,14 @@
 //!
 //! Each window is emitted twice: under its block's key, to be genotyped with the other samples, and
 //! in a chunk under the sample's key, to be written to the sample's own files. Under
-//! `--reuse`, the chunks of an earlier output cross the first shuffle in place of the reads.
+//! `--reuse`, the windows of an earlier output cross the first shuffle in place of the reads.
 
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
 
 use crate::{
     archive::{self, Archived, Chunk, Receipt, Section},
+    baseline::{self, REGION_WINDOWS},
     cram::{ArchivedCram, Checksums},
     evidence::Evidence,
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey},
@@ -25,6 +26,7 @@ pub struct Sender<'a> {
     file_key: Vec<u8>,
     chunk: Chunk,
     profile: Profile,
+    depths: baseline::Counter<'a>,
 }
 
 /// The order of a profile among the chunks, whose orders are window numbers.
@@ -35,10 +37,12 @@ const CRAM: u64 = PROFILE + 1;
 
 /// The map task of a sample that is reused.
 pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-    let mut chunk = 0;
-    let tally = archive::read(&archived.path(), &archived.receipt, cx, |bytes| {
-        chunk += 1;
-        out.emit(&ReadKey::Archived { sample, chunk }.encode(), bytes)
+    let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
+        Chunk::windows(chunk).try_for_each(|window| {
+            let (window, bytes) = window?;
+            let key = ReadKey::Archived { sample, region: window / REGION_WINDOWS };
+            out.emit_ordered(&key.encode(), window.into(), bytes)
+        })
     })?;
     if let Some(checksums) = archived.cram {
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
@@ -53,7 +57,8 @@ impl<'a> Sender<'a> {
         let file = FileKey::new(FileKind::Evidence, sample, samples, genome.size());
         let (chunk, profile) = Default::default();
         let (blocks, file_key) = (Blocks::new(samples), EvidenceKey::File(file).encode());
-        Self { study, sample, blocks, file_key, chunk, profile }
+        let depths = baseline::Counter::new(sample, study, genome.size());
+        Self { study, sample, blocks, file_key, chunk, profile, depths }
     }
 
     /// Takes a window's evidence, which encodes as `bytes`.
@@ -65,21 +70,19 @@ impl<'a> Sender<'a> {
         out: &mut dyn Emit,
     ) -> Result<()> {
         self.profile.add_window(window, evidence, self.study);
+        self.depths.add(window, evidence, out)?;
         let (key, order) = self.blocks.place(window, self.sample);
         out.emit_ordered(&key.encode(), order, bytes)?;
         self.chunk.push(window, bytes)?;
         if self.chunk.is_full() { self.flush(out) } else { Ok(()) }
     }
 
-    /// Takes the chunks that [`reload`] emitted under one key.
-    pub fn send_archived(&mut self, chunks: &mut Values, out: &mut dyn Emit) -> Result<()> {
+    /// Takes the windows that [`reload`] emitted under one key.
+    pub fn send_archived(&mut self, windows: &mut Values, out: &mut dyn Emit) -> Result<()> {
         let mut evidence = Evidence::default();
-        while let Some(chunk) = chunks.next_value()? {
-            for window in Chunk::windows(chunk) {
-                let (window, bytes) = window?;
-                evidence.decode(bytes)?;
-                self.send(window, &evidence, bytes, out)?;
-            }
+        while let Some(pair) = windows.next_pair()? {
+            evidence.decode(pair.value)?;
+            self.send(pair.order as u32, &evidence, pair.value, out)?;
         }
         Ok(())
     }
@@ -92,6 +95,7 @@ impl<'a> Sender<'a> {
     /// However the sample's keys were cut into ranges, their profiles add up the same.
     pub fn finish(mut self, tally: Tally, out: &mut dyn Emit) -> Result<()> {
         self.flush(out)?;
+        self.depths.finish(out)?;
         self.profile.tally = tally;
         out.emit_ordered(&self.file_key, PROFILE, &postcard::to_stdvec(&self.profile)?)
     }

@@ -2,64 +2,67 @@
 
 use std::{
     fs::File,
-    io::{BufReader, Read, Seek, Write},
+    io::{BufReader, Read, Seek, SeekFrom, Write},
+    ops::Range,
     path::Path,
 };
 
 use anyhow::{Context, Result};
 
-/// Each value is its length and then its bytes. The older ones are in the file, if there is one.
+/// The older values are in the file, if there is one.
 pub struct Spool<'a> {
+    /// Where each value starts, counting the file's bytes and then the memory's, and the last ends.
+    borders: Vec<usize>,
     memory: Vec<u8>,
     memory_limit: usize,
     folder: &'a Path,
     /// It has no name, so a node that is killed leaves nothing behind.
     file: Option<File>,
     values_in_file: usize,
-    values_in_memory: usize,
 }
 
 impl<'a> Spool<'a> {
     pub fn new(memory_limit: usize, folder: &'a Path) -> Self {
-        let (memory, file, values_in_file, values_in_memory) = Default::default();
-        Self { memory, memory_limit, folder, file, values_in_file, values_in_memory }
+        let (memory, file, values_in_file) = Default::default();
+        Self { borders: vec![0], memory, memory_limit, folder, file, values_in_file }
     }
 
     pub fn push(&mut self, value: &[u8]) -> Result<()> {
         if self.memory.len() + value.len() > self.memory_limit {
             self.spill().with_context(|| format!("cannot spill to {}", self.folder.display()))?;
         }
-        self.memory.extend_from_slice(&(value.len() as u32).to_le_bytes());
         self.memory.extend_from_slice(value);
-        self.values_in_memory += 1;
+        self.borders.push(self.borders[self.values_in_file] + self.memory.len());
         Ok(())
     }
 
-    /// Hands `take` every value, in order.
-    pub fn for_each(&mut self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let mut value = Vec::new();
-        let mut replay = |source: &mut dyn Read, values| {
-            (0..values).try_for_each(|_| {
-                let mut length = [0; 4];
-                source.read_exact(&mut length)?;
-                value.resize(u32::from_le_bytes(length) as usize, 0);
-                source.read_exact(&mut value)?;
-                take(&value)
-            })
-        };
+    /// Hands `take` each value with one of these `numbers`, in order.
+    pub fn for_each(
+        &mut self,
+        numbers: Range<usize>,
+        mut take: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let first_in_memory = self.values_in_file.clamp(numbers.start, numbers.end);
         if let Some(file) = &mut self.file {
-            file.rewind()?;
-            replay(&mut BufReader::with_capacity(64 << 10, file), self.values_in_file)
-                .with_context(|| {
+            file.seek(SeekFrom::Start(self.borders[numbers.start] as u64))?;
+            let (mut reader, mut value) = (BufReader::with_capacity(64 << 10, file), Vec::new());
+            for number in numbers.start..first_in_memory {
+                value.resize(self.borders[number + 1] - self.borders[number], 0);
+                reader.read_exact(&mut value).with_context(|| {
                     format!("cannot read back a spill in {}", self.folder.display())
                 })?;
+                take(number, &value)?;
+            }
         }
-        replay(&mut &self.memory[..], self.values_in_memory)
+        let place = |number: usize| self.borders[number] - self.borders[self.values_in_file];
+        (first_in_memory..numbers.end)
+            .try_for_each(|number| take(number, &self.memory[place(number)..place(number + 1)]))
     }
 
     pub fn clear(&mut self) {
+        self.borders.truncate(1);
         self.memory.clear();
-        (self.file, self.values_in_file, self.values_in_memory) = Default::default();
+        (self.file, self.values_in_file) = Default::default();
     }
 
     fn spill(&mut self) -> Result<()> {
@@ -68,10 +71,10 @@ impl<'a> Spool<'a> {
             None => tempfile::tempfile_in(self.folder)?,
         };
         let file = self.file.insert(file);
-        file.seek(std::io::SeekFrom::End(0))?;
+        file.seek(SeekFrom::End(0))?;
         file.write_all(&self.memory)?;
         self.memory.clear();
-        self.values_in_file += std::mem::take(&mut self.values_in_memory);
+        self.values_in_file = self.borders.len() - 1;
         Ok(())
     }
 }
@@ -87,13 +90,13 @@ mod tests {
         let values: Vec<_> = (0..200).map(|length| vec![length as u8; length]).collect();
         values.iter().for_each(|value| spool.push(value).unwrap());
         assert!(spool.memory.len() < 300);
-        for _ in 0..2 {
-            let mut expected = values.iter();
-            let check = |value: &[u8]| {
+        for numbers in [0..200, 0..200, 50..60, 199..200] {
+            let mut expected = values[numbers.clone()].iter();
+            let check = |_, value: &[u8]| {
                 assert_eq!(value, expected.next().unwrap());
                 Ok(())
             };
-            spool.for_each(check).unwrap();
+            spool.for_each(numbers, check).unwrap();
             assert!(expected.next().is_none());
         }
     }

@@ -39,4 +39,8 @@ impl Variant {
         }
         Some(Self { locus, quality: genotypes.quality, classes, class_of, copies })
     }
+
+    pub fn of_sample(&self, sample: usize) -> &(Class, Call) {
+        &self.classes[self.class_of[sample] as usize]
+    }
 }

@@ -19,7 +19,7 @@ pub struct Karyotype {
 }
 
 /// How a position is inherited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Inheritance {
     /// This includes the pseudo-autosomal regions.
     Autosomal,

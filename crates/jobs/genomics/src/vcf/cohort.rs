@@ -12,7 +12,7 @@ use super::{
 use crate::{
     annotation::{Annotations, Filter},
     evidence::Observation,
-    genotype::{Call, Variant},
+    genotype::{Call, Reason, Variant, Verdict},
     study::Study,
 };
 
@@ -20,13 +20,16 @@ use crate::{
 pub struct Record<'a> {
     pub variant: &'a Variant,
     annotations: Annotations,
+    verdict: Verdict,
     failed: Vec<&'static str>,
 }
 
 /// The compressed header of a VCF that `source` makes.
 pub fn header(genome: &Genome, study: &Study, source: &str, filters: &[Filter]) -> Result<Vec<u8>> {
     let mut definitions = format!("##source={source}\n{PASS}\n");
-    for Filter { name, description, .. } in filters {
+    let of_records = filters.iter().map(|filter| (filter.name, filter.description));
+    let of_regions = Reason::ALL.map(|reason| (reason.name(), reason.description()));
+    for (name, description) in of_records.chain(of_regions) {
         definitions += &format!("##FILTER=<ID={name},Description=\"{description}\">\n");
     }
     let mut out = Writer::new(Vec::new());
@@ -36,10 +39,11 @@ pub fn header(genome: &Genome, study: &Study, source: &str, filters: &[Filter]) 
 }
 
 impl<'a> Record<'a> {
-    pub fn new(variant: &'a Variant, filters: &[Filter]) -> Self {
+    pub fn new(variant: &'a Variant, verdict: Verdict, filters: &[Filter]) -> Self {
         let annotations = Annotations::of(variant);
         let failed = filters.iter().filter(|filter| filter.rejects(variant, &annotations));
-        Self { variant, annotations, failed: failed.map(|filter| filter.name).collect() }
+        let failed = failed.map(|filter| filter.name).chain(verdict.reason.map(Reason::name));
+        Self { variant, annotations, verdict, failed: failed.collect() }
     }
 
     pub fn passes(&self) -> bool {
@@ -109,7 +113,17 @@ impl<'a> Record<'a> {
         let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
         write!(fields.0, ";AN={total};DP={depth};FS={strand_bias}")?;
         mapping_quality.map_or(Ok(()), |quality| write!(fields.0, ";MQ={quality}"))?;
-        write!(fields.0, ";QD={quality_by_depth}")
+        write!(fields.0, ";QD={quality_by_depth}")?;
+        let figures = [
+            ("AB", self.verdict.allele_balance),
+            ("ExcessHet", self.verdict.excess_het),
+            ("HD", self.verdict.het_density),
+            ("RD", self.verdict.relative_depth),
+        ];
+        for (name, figure) in figures.into_iter().filter_map(|(name, it)| Some((name, it?))) {
+            write!(fields.0, ";{name}={}", (figure * 100.0).round() / 100.0)?;
+        }
+        Ok(())
     }
 
     fn sample(
@@ -147,6 +161,10 @@ const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies 
 ##INFO=<ID=FS,Number=1,Type=Float,Description="Phred-scaled p-value of Fisher's exact test for strand bias in the carriers' reads">
 ##INFO=<ID=MQ,Number=1,Type=Float,Description="Root mean square mapping quality of the carriers' reads">
 ##INFO=<ID=QD,Number=1,Type=Float,Description="QUAL over the number of the carriers' reads">
+##INFO=<ID=AB,Number=1,Type=Float,Description="Allele balance: the share of the heterozygotes' reads that show the later allele of their GT">
+##INFO=<ID=ExcessHet,Number=1,Type=Float,Description="Phred-scaled p-value of the exact test for excess heterozygosity">
+##INFO=<ID=HD,Number=1,Type=Float,Description="Heterozygous SNPs per kilobase in a sample, where they are deep enough and many enough to be a paralogue's">
+##INFO=<ID=RD,Number=1,Type=Float,Description="Relative depth: the reads of up to 16 samples, over their own median depths within a megabase">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, or missing where there are no reads">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">

@@ -9,6 +9,7 @@ mod gvcf;
 mod haplotypes;
 mod joint;
 mod qc;
+mod unreliable;
 
 use std::process::Command;
 

@@ -1,0 +1,155 @@
+//! How deep a sample usually is, for a last stage that sees only one block of the genome at a time.
+//!
+//! No reducer sees a whole sample before the cohort is genotyped. So the first stage counts each
+//! region's windows by their depth, and sends the counts to every block within a megabase. They
+//! add up to the same [`Histogram`] however the sample's regions were cut into ranges.
+//!
+//! A block hears from only a few samples, its *witnesses*, so this costs little in a large cohort.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use logstep_api::Emit;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    evidence::Evidence,
+    grid::{self, Blocks, WINDOW},
+    study::{Inheritance, Study},
+};
+
+/// The windows that are counted together. They must all be under one key of the first shuffle.
+pub const REGION_WINDOWS: u32 = 64;
+
+/// The regions on either side that a block hears of.
+const REACH: u32 = 16;
+
+/// The most witnesses of a block.
+const WITNESSES: usize = 16;
+
+/// A window's depth is the mean of so many positions.
+const PROBES: u32 = 16;
+
+const BINS_PER_DOUBLING: f64 = 8.0;
+
+/// The number of one sample's windows, by how they are inherited and by their depth.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Histogram(BTreeMap<(Inheritance, u8), u32>);
+
+/// Counts one sample's windows, in the genome's order, and tells the blocks that it is a witness of.
+pub struct Counter<'a> {
+    study: &'a Study,
+    sample: u32,
+    genome_windows: u32,
+    region: u32,
+    /// Of the windows of `region` so far.
+    counts: Histogram,
+    /// By region, what its blocks are yet to be sent.
+    unsent: BTreeMap<u32, Histogram>,
+}
+
+impl Histogram {
+    pub fn merge(&mut self, other: &Self) {
+        for (&bin, &windows) in &other.0 {
+            let sum = self.0.entry(bin).or_default();
+            *sum = sum.saturating_add(windows);
+        }
+    }
+
+    pub fn windows(&self, inheritance: Inheritance) -> u64 {
+        self.bins(inheritance).map(|(_, windows)| u64::from(windows)).sum()
+    }
+
+    /// The depth that this `share` of the windows with that inheritance lie below, if there are any.
+    pub fn quantile(&self, inheritance: Inheritance, share: f64) -> Option<f64> {
+        let mut left = share * self.windows(inheritance) as f64;
+        self.bins(inheritance).find_map(|(bin, windows)| {
+            let within = left / f64::from(windows);
+            left -= f64::from(windows);
+            let doublings = (f64::from(bin) + within) / BINS_PER_DOUBLING;
+            (within <= 1.0).then(|| libm::exp2(doublings) / f64::from(PROBES))
+        })
+    }
+
+    fn bins(&self, inheritance: Inheritance) -> impl Iterator<Item = (u8, u32)> {
+        let bins = self.0.range((inheritance, 0)..=(inheritance, u8::MAX));
+        bins.map(|(&(_, bin), &windows)| (bin, windows))
+    }
+
+    /// Counts a window if it has reads nearly throughout. An exon's or an amplicon's has not.
+    fn add(&mut self, inheritance: Inheritance, evidence: &Evidence) {
+        let (mut sum, mut bare) = (0, 0);
+        for probe in 0..PROBES {
+            let depth = evidence.depth_at(probe * WINDOW as u32 / PROBES);
+            sum += depth.sure + depth.unsure;
+            bare += u32::from(depth.sure + depth.unsure == 0);
+        }
+        if bare <= PROBES / 8 {
+            let bin = (BINS_PER_DOUBLING * libm::log2(sum.into())) as u8;
+            *self.0.entry((inheritance, bin)).or_default() += 1;
+        }
+    }
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(sample: u32, study: &'a Study, genome_size: u64) -> Self {
+        let genome_windows = genome_size.div_ceil(WINDOW as u64) as u32;
+        let (region, counts, unsent) = Default::default();
+        Self { study, sample, genome_windows, region, counts, unsent }
+    }
+
+    pub fn add(&mut self, window: u32, evidence: &Evidence, out: &mut dyn Emit) -> Result<()> {
+        let region = window / REGION_WINDOWS;
+        if region != self.region {
+            self.end_region();
+            self.region = region;
+            self.send_before(region.saturating_sub(REACH), out)?;
+        }
+        let middle = grid::window_start(window) + WINDOW as u64 / 2;
+        self.counts.add(self.study.karyotype.at(middle), evidence);
+        Ok(())
+    }
+
+    pub fn finish(&mut self, out: &mut dyn Emit) -> Result<()> {
+        self.end_region();
+        self.send_before(u32::MAX, out)
+    }
+
+    /// Shares the region's counts with its neighbours, if most of it is covered. Scattered piles of
+    /// reads say nothing of the usual depth, and would be sent to many blocks that have no reads.
+    fn end_region(&mut self) {
+        let counts = std::mem::take(&mut self.counts);
+        let covered = counts.0.values().sum::<u32>() as usize;
+        if covered == 0 || 2 * covered < self.targeted_blocks(self.region, 1).count() {
+            return;
+        }
+        // The witnesses change from region to region, so no one sample decides for the genome.
+        let stride = self.study.samples.len().div_ceil(WITNESSES) as u32;
+        for region in self.region.saturating_sub(REACH)..=self.region + REACH {
+            if (region + self.sample).is_multiple_of(stride) {
+                self.unsent.entry(region).or_default().merge(&counts);
+            }
+        }
+    }
+
+    fn send_before(&mut self, end: u32, out: &mut dyn Emit) -> Result<()> {
+        let blocks = Blocks::new(self.study.samples.len());
+        let later = self.unsent.split_off(&end);
+        for (region, histogram) in std::mem::replace(&mut self.unsent, later) {
+            let bytes = postcard::to_stdvec(&histogram)?;
+            for block in self.targeted_blocks(region, blocks.windows()) {
+                let (key, order) = blocks.place_histogram(block, self.sample);
+                out.emit_ordered(&key.encode(), order, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Cuts `region` into blocks of so many `windows`, and gives the first of each that is called.
+    fn targeted_blocks(&self, region: u32, windows: u32) -> impl Iterator<Item = u32> {
+        let all = region * REGION_WINDOWS..self.genome_windows.min((region + 1) * REGION_WINDOWS);
+        all.step_by(windows as usize).filter(move |&first| {
+            self.study.targeted(grid::window_start(first)..grid::window_start(first + windows)) > 0
+        })
+    }
+}

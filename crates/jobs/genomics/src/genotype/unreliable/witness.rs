@@ -1,0 +1,232 @@
+//! The stretches in which one sample seems to have more copies than the reference allows for.
+//!
+//! Scores are natural logarithms of how much likelier the reads are with a paralogue than without.
+
+use std::{collections::BTreeMap, f64::consts::LN_2, ops::Range};
+
+use super::Reason;
+use crate::{
+    allele::Kind,
+    baseline::Histogram,
+    evidence::{Site, genotypes},
+    study::{Inheritance, Ploidy},
+};
+
+/// One sample in one block.
+#[derive(Default)]
+pub struct Witness {
+    histogram: Histogram,
+    /// What `histogram` comes to. There is none where depth is too uneven to tell anything.
+    baselines: BTreeMap<Inheritance, Baseline>,
+    hets: Vec<Het>,
+    stretches: Vec<Stretch>,
+}
+
+/// From the first to the last of some suspect SNPs.
+pub struct Stretch {
+    pub span: Range<u64>,
+    pub reason: Reason,
+    hets: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Baseline {
+    /// The median depth.
+    usual: f64,
+    /// The same, raised where depth varies so much that twice the median would be no surprise.
+    lenient: f64,
+}
+
+/// A SNP of which the sample's reads show two alleles.
+struct Het {
+    position: u64,
+    reads: u32,
+    /// Those of the second commonest allele.
+    minor_reads: u32,
+    depth_score: f64,
+    balance_score: f64,
+    /// So deep that one more pair of copies would not explain it.
+    is_piled_up: bool,
+}
+
+/// A baseline takes this many windows.
+const LEAST_WINDOWS: u64 = 8;
+
+/// The logarithm of a whole genome's depth has a standard deviation of 0.1 to 0.2, and an exome's
+/// of more than this.
+const WIDEST_SPREAD: f64 = 0.4;
+
+/// Sites that are nearer than this share reads, and so count for less than one each.
+const FRAGMENT: f64 = 300.0;
+
+/// Heterozygous SNPs a base in a person, and with the nearest paralogue that is worth masking.
+const USUAL_HETS: f64 = 0.001;
+const PARALOGOUS_HETS: f64 = 0.003;
+
+/// The scores that a stretch needs for its depth, and for its alleles.
+const SURELY_DEEP: f64 = 8.0;
+const SURELY_SUSPECT: f64 = 6.0;
+
+/// About where piles begin to be thinned, so that their true depth is unknown.
+const THINNED: f64 = 200.0;
+
+impl Witness {
+    pub fn add_histogram(&mut self, histogram: &Histogram) {
+        self.histogram.merge(histogram);
+        // The mitochondrion has any number of copies, and they may differ.
+        let nuclear = [Inheritance::Autosomal, Inheritance::X, Inheritance::Y].into_iter();
+        self.baselines =
+            nuclear.filter_map(|it| Some((it, Baseline::of(&self.histogram, it)?))).collect();
+    }
+
+    pub fn add_site(
+        &mut self,
+        position: u64,
+        site: &Site,
+        inheritance: Inheritance,
+        ploidy: Ploidy,
+    ) {
+        if let Some(baseline) = self.baselines.get(&inheritance) {
+            self.hets.extend(Het::new(position, site, *baseline, ploidy));
+        }
+    }
+
+    /// First finds where its heterozygous SNPs are too deep, and then where those are suspect.
+    pub fn find_stretches(&mut self) {
+        let by_depth = |het: &Het, gap: Option<f64>| {
+            het.depth_score * gap.map_or(1.0, |gap| (gap / FRAGMENT).min(1.0))
+        };
+        let by_alleles = |het: &Het, gap: Option<f64>| {
+            // In a deep pile, as in an amplicon, a paralogue's share of the reads would be small.
+            let counts = !het.is_piled_up || het.balance_score > 0.0;
+            let density = f64::from(counts) * libm::log(PARALOGOUS_HETS / USUAL_HETS);
+            density + het.balance_score - gap.unwrap_or(0.0) * (PARALOGOUS_HETS - USUAL_HETS)
+        };
+        for deep in runs(&self.hets, by_depth, SURELY_DEEP) {
+            self.stretches
+                .extend(runs(deep, by_alleles, SURELY_SUSPECT).into_iter().map(Stretch::of));
+        }
+    }
+
+    pub fn usual_depth(&self, inheritance: Inheritance) -> Option<f64> {
+        self.baselines.get(&inheritance).map(|baseline| baseline.usual)
+    }
+
+    /// Whether so many `reads` are much likelier with twice the usual copies.
+    pub fn is_deep(&self, reads: u32, inheritance: Inheritance) -> bool {
+        let baseline = self.baselines.get(&inheritance);
+        baseline.is_some_and(|baseline| doubled(reads.into(), baseline.lenient) > 2.0)
+    }
+
+    /// The stretch that comes within `distance` of `position`.
+    pub fn stretch_near(&self, position: u64, distance: u64) -> Option<&Stretch> {
+        let passed = self.stretches.partition_point(|it| it.span.end + distance <= position);
+        self.stretches.get(passed).filter(|it| it.span.start <= position + distance)
+    }
+
+    /// Whether it has a heterozygous SNP at `position`, with the reads of up to two more copies.
+    pub fn is_doubled_at(&self, position: u64) -> bool {
+        let found = self.hets.binary_search_by_key(&position, |het| het.position);
+        found.is_ok_and(|index| self.hets[index].depth_score > 0.0 && !self.hets[index].is_piled_up)
+    }
+
+    /// The positions of the SNPs that another sample of the same person would not miss.
+    pub fn sure_heterozygotes(&self) -> impl Iterator<Item = u64> {
+        let sure = self.hets.iter().filter(|het| het.minor_reads >= (het.reads / 5).max(6));
+        sure.map(|het| het.position)
+    }
+}
+
+impl Stretch {
+    fn of(hets: &[Het]) -> Self {
+        let unbalanced = hets.iter().filter(|het| het.balance_score > 0.0).count();
+        Self {
+            span: hets[0].position..hets[hets.len() - 1].position + 1,
+            reason: if 2 * unbalanced > hets.len() { Reason::Imbalance } else { Reason::ExcessHet },
+            hets: hets.len(),
+        }
+    }
+
+    /// Its heterozygous SNPs in a kilobase.
+    pub fn het_density(&self) -> f64 {
+        1000.0 * (self.hets - 1) as f64 / (self.span.end - self.span.start) as f64
+    }
+}
+
+impl Baseline {
+    fn of(histogram: &Histogram, inheritance: Inheritance) -> Option<Self> {
+        // Paralogues stretch the upper tail, so the spread is taken from the lower.
+        let usual = histogram.quantile(inheritance, 0.5)?;
+        let spread = libm::log(usual / histogram.quantile(inheritance, 0.16)?);
+        // The scores break even at 1 / ln 2 times the baseline. Keep that two deviations away.
+        let lenient = usual * (LN_2 * libm::exp(2.0 * spread)).max(1.0);
+        let is_telling = histogram.windows(inheritance) >= LEAST_WINDOWS && spread <= WIDEST_SPREAD;
+        is_telling.then_some(Self { usual, lenient })
+    }
+}
+
+impl Het {
+    /// Indels are left out, since slips and the aligner's bias put true ones out of balance.
+    fn new(position: u64, site: &Site, baseline: Baseline, ploidy: Ploidy) -> Option<Self> {
+        let all = genotypes(site.alleles.len()).zip(&site.likelihoods);
+        let (best, _) = all.min_by_key(|&(_, likelihood)| likelihood)?;
+        let [first, second] = best.map(|index| site.alleles[index].1.reads);
+        let minor_reads = first.min(second);
+        if site.kind != Kind::Snp || best[0] == best[1] || minor_reads < 2 {
+            return None;
+        }
+        let [major, minor] = [first.max(second), minor_reads].map(f64::from);
+
+        // A true heterozygote has half of the usual reads for each allele. With a paralogue, one
+        // allele has all of them, however few of the paralogue's reads were placed here.
+        let depth_score = match ploidy {
+            Ploidy::Diploid => {
+                let half = baseline.lenient / 2.0;
+                doubled(major, half) + doubled(minor, half).max(0.0)
+            }
+            Ploidy::Haploid => doubled(major + minor, baseline.lenient),
+            Ploidy::Absent => return None,
+        };
+        // One copy in four, against a heterozygote that the aligner is somewhat biased against.
+        let [quarter, biased] = [0.25, 0.42];
+        let balance_score = minor * libm::log(quarter / biased)
+            + major * libm::log((1.0 - quarter) / (1.0 - biased));
+        Some(Self {
+            position,
+            reads: first + second,
+            minor_reads,
+            // Real reads stray further than chance would, so no one site may say much.
+            depth_score: depth_score.clamp(-6.0, 6.0),
+            balance_score: balance_score.clamp(0.0, 2.0),
+            is_piled_up: major + minor > (3.0 * baseline.usual).min(THINNED),
+        })
+    }
+}
+
+/// The score of so many `reads`, if they come at random at twice the `usual` rate.
+fn doubled(reads: f64, usual: f64) -> f64 {
+    reads * LN_2 - usual
+}
+
+/// The runs of `hets` whose scores add up to `least` or more. A run ends at its highest sum, once
+/// the sum has fallen to 0, or by `least`. A score may depend on the gap from the het before.
+fn runs(hets: &[Het], score: impl Fn(&Het, Option<f64>) -> f64, least: f64) -> Vec<&[Het]> {
+    let (mut found, mut rest) = (Vec::new(), hets);
+    while let Some(first) = rest.first() {
+        let mut sum = score(first, None);
+        let (mut highest, mut length) = (sum, 1);
+        for (index, pair) in rest.windows(2).enumerate() {
+            if sum <= (highest - least).max(0.0) {
+                break;
+            }
+            sum += score(&pair[1], Some((pair[1].position - pair[0].position) as f64));
+            if sum > highest {
+                (highest, length) = (sum, index + 2);
+            }
+        }
+        let (run, later) = rest.split_at(length);
+        found.extend((highest >= least).then_some(run));
+        rest = later;
+    }
+    found
+}

@@ -86,6 +86,10 @@ def make(name, folder, options):
     SETS[name](folder, Sources(rng, chromosomes, 1 / 4 if options.small else 1))
 
 
+def is_small(allele):
+    return max(allele.end - allele.start, len(allele.alt)) <= LONGEST_SMALL
+
+
 def divergent(folder, sources, rate, genotypes):
     """Blocks of 5 kb, in each of which one haplotype or both are `rate` from the reference."""
     rng, bases = sources.rng, sources.chromosomes[CONTIG]
@@ -133,7 +137,7 @@ def duplications(folder, sources, is_whole):
 def structural(folder, sources):
     """A deletion, inversion, tandem duplication or insertion of 0.4 to 4 kb in every 12 kb.
 
-    Whatever is called at one is false. What is inserted is real sequence of X, repeats and all.
+    Any small call at one is false. What is inserted is real sequence of X, repeats and all.
     """
     rng, bases = sources.rng, sources.chromosomes[CONTIG]
     start, end = sources.stretch(int(3_000_000 * sources.scale))
@@ -158,7 +162,8 @@ def cohort(folder, sources):
         contig, start, end = rng.choice(DUPLICATED)
         piece = sources.chromosomes[contig][1000 * start : 1000 * end]
         # Copies that are all but identical give no false calls.
-        pairs = [it for it in _copies(folder, piece) if it.identity < 0.998 and it.length > 15_000]
+        pairs = _copies(folder, piece)
+        pairs = [it for it in pairs if it.divergence > 0.002 and it.length > 15_000]
     pair = rng.choice(pairs)
     length = min(pair.length, 40_000)
     kept = piece[slice(*pair.first)][:length]
@@ -250,7 +255,8 @@ class Copies(NamedTuple):
     first: tuple
     second: tuple
     is_inverted: bool
-    identity: float
+    # A gap counts once, however long.
+    divergence: float
 
     @property
     def length(self):
@@ -262,8 +268,10 @@ def _copies(folder, bases):
     pairs = []
     for fields in _align(folder, bases, bases, "-x", "asm20", "-P", "-m", 1000):
         first, second = (tuple(map(int, fields[column : column + 2])) for column in (2, 7))
-        pair = Copies(first, second, fields[4] == "-", int(fields[9]) / int(fields[10]))
-        if first[1] <= second[0] and pair.length >= 5_000 and pair.identity >= 0.9:
+        [divergence] = (float(it[5:]) for it in fields if it.startswith("de:f:"))
+        pair = Copies(first, second, fields[4] == "-", divergence)
+        is_alike = int(fields[9]) >= 0.9 * int(fields[10])
+        if first[1] <= second[0] and pair.length >= 5_000 and is_alike:
             pairs.append(pair)
     return sorted(pairs)
 

@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import pickle
 import traceback
-from contextlib import suppress
 from typing import Any, Callable, Iterable, Iterator
 
 from . import _classes, _keys
@@ -140,9 +139,11 @@ def _size(value: Any) -> int:
 
 
 def _dumps(value: Any) -> bytes:
-    with suppress(pickle.PicklingError, AttributeError):
+    try:
         pickled = pickle.dumps(value, 4)
-        if b"__main__" not in pickled:
+        if not _classes.BY_NAME or pickled.find(b"__main__") < 0:
             return pickled
+    except (pickle.PicklingError, AttributeError):
+        pass
     # Its class is the script's own, which another script cannot import.
     return _classes.dumps(value)

@@ -14,19 +14,19 @@ from typing import Any
 import cloudpickle
 
 # Every host and launch gives a class the same name.
-_BY_NAME: dict[str, type] = {}
+BY_NAME: dict[str, type] = {}
 _NAMES: dict[type, str] = {}
 
 
 def name(cls: type, digest: str) -> None:
     """Names a class, unless it has a name or can be imported."""
     if cls not in _NAMES and (cls.__module__ == "__main__" or "<locals>" in cls.__qualname__):
-        twins = sum(known.startswith(digest) for known in _BY_NAME)
+        twins = sum(known.startswith(digest) for known in BY_NAME)
         _adopt(f"{digest}-{twins}", cls)
 
 
 def _adopt(name: str, cls: type) -> None:
-    _BY_NAME[name], _NAMES[cls] = cls, name
+    BY_NAME[name], _NAMES[cls] = cls, name
 
 
 def dumps(value: Any) -> bytes:
@@ -53,8 +53,8 @@ def _copy(cls: type) -> bytes:
 
 def _find(name: str, copy: bytes) -> type:
     """The copy is for another script, which reads the output and lacks the class."""
-    if name not in _BY_NAME:
+    if name not in BY_NAME:
         if not copy:
             raise pickle.UnpicklingError(f"only the script that made it has the class {name}")
         _adopt(name, pickle.loads(copy))
-    return _BY_NAME[name]
+    return BY_NAME[name]

@@ -126,6 +126,8 @@ class Fingerprint:
         ]
         for owner, name, value in places:
             variable = _qualified(scope, name) if owner is scope else name
+            if name in uses.iterated and isinstance(value, (set, frozenset)):
+                self.hints[f"the order of the set `{variable}`"] = digest([*map(_sketch, value)])
             read = uses.variables.get(name, {None})
             if type(value) in (Namespace, SimpleNamespace) and read <= vars(value).keys():
                 # The script's other options, such as its number of nodes, are free to change.

@@ -17,7 +17,7 @@ import sys
 import tempfile
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Iterable, Iterator
+from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import warn
 
@@ -82,6 +82,9 @@ class Inputs:
         folder: Where this step's inputs are remembered.
         ended: A file from when the script last ended. It is absent while it runs, and after a kill.
         own: The job's output and state, which are not inputs even if they lie among them.
+
+    Attributes:
+        settings: A digest of all the files, and one for each of the first few that have changed.
     """
 
     def __init__(self, texts: set[Any], folder: Path, ended: Path, own: tuple[str, ...]) -> None:
@@ -90,33 +93,28 @@ class Inputs:
         self.settings: dict[str, str] = {}
         if not texts:
             return
-        found = dict(pair for path in existing(texts) for pair in _files(path, own))
-        sizes = {path: os.path.getsize(path) for path in found}
-        is_small = len(sizes) <= _CONTENT_FILES and sum(sizes.values()) <= _CONTENT_BYTES
-        limit = remember(folder / "content-bytes", _CONTENT_BYTES if is_small else 0)
+        found = {file.path: file for path in existing(texts) for file in _files(path, own)}
+        total = sum(file.size for file in found.values())
+        limit = _CONTENT_BYTES if len(found) <= _CONTENT_FILES and total <= _CONTENT_BYTES else 0
         now = {} if (folder / "first").exists() else {path: stamp(path, limit) for path in found}
-        self._first = remember(folder / "first", now)
+        first_limit, self._first = remember(folder / "first", (limit, now))
+        if first_limit != limit:
+            now = {}
 
-        notes = {name: json.loads((folder / name).read_text()) for name in _notes(folder)}
-        written = {path for name, path in notes.items() if name.startswith("written-")}
-        inputs = self._first.keys() | {
-            it for name in notes if "added" in name for it in notes[name]
-        }
-        if new := sorted(found.keys() - inputs - written):
-            since = ended.stat().st_mtime_ns if ended.exists() else float("inf")
-            if added := [path for path in new if found[path] > since]:
-                inputs.update(remember(folder / f"added-{digest(added)}", added))
-            folders = set(map(os.path.dirname, self._first))
-            beside = [it for it in new if it not in inputs and os.path.dirname(it) in folders]
-            if beside := [path for path in beside if path not in texts]:
-                warn(f"{beside[0]} appeared while the job ran, so it does not count as an input")
+        written = self._noted("written")
+        inputs = self._first.keys() | self._noted("added")
+        inputs |= self._added([found[it] for it in sorted(found.keys() - inputs - written)], ended)
+        folders = set(map(os.path.dirname, self._first))
+        for path in sorted(found.keys() - inputs - written - texts):
+            if os.path.dirname(path) in folders:
+                warn(f"{path} appeared while the job ran, so it does not count as an input")
+                break
 
-        stamps = {path: now.get(path) or stamp(path, limit) for path in inputs - written}
+        stamps = {path: now.get(path) or stamp(path, first_limit) for path in inputs - written}
         stamps.update((path, self._first[path]) for path in written & self._first.keys())
         changed = sorted(path for path in stamps if stamps[path] != self._first.get(path))
-        self.settings = {
-            f"tasks: {path}": stamps[path] or "absent" for path in changed[:_FILES_NAMED]
-        }
+        for path in changed[:_FILES_NAMED]:
+            self.settings[f"tasks: {path}"] = stamps[path] or "absent"
         self.settings["tasks: their files"] = digest(sorted(it for it in stamps.items() if it[1]))
 
     def note_writes(self) -> None:
@@ -124,26 +122,51 @@ class Inputs:
         watched = {os.path.abspath(path): path for path in self._first}
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if event == "open" and arguments[2] & os.O_ACCMODE == os.O_WRONLY:
+            if event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC):
                 target = arguments[0]
-            elif event == "open" and arguments[2] & os.O_TRUNC or event == "os.rename":
-                target = arguments[event == "os.rename"]
+            elif event == "os.rename":
+                target = arguments[1]
             else:
                 return
-            if not isinstance(target, int):
-                if path := watched.pop(os.path.abspath(os.fsdecode(target)), None):
-                    remember(self._folder / f"written-{digest(path)}", path)
+            if isinstance(target, int):
+                return
+            if path := watched.pop(os.path.abspath(os.fsdecode(target)), None):
+                self._note("written", [path])
 
         if watched:
             sys.addaudithook(hook)
 
+    def _added(self, new: list[_File], ended: Path) -> set[str]:
+        """Those that came after the script had ended. Each is judged once, since dates move on."""
+        try:
+            since = ended.stat().st_mtime_ns
+        except FileNotFoundError:
+            return set()
+        outputs = self._noted("appeared")
+        new = [file for file in new if file.path not in outputs]
+        self._note("appeared", [file.path for file in new if file.arrived <= since])
+        added = [file.path for file in new if file.arrived > since]
+        self._note("added", added)
+        return set(added)
 
-def _notes(folder: Path) -> list[str]:
-    return [name for name in os.listdir(folder) if name.startswith(("added-", "written-"))]
+    def _note(self, kind: str, paths: list[str]) -> None:
+        if paths:
+            remember(self._folder / f"{kind}-{digest(paths)}", paths)
+
+    def _noted(self, kind: str) -> set[str]:
+        notes = self._folder.glob(f"{kind}-*")
+        return {path for note in notes for path in json.loads(note.read_text())}
 
 
-def _files(path: str, own: tuple[str, ...]) -> Iterator[tuple[str, int]]:
-    """The files at or below a path, each with when it came there at the latest."""
+class _File(NamedTuple):
+    path: str
+    size: int
+    # When it came to be at this path, at the latest.
+    arrived: int
+
+
+def _files(path: str, own: tuple[str, ...]) -> Iterator[_File]:
+    """Those at or below a path."""
     if os.path.isdir(path):
         whole = os.path.join(os.path.abspath(path), "")
         if f"{os.getcwd()}/".startswith(whole) or whole == f"{tempfile.gettempdir()}/":
@@ -157,7 +180,7 @@ def _files(path: str, own: tuple[str, ...]) -> Iterator[tuple[str, int]]:
             if stat.S_ISREG(status.st_mode) and not path.startswith(
                 ("/proc/", "/sys/", "/dev/std")
             ):
-                yield path, arrived
+                yield _File(path, status.st_size, arrived)
             elif stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in folders:
                 folders.add((status.st_dev, status.st_ino))
                 if os.path.abspath(path) not in own:

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import atexit
 import os
 import secrets
 import shutil
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
@@ -58,8 +60,10 @@ class Job:
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._is_open = False
         self._series.close()
-        if self._has_worked and os.path.isdir(self._state):
-            self._ended.touch()
+        if self._has_worked:
+            self._mark_end()
+            # The script may go on to write a summary beside its tasks' outputs.
+            atexit.register(self._mark_end)
         if error_type is None and self._results:
             self._publish(self._results[-1])
 
@@ -133,6 +137,10 @@ class Job:
                     *(f"--setting={name}={value}" for name, value in identity.settings.items()),
                 ]
             )
+
+    def _mark_end(self) -> None:
+        with suppress(OSError):
+            self._ended.touch()
 
     def _has_output(self) -> bool:
         """An empty folder, as a workflow manager makes, is none."""

@@ -12,6 +12,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, Iterator, NamedTuple
 
 _LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"}
+_KEEP_ORDER = "list", "tuple", "enumerate", "zip", "iter", "join", "array"
 
 
 class Uses(NamedTuple):
@@ -22,6 +23,8 @@ class Uses(NamedTuple):
     texts: set[str]
     # For each global or enclosing variable, the attributes that it reads. None stands for the whole.
     variables: dict[str, set[str | None]]
+    # Those of them that it plainly goes through in their own order.
+    iterated: set[str]
     # The indexes that it takes of `sys.argv`. None stands for all.
     arguments: set[int | None]
     # For each `import` statement: the module, the names after `import`, and the leading dots.
@@ -54,7 +57,8 @@ def is_own_function(function: FunctionType) -> bool:
 
 @lru_cache(maxsize=1024)
 def uses_of(outermost: CodeType) -> Uses:
-    names, texts, variables, arguments, imports, calls_seed = set(), set(), {}, set(), [], False
+    names, texts, iterated, arguments = set(), set(), set(), set()
+    variables, imports, calls_seed = {}, [], False
     for code in _nested(outermost):
         names.update(code.co_names)
         texts.update(constant for constant in code.co_consts if type(constant) is str)
@@ -65,6 +69,8 @@ def uses_of(outermost: CodeType) -> Uses:
             if step.opname in _LOADS:
                 is_read = after.opname in ("LOAD_ATTR", "LOAD_METHOD")
                 variables.setdefault(step.argval, set()).add(after.argval if is_read else None)
+                if after.opname == "GET_ITER" or before.argval in _KEEP_ORDER:
+                    iterated.add(step.argval)
             if step.opname == "IMPORT_NAME":
                 imports.append((step.argval, before.argval, earlier.argval))
             elif step.opcode in dis.hasname and step.argval == "argv":
@@ -76,7 +82,7 @@ def uses_of(outermost: CodeType) -> Uses:
                 calls_seed |= is_method or step.opname == "IMPORT_FROM" or before.argval == "random"
     if names & {"parse_args", "parse_known_args"}:
         arguments.add(None)
-    return Uses(names, texts, variables, arguments, imports, calls_seed)
+    return Uses(names, texts, variables, iterated, arguments, imports, calls_seed)
 
 
 def imported_by(function: FunctionType) -> Iterator[ModuleType]:

@@ -59,12 +59,13 @@ def test_what_tasks_write_is_not_taken_for_input(run):
         os.makedirs("copies", exist_ok=True)
         with logstep.Job("out", threads=1) as job:
             job.run([("a", "b", "copies", "log")], map=convert)
+        open("copies/summary", "w").write("all done")
     """
     write("a", "1")
     write("log", "started")
     run(script)
-    said = run(script)
-    assert "is reused" in said and "warning" not in said
+    for said in run(script), run(script):
+        assert "is reused" in said and "warning" not in said
 
 
 def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
@@ -130,6 +131,17 @@ def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
     run(COPY, "state", "1")
     write("data", "new")
     assert "warning: the file data is not as it was" in run(COPY, "state", "1")
+
+
+def test_a_set_that_a_function_goes_through_in_another_order_gets_a_warning(run, monkeypatch):
+    script = """
+        WORDS = set("abcdefghij")
+        with logstep.Job("out", threads=1) as job:
+            job.run(["face"], map=lambda text: [(0, [word in text for word in WORDS])])
+    """
+    for seed in "1", "2":
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        assert ("warning: the order of the set `WORDS`" in run(script)) == (seed == "2")
 
 
 def test_work_that_depends_on_the_hashes_of_strings_is_not_mixed(run, monkeypatch):

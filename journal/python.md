@@ -10,26 +10,54 @@ of PageRank took 14 to 49 s, where NumPy on one core takes 0.5.
 | Option | Outcome |
 | --- | --- |
 | An interpreter inside each node, through PyO3 | Not built. A node's threads would share one lock, a crash in an extension would take its map output with it, and the wheel would depend on Python's version. |
-| Fork the script at each step | Not built. It needs no pickling of functions, but forking a process that has threads is unsafe, and whatever a worker has loaded is lost at every step. |
-| **Workers that outlive the steps, reached by a socket** | Chosen. The engine sees bytes, and the module is plain Python. A node cancels a call by hanging up. |
+| Fresh interpreters that outlive the steps, and get functions by cloudpickle | Built first, and last seen in 40ce9da. It gave wrong answers: see below. |
+| **Forks of the script, made for each step and reached by a socket** | Chosen. The engine sees bytes, and the module is plain Python. A node cancels a call by hanging up. |
 
-Every host runs the whole script, as under MPI. So functions, tasks and shared arrays never cross the network:
-each script hands them to its own workers in one file in memory. Only their digests go into the log, where they
-catch both a changed script and hosts that disagree.
+Every host runs the whole script, as under MPI. So functions, tasks and shared arrays never cross the network. Only their
+digests go into the log, where they catch both a changed script and hosts that disagree.
 
-A pickle cannot serve as that digest. It names an imported function without its code, has line numbers, orders
-sets by chance, and gives each class of the script a random id. `_fingerprint.py` walks those things itself.
+A fresh interpreter has to be told everything that the script has done. We carried over its environment, then the variables of its
+own modules, then defaults and caches, and each review found more that was silently replaced: `sys.argv`, a module's open HDF5 file,
+the generator behind `from numpy.random import seed`. That list has no end. A fork has everything, and what it has wrongly is a short list,
+set by the kernel and not by the script (`_inherited.py`):
 
-We first took the user's own modules for constants, which workers import afresh. An independent check got wrong
-answers from that, with no fault at all: a script that sets `config.k = 100` had its workers use the default. So the walk
-now also collects the variables of those modules that the code names, and a worker assigns those that differ from its own.
-Pickling whole modules by value would have been shorter, but fails on any module that holds a lock, and misses an
-`import` inside a function. The same check damaged a finished step unnoticed, so each record now has a checksum.
+- **Descriptors.** Forks share offsets, so each worker opens the script's files again. Sockets and pipes fail in it.
+- **Threads.** OpenMP and BLAS are set to one thread, since GNU OpenMP hangs otherwise. A function that would wait for Polars' threads is refused.
+- **Memory that tasks change.** A function may consume its task, so no worker tries a task twice. `_common.py` looks after each call
+  whether a generator, a file or a variable has moved. It does not refuse one for being there: SciPy's `norm` and fitted models hold generators that they never use.
+
+We gave up two things. What a function loads is lost at each step. And workers had `PYTHONHASHSEED=0`, where now they have the script's
+salt, so a set of strings is walked in another order by each host. Starting the script again with a fixed salt would repeat its side effects.
+So code that calls `hash()` counts as changed in another process, and a global set that it goes through gets a warning.
+
+We expected forks at each step to cost time. On three cores, alternately, with the jobs of `bench/python` (medians, on a crowded machine):
+
+| Job | CPU seconds with fresh interpreters | With forks |
+| --- | --- | --- |
+| Binning, 0.3 of its size | 1.14 | 0.90 |
+| Group-by, 0.2 of its size | 14.3 | 13.7 |
+| PageRank | 17.7 | 16.2 |
+| Twenty empty rounds | 0.97 | 0.91 |
+| PageRank on 32 nodes | 29.0 | **32.3** |
+
+The loss on 32 nodes was page faults, since a young process gives each large array back to the kernel. With glibc's limits raised from
+the start, that job took 29.8 s against 31.0, and 13.6 s on three nodes. One dispatcher makes the forks in turn, at 1 ms each, which
+may show in the wall time of short steps on many cores. We have not measured that on a quiet machine.
+
+## What a rerun compares
+A pickle cannot serve as a digest. It names an imported function without its code, has line numbers, orders sets by chance, and
+gives each class of the script a random id. `_fingerprint.py` walks those things itself, and makes a digest for each variable, so
+that a refusal can name it. An object that it cannot describe is refused. It used to count by its type, which let one HDF5 file pass for another.
+
+Looking for paths deep inside tasks finds their outputs too, and `(source, target)` would then never resume. So the state folder remembers
+which files were there at first, and when the script last ended (`_inputs.py`). After a kill that time is unknown, and a new file in
+an input folder gets only a warning. A result counts by a sum of its records' digests, which does not depend on the cluster.
+Each record also has a checksum, since an independent check once damaged a finished step unnoticed.
 
 ## A step is a whole job
 We expected to need nodes that stay up from step to step, which would have meant a second kind of launch in the
 host and the node. Then we timed an empty `stream` job on 32 nodes: 30 to 40 ms, on a file system in memory. What is
-slow to start is Python, and the workers stay. So each step starts its own nodes, and has the five promises with no
+slow to start is Python, and a fork takes a millisecond. So each step starts its own nodes, and has the five promises with no
 new code. The price is higher on a file server, where a step's few records each take several round trips.
 [A lost host](launchers.md#a-script-of-many-steps) costs later steps nothing.
 
@@ -38,7 +66,7 @@ The obvious borders are those of the parts, but they depend on the cluster. With
 the answer. So each record draws a lot from its key and its size, and the lowest lots start tasks (`borders.rs`).
 
 ## Measured
-`bench/python --repeats 1` three times, each with a new seed, at 10bf6fa on a quiet 32-core machine. Every engine ran the
+`bench/python --repeats 1` three times, each with a new seed, at 10bf6fa (before workers were forks) on a quiet 32-core machine. Every engine ran the
 same functions and gave the same answer. Only logstep sorts its result and saves each step durably.
 
 | Job | Engine | Seconds, start included | Seconds once it is up | logstep's time over it, start included |

@@ -24,7 +24,8 @@ from . import _inherited
 # On these the nodes save and stop, and cancel their calls in their own time.
 _STOPS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
 _PR_SET_PDEATHSIG = 1
-_prctl = ctypes.CDLL(None).prctl
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_LIBC = ctypes.CDLL(None)
 
 Serve = Callable[[socket.socket], None]
 
@@ -33,7 +34,6 @@ Serve = Callable[[socket.socket], None]
 def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
     """Yields the abstract socket at which nodes find them. `prepare` runs once, outside the script."""
     address = f"logstep-workers-{secrets.token_hex(16)}"
-    _inherited.warn_of_threads()
     limiters, inherited = _inherited.thread_limiters(len(sys.modules)), _inherited.descriptors()
     ours, theirs = socket.socketpair()
 
@@ -42,7 +42,11 @@ def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
         # The script's garbage is not to be finalised here, nor its pages copied by a collection.
         gc.freeze()
         _ignore_stops()
+        _keep_freed_memory()
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        if sys.__stdin__:
+            # A function that reads it must fail, and not find it empty.
+            sys.__stdin__.close()
         _inherited.limit_threads(limiters)
         prepare()
         _Dispatcher(listener, theirs, inherited, serve).run()
@@ -112,7 +116,7 @@ class _Dispatcher:
             node.close()
 
     def _work(self, node: socket.socket, node_process: int) -> None:
-        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         for other in (
@@ -152,6 +156,13 @@ def _fork(work: Callable[[], None]) -> int:
         finally:
             os._exit(0)
     return child
+
+
+def _keep_freed_memory() -> None:
+    """glibc raises these limits as a process ages. Until then, each large array costs page faults."""
+    if hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        _LIBC.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
 
 
 def _ignore_stops() -> None:

@@ -21,7 +21,15 @@ from . import _classes, _common
 from ._errors import JobFailed
 from ._inputs import digest
 from ._objects import NotUnderstood, essence
-from ._own_code import Uses, imported_by, is_own, is_own_function, is_own_module, uses_of
+from ._own_code import (
+    Uses,
+    imported_by,
+    is_importable,
+    is_own,
+    is_own_function,
+    is_own_module,
+    uses_of,
+)
 from ._result import Result
 
 _ATOMS = frozenset({int, float, complex, str, bytes, bool, type(None), type(...)})
@@ -30,17 +38,7 @@ _CLASS_TRIVIA = (
     *("__doc__", "__firstlineno__", "__slotnames__", "_abc_impl", "__signature__"),
     *("__pydantic_core", "__pydantic_parent", "__pydantic_serial", "__pydantic_validator"),
 )
-_CODE = [
-    "code",
-    "consts",
-    "names",
-    "varnames",
-    "freevars",
-    "argcount",
-    "kwonlyargcount",
-    "flags",
-    "exceptiontable",
-]
+_CODE = "code consts names varnames freevars argcount kwonlyargcount flags exceptiontable".split()
 # Code that uses one of these may read any variable of a module.
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
 
@@ -55,6 +53,10 @@ class Fingerprint:
         hints: Digests of what may or may not matter, so that a change deserves only a warning.
         task_texts: The strings and paths within the tasks, any of which may name a file.
         texts: Those that it met elsewhere.
+        classes: The user's own classes that it met.
+        modules: Those of the user's own modules of which the code may read any variable.
+        installed: The names of other modules that it met, or whose classes or functions it met.
+        names: Of the globals and attributes in the code.
         variables: Each global or enclosing variable, with a function that reads its present value.
         cursors: The random generators and open files that it met, by their variables' names.
     """
@@ -67,6 +69,7 @@ class Fingerprint:
         self.variables: list[tuple[str, Callable[[], Any]]] = []
         self.cursors: list[tuple[str, Any]] = []
         self.classes: dict[type, None] = {}
+        self.installed: set[str] = set()
         self.names: set[str] = set()
         self.calls_seed = False
         self.repeats_a_generator = False
@@ -117,6 +120,7 @@ class Fingerprint:
         uses, scope = uses_of(function.__code__), function.__globals__
         self.names |= uses.names
         self.texts |= uses.texts
+        self.installed.update(module for module, _, _ in uses.imports)
         self.calls_seed |= uses.calls_seed
         self.modules.update(dict.fromkeys(imported_by(function)))
         cells = _cells(function)
@@ -129,8 +133,8 @@ class Fingerprint:
             if name in uses.iterated and isinstance(value, (set, frozenset)):
                 self.hints[f"the order of the set `{variable}`"] = digest([*map(_sketch, value)])
             read = uses.variables.get(name, {None})
-            if type(value) in (Namespace, SimpleNamespace) and read <= vars(value).keys():
-                # The script's other options, such as its number of nodes, are free to change.
+            if _is_namespace(value) and read <= vars(value).keys():
+                # What else it holds, such as the script's number of nodes, is free to change.
                 for option in sorted(read):
                     self.enqueue(vars(value), f"{variable}.{option}", getattr(value, option))
             elif value is not sys.argv or name != "argv":
@@ -210,6 +214,8 @@ class _Walk:
         if isinstance(thing, ModuleType):
             if is_own_module(thing):
                 found.modules[thing] = None
+            else:
+                found.installed.add(thing.__name__)
             return [thing.__name__]
         if kind is Result:
             # Its values may be objects of these classes, whose methods the step may call.
@@ -230,13 +236,16 @@ class _Walk:
             self._found.meet_function(function)
             return [function.__code__, *defaults]
         name = _name(function.__globals__.get("__name__"), function.__qualname__)
-        if "<locals>" not in function.__qualname__ and not is_own(function.__module__):
+        if not is_own(function.__module__) and is_importable(function):
+            self._found.installed.add(function.__module__)
             return [name]
         # An installed package has made it for the user, as a decorator does.
-        return [name, *defaults, *(cell.cell_contents for cell in _cells(function).values())]
+        cells = [cell.cell_contents for cell in _cells(function).values()]
+        return [name, function.__code__, *defaults, *cells]
 
     def _class(self, cls: type) -> list[Any]:
         if not is_own(cls.__module__):
+            self._found.installed.add(str(cls.__module__))
             return [_name(cls.__module__, cls.__qualname__)]
         if cls not in self._found.classes:
             self._meet_class(cls)
@@ -298,6 +307,12 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     if uses.names & {"query", "eval"}:
         names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))
     return sorted(names & scope.keys())
+
+
+def _is_namespace(value: Any) -> bool:
+    if isinstance(value, ModuleType):
+        return is_own_module(value)
+    return type(value) in (Namespace, SimpleNamespace)
 
 
 def _is_plain(value: Any) -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from itertools import islice
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +24,7 @@ class Identity:
     Attributes:
         settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
         classes: The user's own classes that the step can reach.
+        packages: The installed packages that it can reach.
     """
 
     def __init__(
@@ -33,13 +34,18 @@ class Identity:
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
         prints, tasks = self._prints.values(), self._prints["tasks"]
         self.classes = [cls for it in prints for cls in it.classes]
+        self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
 
         notes = Path(state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
-        self.inputs = Inputs(tasks.task_texts, notes, ended, own=(state, output))
+        texts = set().union(*(it.texts for it in prints))
+        paths = sorted(existing(texts))[:_HINT_FILES] if len(texts) <= _HINT_TEXTS else []
+        self.inputs = Inputs(
+            _with_folders(tasks.task_texts, paths), notes, ended, own=(state, output)
+        )
         self.settings.update(self.inputs.settings)
 
-        if hints := self._hints():
+        if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
@@ -83,16 +89,22 @@ class Identity:
             earlier.update(id(generator) for _, generator in own)
         return []
 
-    def _hints(self) -> dict[str, str]:
+    def _hints(self, paths: list[str]) -> dict[str, str]:
         """A file that a variable names may as well be a log as an input, so it refuses nothing."""
         hints = {name: value for it in self._prints.values() for name, value in it.hints.items()}
-        texts = set().union(*(it.texts for it in self._prints.values()))
-        for path in islice(
-            sorted(existing(texts if len(texts) <= _HINT_TEXTS else ())), _HINT_FILES
-        ):
+        for path in paths:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
         return hints
+
+
+def _with_folders(names: set[Any], paths: list[str]) -> set[Any]:
+    """A task may hold a file's bare name, and a variable its folder."""
+    joined = set()
+    for path in paths if names else ():
+        with suppress(OSError):
+            joined.update(os.path.join(path, name) for name in os.listdir(path) if name in names)
+    return names | joined
 
 
 def _has_fixed_hashes() -> bool:

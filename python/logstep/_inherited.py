@@ -13,7 +13,7 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
-from ._errors import warn
+from ._errors import JobFailed
 
 # Each library's variable, a part of its file's name, and the functions that it may have for this.
 _THREAD_LIMITS = [
@@ -25,19 +25,20 @@ _THREAD_LIMITS = [
         [f"{a}openblas_set_num_threads{b}" for a in ("", "scipy_") for b in ("", "64_")],
     ),
 ]
-# The names of threads whose libraries wait for them for ever in a fork.
-_FATAL_THREADS = re.compile("polars|rayon|tf_|grpc|cuda", re.IGNORECASE)
+# Packages that would wait for ever in a fork, once they have started threads of these names.
+_POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
 
 
-def warn_of_threads() -> None:
-    """In the script, before it forks."""
-    for thread in Path("/proc/self/task").iterdir():
-        with suppress(OSError):
-            if _FATAL_THREADS.match(name := (thread / "comm").read_text().strip()):
-                return warn(
-                    f"the script runs the thread `{name}`, which its workers lack. A function that "
-                    "uses the same library may hang: use it in the script or in functions, not both"
-                )
+def refuse_lost_pools(packages: set[str]) -> None:
+    """In the script, before it forks workers whose functions use these packages."""
+    for package in packages & _POOLS.keys():
+        for thread in Path("/proc/self/task").iterdir():
+            with suppress(OSError):
+                if re.match(_POOLS[package], (thread / "comm").read_text()):
+                    raise JobFailed(
+                        f"the script has computed with `{package}`, whose threads a worker would "
+                        "lack and wait for: move that work into a step, or after the last one"
+                    )
 
 
 @lru_cache(maxsize=1)

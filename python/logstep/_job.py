@@ -16,6 +16,7 @@ from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed
 from ._identity import Identity
+from ._inherited import refuse_lost_pools
 from ._keys import Key
 from ._result import Result
 from ._worker import serve
@@ -119,6 +120,7 @@ class Job:
         return result
 
     def _launch(self, step: Step, identity: Identity, folder: str) -> None:
+        refuse_lost_pools(identity.packages)
         watch = identity.watch()
 
         def prepare() -> None:

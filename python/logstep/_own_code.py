@@ -55,6 +55,14 @@ def is_own_function(function: FunctionType) -> bool:
     return "__file__" not in scope or _is_own_file(scope["__file__"])
 
 
+def is_importable(function: FunctionType) -> bool:
+    """Whether its name leads to it."""
+    found: Any = sys.modules.get(function.__module__)
+    for name in function.__qualname__.split("."):
+        found = getattr(found, name, None)
+    return found is function
+
+
 @lru_cache(maxsize=1024)
 def uses_of(outermost: CodeType) -> Uses:
     names, texts, iterated, arguments = set(), set(), set(), set()

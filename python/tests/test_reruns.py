@@ -19,13 +19,14 @@ def write(path, text):
         "{'files': [pathlib.Path('in/a/data')]}",
         "types.SimpleNamespace(path=os.path.abspath('in/a/data'))",
         "'in'",
+        "'data'",
     ],
 )
 def test_a_changed_file_is_refused_wherever_a_task_names_it(run, task):
     script = f"""
         import pathlib, types
         with logstep.Job("out", threads=1) as job:
-            job.run([{task}], map=lambda _: [(0, open("in/a/data").read())])
+            job.run([{task}], map=lambda _: [(0, open("in/a" + os.sep + "data").read())])
     """
     write("in/a/data", "old")
     run(script)

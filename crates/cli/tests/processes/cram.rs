@@ -45,6 +45,39 @@ test $ours = $(samtools markdup -c fixed.bam - | samtools view -c -f 1024 -F 12)
 test -z "$(view -f 1024 -F 12 out/samples/a.cram | cut -f 1 | sort | uniq -u)"
 "#;
 
+/// Reads cross a deletion and an inversion, and run into their adapters in short molecules.
+const SPLIT_READS: &str = r#"
+python3 - <<'END'
+import random
+random.seed(1)
+other = lambda bases: bases[::-1].translate(str.maketrans("ACGT", "TGCA"))
+ref = "".join(random.choices("ACGT", k=20000))
+open("ref.fa", "w").write(f">c\n{ref}\n")
+person = ref[:5000] + ref[7000:12000] + other(ref[12000:13000]) + ref[13000:]
+files = [open(f"{mate}.fq", "w") for mate in (1, 2)]
+for start in range(0, len(person) - 500, 7):
+    molecule = person[start : start + random.randrange(100, 500)]
+    for file, bases in zip(files, (molecule, other(molecule))):
+        file.write(f"@r{start}\n{(bases + 'AGATCGGAAGAGC' * 4)[:150]}\n+\n{'F' * 150}\n")
+END
+logstep index ref.fa
+printf '%s\n' patient,sample,lane,fastq_1,fastq_2 p,a,L1,1.fq,2.fq >sheet.csv
+logstep call --reference ref.fa --samples sheet.csv --serial --output plain
+logstep call --reference ref.fa --samples sheet.csv --serial --output out --cram
+cmp <(bcftools view -H plain/cohort.vcf.gz) <(bcftools view -H out/cohort.vcf.gz)
+
+view() { samtools view --reference ref.fa "$@" out/samples/a.cram; }
+test $(view -c -F 0x900) = $(cat [12].fq | grep -c ^@)
+bwa index ref.fa
+test $((10 * $(view -c -f 0x800))) -ge $((9 * $(bwa mem ref.fa [12].fq | samtools view -c -f 0x800)))
+# Each record of a split read is named, as it is, by the tag of the other.
+cmp <(view -d SA | awk '{ match($0, /NM:i:[0-9]+/); nm = substr($0, RSTART + 5, RLENGTH - 5)
+        gsub("H", "S", $6); strand = int($2 / 16) % 2 ? "-" : "+"
+        print $1, "SA:Z:" $3 "," $4 "," strand "," $6 "," $5 "," nm ";" }' | sort) \
+    <(view -d SA | awk '{ match($0, /SA:Z:[^\t]+/); print $1, substr($0, RSTART, RLENGTH) }' | sort)
+test $(view -c -f 0x800 -e '[NM] > 2') = 0
+"#;
+
 fn bash(job: &Job, script: &str) {
     job.write("script", script);
     job.sh("bash -eux script");
@@ -68,4 +101,10 @@ fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
     host.kill();
     job.run("--nodes 3 --threads 1 --memory 32MiB").assert_success();
     job.sh("diff -r serial/samples out/samples");
+}
+
+#[test]
+fn split_reads_have_supplementary_records_as_from_bwa() {
+    let _turn = machine::take_turn(1);
+    bash(&Job::new(), SPLIT_READS);
 }

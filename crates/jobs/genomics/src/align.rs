@@ -6,6 +6,7 @@
 mod crew;
 mod insert;
 mod router;
+mod splits;
 
 use std::{
     sync::{Condvar, Mutex, MutexGuard, PoisonError},
@@ -17,7 +18,7 @@ use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::{crew::Crew, router::Router};
+pub use self::{crew::Crew, router::Router, splits::Splits};
 use crate::fastq::{Batch, Reads};
 
 /// The report's counter for each [`Method`](logstep_align::Method).
@@ -27,6 +28,7 @@ const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_
 pub struct Task<'a> {
     index: &'a Index,
     cx: &'a Context,
+    finds_splits: bool,
     intake: Mutex<Intake<'a>>,
     outlet: Mutex<Outlet<'a>>,
     turn_taken: Condvar,
@@ -39,6 +41,7 @@ impl<'a> Task<'a> {
         router: Router<'a>,
         cx: &'a Context,
     ) -> Self {
+        let finds_splits = router.writes_cram();
         let intake = Mutex::new(Intake { reader: Some(reader), batches: 0 });
         let outlet = Mutex::new(Outlet {
             router,
@@ -47,7 +50,7 @@ impl<'a> Task<'a> {
             reads_by_method: [0; 3],
             error: None,
         });
-        Self { index, cx, intake, outlet, turn_taken: Condvar::new() }
+        Self { index, cx, finds_splits, intake, outlet, turn_taken: Condvar::new() }
     }
 
     /// Aligns and emits every read, with help from as much of the `crew` as is idle.
@@ -83,7 +86,7 @@ impl<'a> Task<'a> {
     /// Takes one batch from end to end, and says whether there may be more.
     fn step(&self, worker: &mut Worker, insert: Option<InsertSize>) -> bool {
         let (turn, filled) = lock(&self.intake).fill(&mut worker.batch);
-        let cpu_ns = if filled.is_ok() { worker.align(insert) } else { 0 };
+        let cpu_ns = if filled.is_ok() { worker.align(insert, self.finds_splits) } else { 0 };
 
         let waiting = self.turn_taken.wait_while(lock(&self.outlet), |out| out.batches != turn);
         let mut outlet = waiting.unwrap_or_else(PoisonError::into_inner);
@@ -93,7 +96,7 @@ impl<'a> Task<'a> {
                 for read in 0..worker.batch.len() {
                     outlet.reads_by_method[worker.hits.method(read) as usize] += 1;
                 }
-                outlet.router.route(&worker.batch, &worker.hits)
+                outlet.router.route(&worker.batch, &worker.hits, &worker.splits)
             });
             outlet.error = routed.err();
         }
@@ -122,6 +125,7 @@ struct Worker<'a> {
     aligner: Aligner<'a>,
     batch: Batch,
     hits: Alignments,
+    splits: Splits,
 }
 
 impl Intake<'_> {
@@ -143,16 +147,20 @@ impl<'a> Worker<'a> {
             aligner: Aligner::new(index, Simd::detect()),
             batch: Batch::default(),
             hits: Alignments::default(),
+            splits: Splits::default(),
         }
     }
 
     /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.
-    fn align(&mut self, insert: Option<InsertSize>) -> u64 {
+    fn align(&mut self, insert: Option<InsertSize>, finds_splits: bool) -> u64 {
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
         let queries: Vec<_> =
             reads.map(|read| Query { name: read.name, bases: read.bases }).collect();
         let before = thread_cpu_ns();
         self.aligner.align(&queries, insert, &mut self.hits);
+        if finds_splits {
+            self.splits.find(&mut self.aligner, &queries, &self.hits, insert.is_some());
+        }
         thread_cpu_ns() - before
     }
 }

@@ -9,6 +9,7 @@
 //! | reduce | joins a sample's containers into its file, and indexes it | [`Cram::join`] |
 
 mod bin;
+mod cigar;
 mod duplicates;
 mod emitter;
 mod encode;

@@ -4,6 +4,7 @@ use anyhow::Result;
 use logstep_align::{Alignments, Genome, Simd};
 use logstep_api::{Context, Emit};
 
+use super::Splits;
 use crate::{
     Caller, cram,
     fastq::Batch,
@@ -68,9 +69,13 @@ impl<'a> Router<'a> {
         self.paired
     }
 
-    pub fn route(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
+    pub fn writes_cram(&self) -> bool {
+        self.cram.is_some()
+    }
+
+    pub fn route(&mut self, batch: &Batch, hits: &Alignments, splits: &Splits) -> Result<()> {
         if let Some(cram) = &self.cram {
-            cram.emit(batch, hits, self.paired, self.outlet.out)?;
+            cram.emit(batch, hits, splits, self.paired, self.outlet.out)?;
         }
         self.simd.run(
             #[inline(always)]

@@ -1,19 +1,24 @@
-//! The map's part: every read becomes a pair, mapped or not.
+//! The map's part: every read becomes a pair, mapped or not, and so does each supplementary
+//! alignment of a split read.
 
-use std::io::Write;
+use std::iter::once;
 
 use anyhow::{Result, ensure};
-use logstep_align::{Alignments, Genome, Hit, Operation};
+use logstep_align::{Alignments, Genome, Hit};
 use logstep_api::Emit;
 use logstep_cram::flags;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     bin::Bin,
+    cigar::{self, Clip},
     duplicates::Candidate,
     read::{Read, Value},
 };
-use crate::fastq::{self, Batch};
+use crate::{
+    align::Splits,
+    fastq::{self, Batch},
+};
 
 /// The SAM specification's limit.
 const LONGEST_NAME: usize = 254;
@@ -37,12 +42,25 @@ struct Aligned<'a> {
     hit: Option<Hit<'a>>,
 }
 
+/// One record of a read.
+#[derive(Clone, Copy)]
+struct Record<'a> {
+    fragment: &'a [Aligned<'a>],
+    /// The read's place in the fragment.
+    number: usize,
+    score: u64,
+    /// All of the read's alignments, with the primary one first, and which of them this record has.
+    hits: &'a [Hit<'a>],
+    own: usize,
+}
+
 /// Memory that serves read after read.
 #[derive(Default)]
 struct Buffers {
     bases: Vec<u8>,
     qualities: Vec<u8>,
     mate_cigar: Vec<u8>,
+    splits: Vec<u8>,
     value: Vec<u8>,
 }
 
@@ -52,17 +70,25 @@ impl Emitter<'_> {
         &self,
         batch: &Batch,
         hits: &Alignments,
+        splits: &Splits,
         paired: bool,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let mut buffers = Buffers::default();
+        let (mut buffers, mut all) = (Buffers::default(), Vec::new());
         let aligned = |index| Aligned { read: batch.get(index), hit: hits.get(index) };
         for index in (0..batch.len()).step_by(if paired { 2 } else { 1 }) {
             let fragment = [aligned(index), aligned(index + usize::from(paired))];
             let fragment = &fragment[..1 + usize::from(paired)];
             let score = self.score(fragment, index);
-            for number in 0..fragment.len() {
-                self.emit_read(fragment, number, score, batch, &mut buffers, out)?;
+            for (number, Aligned { hit, .. }) in fragment.iter().enumerate() {
+                all.clear();
+                all.extend(
+                    hit.iter().flat_map(|&it| once(it).chain(splits.of(index + number, it))),
+                );
+                for own in 0..all.len().max(1) {
+                    let record = Record { fragment, number, score, hits: &all, own };
+                    self.emit_record(record, batch, &mut buffers, out)?;
+                }
             }
         }
         Ok(())
@@ -83,38 +109,47 @@ impl Emitter<'_> {
         u64::from(sum) << 40 | xxh3_64_with_seed(name, seed) >> 24
     }
 
-    fn emit_read(
+    fn emit_record(
         &self,
-        fragment: &[Aligned],
-        number: usize,
-        score: u64,
+        Record { fragment, number, score, hits, own }: Record,
         batch: &Batch,
-        Buffers { bases, qualities, mate_cigar, value }: &mut Buffers,
+        Buffers { bases, qualities, mate_cigar, splits, value }: &mut Buffers,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let (Aligned { read, hit }, mate) = (fragment[number], fragment.get(number ^ 1));
+        let (read, hit, is_primary) = (fragment[number].read, hits.get(own).copied(), own == 0);
+        let mate = fragment.get(number ^ 1);
         let mate_hit = mate.and_then(|mate| mate.hit);
-        orient(read, hit.is_some_and(|hit| hit.reverse), bases, qualities);
-        mate_cigar.clear();
-        for word in mate_hit.iter().flat_map(cigar) {
-            write!(mate_cigar, "{}{}", word >> 4, char::from(b"MIDNS"[word as usize & 15]))?;
+        splits.clear();
+        for (_, other) in hits.iter().enumerate().filter(|&(index, _)| index != own) {
+            orient(read, other.reverse, bases, qualities);
+            cigar::write_split(other, bases, self.genome, splits)?;
         }
+        orient(read, hit.is_some_and(|hit| hit.reverse), bases, qualities);
+        let (clip, [left, right]) = match hit {
+            Some(hit) if !is_primary => (Clip::Hard, hit.clipped),
+            _ => (Clip::Soft, [0, 0]),
+        };
+        let kept = left as usize..bases.len() - right as usize;
+        mate_cigar.clear();
+        mate_hit.iter().try_for_each(|hit| cigar::write(hit, mate_cigar))?;
         let position = hit.or(mate_hit).map(|hit| hit.start);
-        let candidate = hit.filter(|_| self.flags_duplicates);
+        let candidate = hit.filter(|_| self.flags_duplicates && is_primary);
         let candidate = candidate.and_then(|hit| Candidate::new(&hit, mate_hit.as_ref(), score));
         let both = hit.zip(mate_hit);
         let read = Read {
             name: shared_name(fragment)?,
-            flags: flags_of(hit, mate.map(|mate| (number, mate.hit))),
+            flags: flags_of(hit, mate.map(|mate| (number, mate.hit)))
+                | if is_primary { 0 } else { flags::SUPPLEMENTARY },
             position,
             mapping_quality: hit.map_or(0, |hit| hit.quality),
-            cigar: hit.iter().flat_map(cigar).collect(),
-            mate_position: mate.and(mate_hit.or(hit)).map(|hit| hit.start),
+            cigar: hit.iter().flat_map(|hit| cigar::words(hit, clip)).collect(),
+            mate_position: mate.and(mate_hit.or(fragment[number].hit)).map(|hit| hit.start),
             mate_cigar,
+            splits,
             template_length: both
                 .map_or(0, |(hit, mate)| self.template_length(&hit, &mate, number)),
-            bases,
-            qualities,
+            bases: &bases[kept.clone()],
+            qualities: &qualities[kept],
             read_group: self.read_group,
             candidate,
         };
@@ -179,17 +214,6 @@ fn flags_of(hit: Option<Hit>, mate: Option<(usize, Option<Hit>)>) -> u16 {
         | [flags::FIRST_OF_PAIR, flags::SECOND_OF_PAIR][number]
         | strand(mate, flags::MATE_UNMAPPED, flags::MATE_REVERSE)
         | if is_proper { flags::PROPER_PAIR } else { 0 }
-}
-
-/// In BAM's encoding, with the clips.
-fn cigar<'a>(hit: &Hit<'a>) -> impl Iterator<Item = u32> + use<'a> {
-    let [left, right] = hit.clipped.map(|bases| (bases > 0).then_some(bases << 4 | 4));
-    let operations = hit.cigar.iter().map(|operation| match *operation {
-        Operation::Match(bases) => bases << 4,
-        Operation::Insertion(bases) => bases << 4 | 1,
-        Operation::Deletion(bases) => bases << 4 | 2,
-    });
-    left.into_iter().chain(operations).chain(right)
 }
 
 /// The read as the genome runs, with its qualities as numbers.

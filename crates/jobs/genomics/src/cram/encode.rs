@@ -4,9 +4,11 @@ use anyhow::{Context, Result};
 use logstep_align::Genome;
 use logstep_api::Values;
 use logstep_cram::{Encoder, Position, Record, flags};
+use smallvec::SmallVec;
 
 use super::{
     bin::Bin,
+    cigar::edit_distance,
     duplicates::Duplicates,
     header::Header,
     read::{Read, Value},
@@ -53,7 +55,9 @@ pub fn encode(
         let under = under.filter(|_| !read.cigar.is_empty());
         let read_group = read_groups.get(read.read_group as usize);
         let read_group = read_group.context("a read names no read group of its sample")?;
-        let tags = [(*b"RG", read_group.as_bytes()), (*b"MC", mate_cigar)];
+        let tags = [(*b"RG", read_group.as_bytes()), (*b"MC", mate_cigar), (*b"SA", read.splits)];
+        let tags: SmallVec<[_; 3]> =
+            tags.into_iter().filter(|(_, text)| !text.is_empty()).collect();
         encoder.write(&Record {
             name,
             flags: read.flags | if is_duplicate { flags::DUPLICATE } else { 0 },
@@ -65,30 +69,10 @@ pub fn encode(
             bases,
             qualities,
             edit_distance: under.map(|under| edit_distance(&read.cigar, bases, under)),
-            tags: &tags[..if mate_cigar.is_empty() { 1 } else { 2 }],
+            tags: &tags,
         })?;
     }
     encoder.finish()
-}
-
-/// Mismatches, and bases in gaps. `reference` starts where the alignment does.
-fn edit_distance(cigar: &[u32], mut bases: &[u8], mut reference: &[u8]) -> u32 {
-    let mut edits = 0;
-    for word in cigar {
-        let (length, operation) = (word >> 4, b"MIDNS".get(*word as usize & 15));
-        let own = matches!(operation, Some(b'M' | b'I' | b'S'))
-            .then(|| bases.split_off(..length as usize));
-        let theirs =
-            matches!(operation, Some(b'M' | b'D')).then(|| reference.split_off(..length as usize));
-        edits += match (own.flatten(), theirs.flatten()) {
-            (Some(own), Some(theirs)) => {
-                own.iter().zip(theirs).filter(|(a, b)| a != b).count() as u32
-            }
-            _ if operation == Some(&b'S') => 0,
-            _ => length,
-        };
-    }
-    edits
 }
 
 fn locate(genome: &Genome, position: u64) -> Position {

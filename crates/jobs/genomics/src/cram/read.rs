@@ -27,6 +27,8 @@ pub struct Read<'a> {
     pub mate_position: Option<u64>,
     /// As text, for the `MC` tag. Empty unless the mate is mapped.
     pub mate_cigar: &'a [u8],
+    /// The `SA` tag: the read's other alignments. Empty unless it is split.
+    pub splits: &'a [u8],
     pub template_length: i64,
     pub bases: &'a [u8],
     /// Phred scores, without an offset.

@@ -6,6 +6,7 @@ import platform
 import resource
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 
 from . import tools
@@ -40,6 +41,25 @@ def alternate(contenders, repeats):
                 f"run {repeat} of {repeats}: {name} took {results[name][-1]['seconds']:.2f} s"
             )
     return results
+
+
+def read_all(paths):
+    """Gives every contender the same warm cache. Returns the bytes a second of a second reading."""
+    sizes, piece = {path: path.stat().st_size for path in paths}, 64 << 20
+    pieces = [(path, start) for path, size in sizes.items() for start in range(0, size, piece)]
+
+    def read(place):
+        with open(place[0], "rb", buffering=0) as file:
+            file.seek(place[1])
+            buffer, left = bytearray(1 << 20), piece
+            while left > 0 and (got := file.readinto(buffer)):
+                left -= got
+
+    with ThreadPoolExecutor(tools.CORES) as pool:
+        for _ in range(2):
+            start = time.monotonic()
+            list(pool.map(read, pieces))
+    return sum(sizes.values()) / (time.monotonic() - start)
 
 
 def column(results, key="seconds"):

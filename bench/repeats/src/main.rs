@@ -4,6 +4,7 @@
 //! does not change that: it is the other copies of each repeat that cost. No package carries a
 //! whole genome, so this makes up the copies. The result is a guess at a genome, not a genome.
 
+mod genome;
 mod interspersed;
 mod satellite;
 
@@ -35,6 +36,9 @@ struct Args {
     /// Million random bases besides, to reach a genome's size
     #[arg(long, default_value_t = 0)]
     random: usize,
+    /// Write chromosomes in place of those contigs, up to this many million bases in all
+    #[arg(long, value_name = "MILLIONS", conflicts_with_all = ["satellite", "random"])]
+    genome: Option<usize>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -53,6 +57,12 @@ fn main() -> Result<()> {
     let rng = &mut Rng::with_seed(args.seed);
 
     let repeats = Repeats::find(&known, args.filler * MILLION);
+    if let Some(millions) = args.genome {
+        let bases = (millions * MILLION).checked_sub(known.len() + MILLION);
+        let bases = bases.with_context(|| format!("--genome must be larger than {path}"))?;
+        genome::write(&mut out, &repeats, bases, rng)?;
+        return Ok(out.flush()?);
+    }
     write_contigs(&mut out, "filler", args.filler, 10, rng, |rng, size| repeats.walk(rng, size))?;
     write_contig(&mut out, "duplications", &duplications(&known, rng))?;
     write_contigs(&mut out, "satellite", args.satellite, 3, rng, satellite::array)?;

@@ -1,7 +1,7 @@
 //! The work that no campaign can avoid, timed outside the cluster: inflating, aligning and calling.
 //!
-//! It inflates the files and does nothing else. Then it does the serial run on one thread, and
-//! times the job's steps in that. It prints the CPU seconds as JSON.
+//! It inflates the files and does nothing else. Then it does the serial run on one thread unless
+//! `--threads` says otherwise, and times the job's steps in that. It prints the CPU seconds as JSON.
 
 use std::{
     fs::File,
@@ -56,7 +56,7 @@ fn main() -> Result<()> {
         |it| &mut it.inflating,
         || fastq.iter().try_for_each(|path| inflate(File::open(path)?)),
     )?;
-    (cluster.serial, cluster.threads) = (true, Some(1));
+    (cluster.serial, cluster.threads) = (true, cluster.threads.or(Some(1)));
     let state = output.with_extension("state");
     serial::run(&JobSpec { job: job.clone(), output, state, options: cluster })?;
     println!("{}", serde_json::to_string(&job.seconds)?);

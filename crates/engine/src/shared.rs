@@ -28,6 +28,7 @@ use logstep_protocol::message::{
     local::Loaded,
     record::{Launch, SharedFile},
 };
+use logstep_store::anchor::Anchor;
 use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
@@ -48,19 +49,20 @@ impl SharedFiles {
     /// Starts to load, and returns at once. Every later view of the launch must come through
     /// `views`, whether or not this host is in it.
     pub fn load(
-        state: &Path,
+        state: &Anchor,
         launch: &Launch,
         me: HostId,
         endpoint: Endpoint,
         views: watch::Receiver<Arc<View>>,
         suspect_after: Duration,
     ) -> Result<Self> {
-        // This host's folder for an earlier launch may be in the course of being removed.
-        let dir = state.join(format!("hosts/{me}-{:016x}", launch.id));
+        // This host's folder from an earlier load may be in the course of being removed.
+        let dir =
+            state.home().join(format!("hosts/{me}-{:x}-{:016x}", fastrand::u32(..), launch.id));
         let peers = Peers { endpoint, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();
-        let work = load_and_serve(launch.shared.clone(), dir.clone(), peers, report);
+        let work = load_and_serve(launch.shared.clone(), state.clone(), dir.clone(), peers, report);
 
         crate::panics::spawn("allgather", move || {
             // If the loop cannot start, the report is dropped, which tells the host.
@@ -108,12 +110,13 @@ pub(crate) fn sweep(state: &Path, living: &[Host]) {
 
 async fn load_and_serve(
     files: Vec<SharedFile>,
+    state: Anchor,
     dir: PathBuf,
     peers: Peers,
     report: oneshot::Sender<Result<Loaded>>,
 ) {
     let began = Instant::now();
-    match load(files.clone(), &dir, peers).await {
+    match load(files.clone(), state, &dir, peers).await {
         Ok((mut allgather, replica, tally)) => {
             let loaded =
                 Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes, tally };
@@ -137,6 +140,7 @@ fn check(files: &[SharedFile], replica: &Replica) -> Result<()> {
 
 async fn load(
     files: Vec<SharedFile>,
+    state: Anchor,
     dir: &Path,
     peers: Peers,
 ) -> Result<(Allgather, Arc<Replica>, Tally)> {
@@ -149,7 +153,7 @@ async fn load(
     let dir = dir.to_owned();
     let naming = task::spawn_blocking(move || memory::name(&dir, &links));
 
-    let originals = Originals::new(files.clone());
+    let originals = Originals::new(files.clone(), state);
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;
     let tally = allgather.load().await?;
     for (file, memfd) in files.iter().zip(replica.files()) {

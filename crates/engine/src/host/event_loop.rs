@@ -110,6 +110,8 @@ impl EventLoop {
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
         let prober = Prober::start(endpoint.clone(), id, address, log_client.anchor.clone());
+        let files =
+            Files::new(Arc::clone(&workload), log_client.anchor.clone(), id, endpoint.clone());
         let started = Instant::now();
         Ok(Self {
             id,
@@ -132,7 +134,7 @@ impl EventLoop {
                 sender,
                 console.clone(),
             ),
-            files: Files::new(Arc::clone(&workload), id, endpoint),
+            files,
             progress_reporter: ProgressReporter::new(console.clone(), host_names, patience),
             supervisor,
             console,
@@ -323,9 +325,7 @@ impl EventLoop {
             ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
                 self.fitness.handle_error(None, now);
             }
-            ToHost::WrongMount(reason)
-                if self.entered.as_ref().is_some_and(|it| it.opening.view.hosts.len() > 1) =>
-            {
+            ToHost::WrongMount(reason) if self.can_resign() => {
                 self.tell(self.fitness.resign(reason));
             }
             ToHost::CannotRecord(halt) => {
@@ -345,6 +345,12 @@ impl EventLoop {
         }
     }
 
+    /// Whether this host is a member, and not the only one.
+    fn can_resign(&self) -> bool {
+        self.membership.is_member()
+            && self.entered.as_ref().is_some_and(|entered| entered.opening.view.hosts.len() > 1)
+    }
+
     fn entered_epoch(&self) -> Option<Epoch> {
         self.entered.as_ref().map(|entered| entered.opening.view.epoch)
     }
@@ -355,6 +361,11 @@ impl EventLoop {
         match loaded {
             Ok(()) => self.offer_files(),
             Err(error) if self.workload.is_benchmark() => self.tell(Local::Ended(failure(&error))),
+            Err(error)
+                if self.can_resign() && crate::state::files::wrong_mount_in(&error).is_some() =>
+            {
+                self.handle_node(ToHost::WrongMount(format!("{error:#}")));
+            }
             Err(error) if self.membership.is_member() => {
                 self.fitness.handle_error(Some(failure(&error)), self.started.elapsed());
             }

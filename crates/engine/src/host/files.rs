@@ -7,6 +7,7 @@ use logstep_collective::view::{HostId, View};
 use logstep_io::time::{self, Instant};
 use logstep_net::Endpoint;
 use logstep_protocol::message::{local::Loaded, record::EpochRecord};
+use logstep_store::anchor::Anchor;
 use tokio::sync::watch;
 
 use super::{
@@ -20,6 +21,7 @@ const USUAL_LOAD: Duration = Duration::from_secs(1);
 
 pub(super) struct Files {
     workload: Arc<dyn Workload>,
+    state: Anchor,
     me: HostId,
     endpoint: Endpoint,
     copy: Option<Copy>,
@@ -35,8 +37,8 @@ struct Copy {
 }
 
 impl Files {
-    pub fn new(workload: Arc<dyn Workload>, me: HostId, endpoint: Endpoint) -> Self {
-        Self { workload, me, endpoint, copy: None }
+    pub fn new(workload: Arc<dyn Workload>, state: Anchor, me: HostId, endpoint: Endpoint) -> Self {
+        Self { workload, state, me, endpoint, copy: None }
     }
 
     /// Loads an epoch's files, unless those of its launch are here or on their way.
@@ -49,7 +51,7 @@ impl Files {
             self.forget();
             let (views, updates) = watch::channel(view);
             let patience = self.workload.options().suspect_after;
-            let (state, endpoint) = (self.workload.state(), self.endpoint.clone());
+            let (state, endpoint) = (&self.state, self.endpoint.clone());
             let files = SharedFiles::load(state, launch, self.me, endpoint, updates, patience)?;
             self.copy = Some(Copy {
                 launch: launch.id,

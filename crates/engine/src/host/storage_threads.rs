@@ -261,7 +261,13 @@ impl LogClient {
         }
         if let Some(sealed) = self.epoch_log.sealed()
             && let Some(opened) = self.epoch_log.opened()
-            && !self.call(|workload| workload.finish(&opened.opening.launch, sealed))?
+            && !self.call(|workload| workload.finish(&opened.opening.launch, sealed)).or_else(
+                |error| {
+                    // If the state folder is no longer the shared one, that is the cause.
+                    self.anchor.find(self.anchor.home())?;
+                    Err(error)
+                },
+            )?
         {
             self.epoch_log.void_seal();
         }

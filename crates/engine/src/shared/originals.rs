@@ -6,17 +6,22 @@ use anyhow::{Context, Result};
 use logstep_io::fs::{Advice, File};
 use logstep_net::allgather::Storage;
 use logstep_protocol::message::record::SharedFile;
+use logstep_store::anchor::Anchor;
+
+use crate::state::files::wrong_mount_in;
 
 /// Reads the shared files from storage. A file is opened only when this host has to read some of
 /// it, which most hosts never do.
 pub(super) struct Originals {
     files: Vec<SharedFile>,
+    /// The state folder, in which the plan lies.
+    state: Anchor,
     open: Option<(usize, File)>,
 }
 
 impl Originals {
-    pub fn new(files: Vec<SharedFile>) -> Self {
-        Self { files, open: None }
+    pub fn new(files: Vec<SharedFile>, state: Anchor) -> Self {
+        Self { files, state, open: None }
     }
 
     fn try_read(
@@ -28,15 +33,19 @@ impl Originals {
     ) -> Result<()> {
         let SharedFile { path, stamp, .. } = &self.files[index];
         let unreadable = || format!("cannot read {}", path.display());
+        let open = || match path.starts_with(self.state.home()) {
+            true => self.state.find(path)?.ok_or(io::ErrorKind::NotFound.into()),
+            false => File::open(path),
+        };
         let file = match self.open.take() {
             Some((open, file)) if open == index => file,
-            _ => File::open(path).with_context(unreadable)?,
+            _ => open().with_context(unreadable)?,
         };
         advise(&file, at..at + buffer.len() as u64, sequential);
         let read = file.read_exact_at(buffer, at);
         // Check that the file is unchanged before any host gets these bytes. It is opened again
         // since that makes NFS drop its cached attributes.
-        let found = File::open(path).and_then(|file| file.metadata()).with_context(unreadable)?;
+        let found = open().and_then(|file| file.metadata()).with_context(unreadable)?;
         stamp.check_same(found.into(), path)?;
         self.open = Some((index, file));
         read.with_context(unreadable)
@@ -52,7 +61,10 @@ impl Storage for Originals {
         sequential: bool,
     ) -> io::Result<()> {
         let read = self.try_read(file, at, buffer, sequential);
-        read.map_err(|error| io::Error::other(format!("{error:#}")))
+        read.map_err(|error| match wrong_mount_in(&error) {
+            Some(wrong) => io::Error::other(wrong.clone()),
+            None => io::Error::other(format!("{error:#}")),
+        })
     }
 }
 

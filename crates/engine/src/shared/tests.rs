@@ -32,8 +32,9 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
     let view = View::new(Epoch(1), boards.iter().map(host).collect());
     let (_, views) = watch::channel(Arc::new(view));
     let patience = Duration::from_secs(60);
-    let load =
-        |(me, board)| SharedFiles::load(dir.path(), &launch, me, board, views.clone(), patience);
+    let load = |(me, board)| {
+        SharedFiles::load(&Anchor::new(dir.path()), &launch, me, board, views.clone(), patience)
+    };
     boards.into_iter().map(load).collect::<Result<_>>().unwrap()
 }
 

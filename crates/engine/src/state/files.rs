@@ -161,9 +161,13 @@ pub fn listings(state: &Anchor) -> Folder {
 }
 
 /// Fails if this host sees something else in the place of the state folder, or of a folder in it.
-pub(crate) fn check_state_mounts(state: &Anchor) -> io::Result<()> {
-    Folders::new(state, &state.home().join("out"), Arc::default()).check_mounts()?;
-    ["log", "plans"].into_iter().try_for_each(|name| state.find(&state.home().join(name)).map(drop))
+/// Any other error says nothing about its mounts, and is ignored.
+pub(crate) fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {
+    let folders = Folders::new(state, &state.home().join("out"), Arc::default());
+    let others = ["log", "plans"].map(|name| state.find(&state.home().join(name)).map(drop));
+    let mut errors =
+        folders.all().map(Folder::check_mount).into_iter().chain(others).filter_map(Result::err);
+    errors.find_map(|error| WrongMount::of(&error).cloned()).map_or(Ok(()), Err)
 }
 
 /// The wrong mount that an error comes of, if any.

@@ -296,12 +296,16 @@ impl Folder {
 
     /// Opens a file that should be there.
     pub fn open(&self, name: &str) -> Result<Reader, Error> {
-        let Some(file) = self.anchor.find(&self.path_of(name)).map_err(self.unreadable(name))?
-        else {
-            self.check_mount().map_err(self.unreadable(name))?;
-            return Err(self.damaged(name, Flaw::Missing));
-        };
-        Ok(Reader { folder: self.clone(), name: name.to_owned(), file })
+        // Look twice, since a client may stop being blind between the file and the marker.
+        for _ in 0..2 {
+            if let Some(file) =
+                self.anchor.find(&self.path_of(name)).map_err(self.failed("read", name))?
+            {
+                return Ok(Reader { folder: self.clone(), name: name.to_owned(), file });
+            }
+            self.check_mount().map_err(self.failed("read", name))?;
+        }
+        Err(self.damaged(name, Flaw::Missing))
     }
 
     /// The error for a file that is not what was written.
@@ -333,10 +337,6 @@ impl Folder {
         name: &'a str,
     ) -> impl Fn(io::Error) -> Error + 'a {
         move |cause| Error::Io { action, path: self.path_of(name), cause }
-    }
-
-    fn unreadable<'a>(&'a self, name: &'a str) -> impl Fn(io::Error) -> Error + 'a {
-        self.failed("read", name)
     }
 }
 
@@ -403,13 +403,13 @@ impl Reader {
 
     /// The file's size.
     pub fn size(&self) -> Result<u64, Error> {
-        Ok(self.file.metadata().map_err(self.folder.unreadable(&self.name))?.len())
+        Ok(self.file.metadata().map_err(self.folder.failed("read", &self.name))?.len())
     }
 
     /// The file's size, and when it was last written.
     pub fn size_and_date(&self) -> Result<(u64, SystemTime), Error> {
         let found = self.file.metadata().map(|metadata| (metadata.bytes, metadata.modified));
-        found.map_err(self.folder.unreadable(&self.name))
+        found.map_err(self.folder.failed("read", &self.name))
     }
 
     /// Sets when the file was last written, if the file system allows it.
@@ -477,7 +477,7 @@ impl Reader {
         let too_short = Flaw::ShorterThan(offset.saturating_add(bytes.len() as u64));
         self.file.read_exact_at(bytes, offset).map_err(|cause| match cause.kind() {
             io::ErrorKind::UnexpectedEof => self.folder.damaged(&self.name, too_short),
-            _ => self.folder.unreadable(&self.name)(cause),
+            _ => self.folder.failed("read", &self.name)(cause),
         })
     }
 

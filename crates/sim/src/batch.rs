@@ -18,7 +18,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::verdict::{COUNT, VIOLATION};
+use crate::{
+    excuses::NEEDED,
+    verdict::{COUNT, VIOLATION},
+};
 
 /// What to do beside running the seeds.
 #[derive(Clone, Copy, clap::Args)]
@@ -34,6 +37,8 @@ pub struct Options {
 #[derive(Default)]
 struct Totals {
     counts: BTreeMap<String, u64>,
+    /// How many seeds have needed each excuse.
+    excuses: BTreeMap<String, u64>,
     passed: u64,
     failed: u64,
 }
@@ -53,8 +58,14 @@ pub fn run(seeds: Range<u64>, options: Options) -> Result<()> {
     };
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
-    let Totals { counts, passed, failed } = totals.into_inner()?;
+    let Totals { counts, excuses, passed, failed } = totals.into_inner()?;
     counts.iter().for_each(|(what, times)| println!("{times:>12}  {what}"));
+    for (name, seeds) in excuses {
+        println!(
+            "{:>11.2}%  of the seeds were excused: {name}",
+            100.0 * seeds as f64 / passed as f64
+        );
+    }
     println!("{passed} passed, {failed} failed");
     ensure!(failed == 0, "see what happened with `replay SEED`");
     Ok(())
@@ -68,7 +79,11 @@ impl Totals {
                 let counts =
                     printed.lines().filter_map(|it| it.strip_prefix(COUNT)?.split_once(' '));
                 for (times, what) in counts {
-                    *self.counts.entry(what.to_owned()).or_default() += times.parse().unwrap_or(0);
+                    let times = times.parse().unwrap_or(0);
+                    match what.strip_prefix(NEEDED) {
+                        Some(name) => *self.excuses.entry(name.into()).or_default() += times.min(1),
+                        None => *self.counts.entry(what.into()).or_default() += times,
+                    }
                 }
             }
             Err(error) => {

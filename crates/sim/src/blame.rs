@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use logstep_io::traits::Exit;
 
 use crate::{
+    excuses,
     fake::{
         event::Event,
         machines::{self, MachineId},
@@ -49,7 +50,7 @@ impl Record {
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
         self.was_refused |= line.contains("is too large");
-        if line.contains("this host is excluded") && !may_blame(machine) {
+        if line.contains("this host is excluded") && !excuses::allow_exclusion(machine) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
     }
@@ -69,19 +70,4 @@ impl Record {
             _ => {}
         }
     }
-}
-
-fn may_blame(machine: MachineId) -> bool {
-    use Fault::*;
-    // These strike whichever call comes next, so two may strike the same host.
-    let is_mishap = |it: &&(Fault, _)| matches!(it.0, MapMishap(_) | ReduceMishap(_));
-    struck().iter().filter(is_mishap).count() > 1
-        || struck().iter().any(|&(fault, victim)| match fault {
-            // Either end of a cut may be taken for the bad one, and so may either of two hosts
-            // that see different files.
-            Partition | OneWayCut | CutOneLink | Churn | BadMount(_) => true,
-            StorageStall | StorageErrors | DiskFull | ServerCrash | Damage | BadTask(_) => false,
-            MapMishap(_) | ReduceMishap(_) | PowerCut | Stop | SecondLaunch => false,
-            _ => victim == machine,
-        })
 }

@@ -4,14 +4,13 @@
 //! 2. It is complete and final, or absent: [`Checker::stored`] and [`Checker::exited`].
 //! 3. A phase counts as saved only once it is durable, and
 //! 4. the job resumes from its last saved phase. Power cuts are aimed at announcements, and
-//!    [`Checker::conclude`] holds every announcement against the attempts that ran and counted.
+//!    [`SavedWork`] holds every announcement against the attempts that ran and counted.
 //! 5. A full memory ends in a spill or a refusal. Nodes get very little, and the first promise holds.
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use logstep_engine::{
@@ -19,15 +18,12 @@ use logstep_engine::{
     status::{State, Status},
 };
 use logstep_io::traits::Exit;
-use logstep_protocol::{
-    message::record::{Record, SavedPhase},
-    saved::entry::Entry,
-};
 use logstep_store::sum::Sum;
 
 use crate::{
-    cluster::{OUTPUT, STATE},
-    executor::{self, Pid},
+    cluster::OUTPUT,
+    excuses,
+    executor::Pid,
     fake::{
         event::{Call, Event},
         machines::{self, MachineId},
@@ -38,6 +34,7 @@ use crate::{
         Spec, attempts,
         reference::{self, Output},
     },
+    saved_work::SavedWork,
     trace,
     verdict::violation,
 };
@@ -48,46 +45,24 @@ const STOPPED: i32 = 75;
 /// What has been seen so far.
 #[derive(Default)]
 pub struct Checker {
-    /// What faults have made allowable.
-    pub excuses: Excuses,
+    pub saved_work: SavedWork,
+    /// Whether the user has moved the output away.
+    pub output_is_taken: bool,
     /// Whether a command has said that the output is committed.
     pub has_succeeded: bool,
     /// The machine whose only node is all of the latest epoch, if that is so.
     pub sole_node_on: Option<MachineId>,
     /// What failed commands have said last.
     pub complaints: Vec<String>,
+    /// The process that reads the log for the checker, and so is no command of the user's.
+    pub log_reader: Option<Pid>,
     tasks: u64,
     answer: Output,
     /// The output's files when it appeared.
     committed: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// The attempt whose pairs are in it, for each task that has any.
     counted: BTreeMap<u64, usize>,
-    /// When each phase was first announced, and the tasks that were saved with it.
-    phases: BTreeMap<u64, (Duration, u64)>,
     last_lines: BTreeMap<Pid, String>,
-    /// The files that faults have damaged.
-    pub damaged: Vec<PathBuf>,
-    /// Whether a sealed folder has been withdrawn.
-    has_withdrawn: bool,
-    /// The machines that have been excluded, and so try old tasks to see whether they are mended.
-    excluded: BTreeSet<MachineId>,
-}
-
-/// What the engine may do that it otherwise must not.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Excuses {
-    /// A command may fail, with a cause.
-    pub may_fail: bool,
-    /// A command may save and stop.
-    pub may_stop: bool,
-    /// Work has been held up, so the engine may take it for stalled.
-    pub may_stall: bool,
-    /// Storage has failed, so the leader may retry a commit until it takes that for stalled.
-    pub commit_may_stall: bool,
-    /// Files have been damaged, so saved work may have to be done again.
-    pub may_lose_saved_work: bool,
-    /// The user has moved the output away.
-    pub output_is_taken: bool,
 }
 
 thread_local!(static CHECKER: RefCell<Checker> = RefCell::default());
@@ -108,42 +83,11 @@ impl Checker {
         self.committed.is_some()
     }
 
-    /// Takes in that a file is damaged. That excuses no saved work that was done again before.
-    pub fn note_damage(&mut self, file: &Path) {
-        self.check_saved_work();
-        self.damaged.extend(server(|server| server.hard_links(file, STATE.as_ref())));
-        self.excuses.may_lose_saved_work = true;
-    }
-
-    /// When the latest phase was announced.
-    pub fn last_progress(&self) -> Duration {
-        self.phases.last_key_value().map_or(Duration::ZERO, |(_, &(when, _))| when)
-    }
-
     /// Holds what `logstep status` says of the finished job against what was announced.
     pub fn check_status(&self, status: &Status) {
-        let announced = self.phases.last_key_value().map_or(0, |(&phase, _)| phase);
+        let (announced, _) = self.saved_work.latest();
         if status.state != State::Complete || status.saved_phases < announced {
             violation(format!("after {announced} phases and the commit, the status is {status:?}"));
-        }
-    }
-
-    /// Judges a record of the finished job's log. Damage to one file excuses the loss of no other.
-    pub fn check_record(&self, record: Record) {
-        let Record::Phase(SavedPhase { entry: Entry::Discarded(loss), .. }) = record else {
-            return;
-        };
-        trace::count("repairs", 1);
-        // A sealed folder holds the only names of the parts, so all go when it is withdrawn.
-        let was_sealed = |file: &str| file.ends_with(".staging") || file.ends_with(".part");
-        let is_sound = |file: &&String| {
-            !self
-                .damaged
-                .iter()
-                .any(|it| it.ends_with(file) || self.has_withdrawn && was_sealed(file))
-        };
-        if let Some(file) = loss.files.iter().find(is_sound) {
-            violation(format!("{file} was given up, though no fault had damaged it"));
         }
     }
 
@@ -152,8 +96,13 @@ impl Checker {
         match event {
             Event::Stored(_, call, path) => self.stored(call, path),
             Event::Printed(pid, line) => self.printed(pid, line),
-            Event::Exited(pid, Exit::Status(status)) if processes::is_command(pid) => {
-                self.exited(pid, status);
+            Event::Exited(pid, exit)
+                if processes::is_command(pid) && Some(pid) != self.log_reader =>
+            {
+                self.saved_work.note_return(machines::of(pid));
+                if let Exit::Status(status) = exit {
+                    self.exited(pid, status);
+                }
             }
             _ => {}
         }
@@ -162,7 +111,7 @@ impl Checker {
     /// Judges what a power cut has left. It may undo a rename that nobody has been told of.
     pub fn after_power_cut(&mut self) {
         let is_there = server(|server| server.exists(OUTPUT.as_ref()));
-        if !is_there && !self.has_succeeded && !self.excuses.output_is_taken {
+        if !is_there && !self.has_succeeded && !self.output_is_taken {
             self.committed = None;
         }
         self.check_output_is_unchanged();
@@ -172,50 +121,21 @@ impl Checker {
     pub fn conclude(&self) {
         self.check_output_is_unchanged();
         trace::count("attempts at tasks", attempts::all().len() as u64);
-        trace::count("phases announced", self.phases.len() as u64);
-        self.check_saved_work();
-    }
-
-    /// Holds each announcement against all that has happened since.
-    fn check_saved_work(&self) {
-        if self.excuses.may_lose_saved_work {
-            return;
-        }
-        let (attempts, mut most_saved) = (attempts::all(), 0);
-        for (phase, &(when, saved)) in &self.phases {
-            if saved < most_saved {
-                violation(format!(
-                    "saved tasks fell from {most_saved} to {saved} in phase {phase}"
-                ));
-            }
-            most_saved = saved;
-            // A node that was left out may go on with its old tasks, but a new one is dealt afresh.
-            let is_dealt_afresh =
-                |pid| processes::started(pid) > when && !self.excluded.contains(&machines::of(pid));
-            let by_new_nodes = attempts.iter().filter(|attempt| is_dealt_afresh(attempt.pid));
-            let dealt = by_new_nodes.map(|it| it.task).collect::<BTreeSet<_>>().len() as u64;
-            let is_later = |&&attempt: &&usize| attempts[attempt].ended > Some(when);
-            let redone = self.counted.values().filter(is_later).count() as u64;
-            if dealt.max(redone) > self.tasks - saved {
-                violation(format!(
-                    "phase {phase} saved {saved} of {} tasks at {when:.3?}, yet {dealt} were dealt \
-                     to later nodes, and {redone} counted from later attempts",
-                    self.tasks
-                ));
-            }
-        }
+        self.saved_work.conclude(self.tasks, &Vec::from_iter(self.counted.values().copied()));
     }
 
     fn stored(&mut self, call: Call, path: &Path) {
         if call == Call::Create {
             let kind = path.extension().and_then(|it| it.to_str());
-            if let Some(kind @ ("spill" | "large")) = kind {
-                trace::count(&format!("{kind} files"), 1);
+            match kind {
+                Some(kind @ ("spill" | "large")) => trace::count(&format!("{kind} files"), 1),
+                Some("part") => self.saved_work.note_part(path),
+                _ => {}
             }
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
             trace::count("seals withdrawn", 1);
-            self.has_withdrawn = true;
+            self.saved_work.note_withdrawal(path.with_extension("staging"));
         }
         if call == Call::Rename && path == OUTPUT {
             if self.committed.is_some() {
@@ -263,22 +183,21 @@ impl Checker {
 
     fn check_output_is_unchanged(&self) {
         let files = server(|server| server.read_all(OUTPUT.as_ref()));
-        let expected = self.committed.as_ref().filter(|_| !self.excuses.output_is_taken);
+        let expected = self.committed.as_ref().filter(|_| !self.output_is_taken);
         if files != expected.cloned().unwrap_or_default() {
             violation("the output has changed since it was committed");
         }
     }
 
     fn printed(&mut self, pid: Pid, line: &str) {
-        if line.contains("remove the state folder") && !self.excuses.may_lose_saved_work {
+        if line.contains("remove the state folder") {
             violation(format!("the user is told to throw sound work away: {line}"));
         }
         // The engine gets past a stall by itself, which would hide a hang of its own making.
         if line.contains("made no progress") {
             trace::count("stalls", 1);
-            let is_excused = self.excuses.commit_may_stall && line.contains(": a commit on ");
-            if !self.excuses.may_stall && !is_excused {
-                violation(format!("hang: nothing was held up, and yet {line}"));
+            if !excuses::allow_stall(line) {
+                violation(format!("hang: nothing was held up there, and yet {line}"));
             }
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
@@ -287,13 +206,13 @@ impl Checker {
         }
         if line.contains("this host is excluded") {
             trace::count("hosts excluded", 1);
-            self.excluded.insert(machines::of(pid));
+            self.saved_work.note_exclusion(machines::of(pid));
+        }
+        if line.contains("and will rejoin") {
+            self.saved_work.note_return(machines::of(pid));
         }
         if let Some((phase, saved)) = announcement(line) {
-            let first = self.phases.entry(phase).or_insert((executor::now(), saved));
-            if first.1 != saved {
-                violation(format!("phase {phase} saved {} tasks, and later {saved}", first.1));
-            }
+            self.saved_work.note_announcement(phase, saved);
         }
         self.last_lines.insert(pid, line.to_owned());
     }
@@ -308,8 +227,10 @@ impl Checker {
                 self.has_succeeded = true;
                 self.check_output_is_unchanged();
             }
-            (STOPPED, _) if self.excuses.may_stop => trace::count("commands that stopped", 1),
-            (1, Some(cause)) if self.excuses.may_fail || is_true_anyway(&cause) => {
+            (STOPPED, _) if excuses::allow_stop() => trace::count("commands that stopped", 1),
+            (1, Some(cause))
+                if excuses::allow_failure(machine, &cause) || is_true_anyway(&cause) =>
+            {
                 trace::count("commands that failed with a cause", 1);
                 self.complaints.push(cause);
             }
@@ -321,9 +242,11 @@ impl Checker {
     }
 }
 
-/// Whether a failure's cause holds though its fault has passed: a task has gone wrong too often.
+/// Whether a failure's cause holds though its faults have passed: a task has gone wrong too often.
 fn is_true_anyway(cause: &str) -> bool {
-    attempts::unlucky_tasks().iter().any(|task| cause.contains(&format!("task {task} failed")))
+    let is_named = |task: &u64| cause.contains(&format!("task {task} failed"));
+    let is_unlucky = attempts::unlucky_tasks().iter().any(is_named);
+    excuses::needed("a task that went wrong four times was called bad", is_unlucky)
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

@@ -9,6 +9,7 @@ use crate::{
     fake::{
         machines::{self, Health, MachineId},
         processes,
+        storage::server,
     },
     job::Spec,
     trace::note,
@@ -76,6 +77,7 @@ impl Cluster {
         let (host_index, nodes) = (Some(index), Some(self.nodes[index]));
         let options = ClusterOptions { host_index, nodes, ..self.options.clone() };
         machines::change(machine, |health| health.is_off = false);
+        server(|server| server.mend_mount(machine, STATE.as_ref()));
         let program = move || logstep_engine::run(job.clone(), Path::new(OUTPUT), &options);
         processes::start(machine, Rc::new(program));
     }

@@ -1,16 +1,20 @@
 //! What can go wrong.
 
+mod effects;
 mod files;
 pub mod schedule;
 
 use std::{cell::RefCell, mem, time::Duration};
 
+pub use effects::{hang, note_mishap};
+pub use files::excuse_missing_output;
 use logstep_io::traits::Signal;
 
 use crate::{
     chance,
     check::checker,
     cluster::{Cluster, MAX_HOSTS},
+    excuses::{Excuse, Whom},
     executor::{self, Pid},
     fake::{
         machines::{self, Health, MachineId},
@@ -104,7 +108,7 @@ impl Fault {
         trace::count(&format!("fault: {self:?}"), 1);
         STRUCK.with_borrow_mut(|struck| struck.push((self, machine)));
         site(|site| site.last_fault = executor::now());
-        checker(|checker| checker.excuses.may_stall |= self.holds_work_up());
+        self.grant_excuses(machine, term);
         let everyone = site(|site| site.machines());
         let others = everyone.iter().copied().filter(|&other| other != machine).collect();
         match self {
@@ -128,8 +132,10 @@ impl Fault {
             Self::PauseHost => pause(processes::on(machine), term),
             Self::Churn => churn(everyone),
             Self::Stop => {
-                checker(|checker| checker.excuses.may_stop = true);
-                site::command_on(machine).inspect(|&it| processes::signal(it, Signal::Terminate));
+                if let Some(command) = site::command_on(machine) {
+                    Excuse::Stop.grant(Whom::Everyone, Term::For(Duration::ZERO));
+                    processes::signal(command, Signal::Terminate);
+                }
             }
             Self::SecondLaunch => launch_again(),
             Self::Isolate => cut_both_ways(vec![machine], others, term),
@@ -148,16 +154,13 @@ impl Fault {
             }
             Self::LossyLink => sicken(machine, term, |it| &mut it.packet_loss, 0.05),
             Self::SlowProcessor => sicken(machine, term, |it| &mut it.processor_drag, 9),
-            Self::FailingTasks => {
-                sicken(machine, term, |it| &mut it.fails_tasks, true);
-                excuse_failure(term, || ());
-            }
+            Self::FailingTasks => sicken(machine, term, |it| &mut it.fails_tasks, true),
             Self::MapMishap(mishap) => attempts::spoil_next_map(mishap),
             Self::ReduceMishap(mishap) => attempts::spoil_next_reduce(mishap),
             Self::BadTask(mishap) => {
                 let task = chance::choose(0..site(|site| site.job.tasks));
                 attempts::set_bad_task(task.map(|task| (task, mishap)));
-                excuse_failure(Term::UntilRelaunch, || attempts::set_bad_task(None));
+                cure_after(Term::UntilRelaunch, || attempts::set_bad_task(None));
             }
             Self::StorageStall => afflict_server(term, |it| &mut it.is_stalled, true),
             Self::StorageCut => sicken(machine, term, |it| &mut it.storage_is_cut, true),
@@ -167,28 +170,12 @@ impl Fault {
             Self::StuckWrite => machines::change(machine, |health| health.next_write_hangs = true),
             Self::StorageErrors => {
                 afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
-                checker(|checker| checker.excuses.commit_may_stall = true);
-                excuse_failure(term, || ());
             }
-            Self::DiskFull => {
-                afflict_server(term, |it| &mut it.is_full, true);
-                excuse_failure(term, || ());
-            }
-            Self::ServerCrash => {
-                files::crash_server();
-                excuse_failure(Term::For(Duration::ZERO), || ());
-            }
-            Self::BadMount(kind) => {
-                if let Some(mend) = files::spoil_mount(machine, kind) {
-                    excuse_failure(term, mend);
-                }
-            }
+            Self::DiskFull => afflict_server(term, |it| &mut it.is_full, true),
+            Self::ServerCrash => files::crash_server(),
+            Self::BadMount(kind) => files::spoil_mount(machine, kind, term),
             Self::Damage => files::damage(),
-            Self::StrayFile => {
-                if let Some(remove) = files::leave_stray() {
-                    excuse_failure(Term::UntilRelaunch, remove);
-                }
-            }
+            Self::StrayFile => files::leave_stray(),
             Self::TakeOutput => files::take_output(),
         }
     }
@@ -200,26 +187,6 @@ impl Fault {
             self,
             Self::StuckWrite | Self::MapMishap(Mishap::Hangs) | Self::ReduceMishap(Mishap::Hangs)
         )
-    }
-
-    /// Whether it can keep work from going on while every host still answers.
-    fn holds_work_up(self) -> bool {
-        use Fault::{
-            Churn, PauseHost, PauseProcess, SlowLink, SlowProcessor, SlowStorage, StorageCut,
-            StorageStall,
-        };
-        self.is_stall()
-            || matches!(
-                self,
-                Churn
-                    | PauseHost
-                    | PauseProcess
-                    | SlowLink
-                    | SlowProcessor
-                    | SlowStorage
-                    | StorageCut
-                    | StorageStall
-            )
     }
 
     /// Around the time after which a host is given up, since that is where the races are.
@@ -267,7 +234,7 @@ fn turn_off(machine: MachineId) {
 /// A batch system may start the command again. If it does not, no new epoch can hide a hang.
 fn lose_command(machine: MachineId, term: Term) {
     if chance::one_in(2) {
-        cure_after(term, false, move || site::start(machine));
+        cure_after(term, move || site::start(machine));
     }
 }
 
@@ -277,15 +244,16 @@ fn churn(machines: Vec<MachineId>) {
     let period = suspect_after * chance::among([2, 4]);
     for (loss, machine) in (0..6).filter_map(|loss| Some((loss, chance::choose(machines.clone())?)))
     {
-        cure_after(Term::For(period * loss), false, move || {
+        cure_after(Term::For(period * loss), move || {
             note!(Events, "machine {machine} is lost for a while");
             site(|site| site.last_fault = executor::now());
             let away = Term::For(suspect_after * 3 / 2);
             if chance::one_in(2) {
+                Fault::PauseHost.grant_excuses(machine, away);
                 return pause(processes::on(machine), away);
             }
             processes::on(machine).into_iter().for_each(processes::kill);
-            cure_after(away, false, move || site::start(machine));
+            cure_after(away, move || site::start(machine));
         });
     }
 }
@@ -302,13 +270,15 @@ fn launch_again() {
 
 fn pause(victims: Vec<Pid>, term: Term) {
     victims.iter().copied().for_each(executor::pause);
-    cure_after(term, false, move || victims.into_iter().for_each(executor::resume));
+    cure_after(term, move || victims.into_iter().for_each(executor::resume));
 }
 
 fn cut(from: Vec<MachineId>, to: Vec<MachineId>, term: Term) {
+    // Either end of a cut may be taken for the bad one.
+    Excuse::Exclusion.grant(Whom::Only([&from[..], &to].concat()), term);
     let cut = Cut { from, to };
     network::cut(cut.clone());
-    cure_after(term, false, move || network::heal(&cut));
+    cure_after(term, move || network::heal(&cut));
 }
 
 fn cut_both_ways(one: Vec<MachineId>, other: Vec<MachineId>, term: Term) {
@@ -324,16 +294,11 @@ fn sicken<T: Default + 'static>(
 ) {
     let set = move |value| machines::change(machine, |health| *symptom(health) = value);
     set(value);
-    cure_after(term, false, move || set(T::default()));
+    cure_after(term, move || set(T::default()));
 }
 
 fn afflict_server<T: Default + 'static>(term: Term, symptom: fn(&mut Server) -> &mut T, value: T) {
     let set = move |value| server(|server| *symptom(server) = value);
     set(value);
-    cure_after(term, false, move || set(T::default()));
-}
-
-fn excuse_failure(term: Term, cure: impl FnOnce() + 'static) {
-    checker(|checker| checker.excuses.may_fail = true);
-    cure_after(term, true, cure);
+    cure_after(term, move || set(T::default()));
 }

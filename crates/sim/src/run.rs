@@ -5,15 +5,21 @@
 
 use std::{mem, process::ExitCode, rc::Rc, time::Duration};
 
+use anyhow::Context;
 use logstep_engine::internals::CommitLog;
+use logstep_protocol::{
+    message::record::{Record, SavedPhase},
+    saved::entry::Entry,
+};
 
 use crate::{
     blame, chance,
     check::{Checker, checker},
     cluster::{Cluster, MAX_HOSTS, STATE},
+    excuses::{self, Excuse, Whom},
     executor,
     fake::{
-        self, event, network, processes,
+        self, event, machines, network, processes,
         storage::{Caching, Server, server},
     },
     fault::{self, schedule},
@@ -79,22 +85,20 @@ fn prepare(job: &Spec) {
 /// Starts the command on every machine, and waits until all that can end have ended.
 fn launch() {
     trace::count("launches", 1);
-    let (may_fail, machines) = site(|site| {
+    let (machines, is_oversized) = site(|site| {
         site.last_fault = executor::now();
-        (
-            site.excuses_failure() || site.job.oversized_task.is_some(),
-            site.clusters[0].machines.clone(),
-        )
+        (site.clusters[0].machines.clone(), site.job.oversized_task.is_some())
     });
     // A host that has slept through the last launch may still end with it, and pass that on.
-    let is_fresh = site::all_processes().is_empty();
-    checker(|Checker { excuses, .. }| {
-        excuses.may_fail = may_fail || excuses.may_fail && !is_fresh;
-        excuses.may_stop &= !is_fresh;
-    });
+    if site::all_processes().is_empty() {
+        excuses::forget_the_past();
+    }
+    if is_oversized {
+        Excuse::failure(&["too large"]).grant(Whom::Everyone, Term::UntilRelaunch);
+    }
     let spread = Duration::from_millis(chance::among([1, 100, 100, 3000]));
     for machine in machines {
-        site::cure_after(Term::For(chance::up_to(spread)), false, move || site::start(machine));
+        site::cure_after(Term::For(chance::up_to(spread)), move || site::start(machine));
     }
     let invalid = || site(|site| site.invalid);
     wait_until("the job has not ended", || {
@@ -130,13 +134,17 @@ fn finish(job: &Spec) {
         note!(Events, "the power is cut");
         fault::cut_power();
     }
+    read_log();
+    wait_until("the log has not been read", || !has_commands());
     if job.oversized_task.is_some() {
         return;
     }
-    let (attempts_before, is_taken) =
-        (attempts::all().len(), checker(|it| it.excuses.output_is_taken));
+    let (attempts_before, is_taken) = (attempts::all().len(), checker(|it| it.output_is_taken));
     note!(Events, "the finished job is run again");
-    checker(|it| (it.excuses.may_fail, it.excuses.may_stop) = (is_taken, false));
+    excuses::forget_the_past();
+    if is_taken {
+        fault::excuse_missing_output();
+    }
     site(|site| site.last_fault = executor::now());
     site::start(0);
     wait_until("the finished job has not said so", || !has_commands());
@@ -154,7 +162,6 @@ fn ask_for_status() {
     let program = || match logstep_engine::status::read(STATE.as_ref()) {
         Ok(status) => {
             checker(|checker| checker.check_status(&status));
-            check_log().unwrap_or_else(|error| violation(format!("there is no log: {error:#}")));
             ExitCode::SUCCESS
         }
         Err(error) => violation(format!("there is no status: {error:#}")),
@@ -162,9 +169,30 @@ fn ask_for_status() {
     processes::start(0, Rc::new(program));
 }
 
-fn check_log() -> anyhow::Result<()> {
+fn read_log() {
+    server(Server::drop_caches);
+    let program = || {
+        check_losses().unwrap_or_else(|error| violation(format!("there is no log: {error:#}")));
+        ExitCode::SUCCESS
+    };
+    machines::change(0, |health| health.is_off = false);
+    let reader = processes::start(0, Rc::new(program));
+    checker(|checker| checker.log_reader = Some(reader));
+}
+
+/// Judges each record that has given work up.
+fn check_losses() -> anyhow::Result<()> {
     let log = CommitLog::open(STATE.as_ref(), "checker")?;
-    log.replay(0..log.count()?, |record| checker(|checker| checker.check_record(record)))
+    for position in 0..log.count()? {
+        if let Record::Phase(SavedPhase { entry: Entry::Discarded(loss), .. }) =
+            log.read(position)?
+        {
+            let after = log.ledger(position + 1)?.context("a phase has left no ledger")?;
+            let before = log.ledger(position)?.unwrap_or_else(|| after.clone());
+            checker(|checker| checker.saved_work.check_loss(&loss, &before, &after));
+        }
+    }
+    Ok(())
 }
 
 fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
@@ -173,7 +201,7 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
     while !done() {
         executor::run_until(EVERY, || false);
         let last_news =
-            site(|site| site.last_fault).max(checker(|checker| checker.last_progress()));
+            site(|site| site.last_fault).max(checker(|checker| checker.saved_work.latest().1));
         if executor::now() > LIFETIME.min(last_news + PATIENCE) && !replace_the_only_thread() {
             violation(format!(
                 "hang: {complaint}, and has had no fault and no phase since {last_news:.0?}"
@@ -190,7 +218,7 @@ fn replace_the_only_thread() -> bool {
         cluster.is_some_and(Cluster::hangs_with_its_task) && mem::take(&mut site.has_stalled)
     });
     if is_hopeless {
-        trace::count("stalls with no other thread to go to", 1);
+        excuses::needed("the only thread hung, and the user killed its node", true);
         site(|site| site.last_fault = executor::now());
         processes::on(machine)
             .into_iter()

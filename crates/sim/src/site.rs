@@ -5,6 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 use crate::{
     chance,
     cluster::{Cluster, MAX_HOSTS},
+    excuses,
     executor::{self, Pid},
     fake::{machines::MachineId, processes},
     job::Spec,
@@ -29,7 +30,6 @@ pub struct Site {
 
 struct Cure {
     term: Term,
-    excuses_failure: bool,
     apply: Box<dyn FnOnce()>,
 }
 
@@ -66,10 +66,10 @@ pub fn open(job: Spec) {
 }
 
 /// Notes that a fault has begun, and how it will end.
-pub fn cure_after(term: Term, excuses_failure: bool, cure: impl FnOnce() + 'static) {
+pub fn cure_after(term: Term, cure: impl FnOnce() + 'static) {
     let id = site(|site| {
         site.faults_begun += 1;
-        site.cures.insert(site.faults_begun, Cure { term, excuses_failure, apply: Box::new(cure) });
+        site.cures.insert(site.faults_begun, Cure { term, apply: Box::new(cure) });
         site.faults_begun
     });
     if let Term::For(time) = term {
@@ -79,6 +79,7 @@ pub fn cure_after(term: Term, excuses_failure: bool, cure: impl FnOnce() + 'stat
 
 /// Ends the faults that have this term.
 pub fn cure_all(term: Term) {
+    excuses::lapse(term);
     cure_if(|_, cure| cure.term == term);
 }
 
@@ -109,11 +110,6 @@ impl Site {
     /// Whether any fault in force will end by itself.
     pub fn awaits_a_cure(&self) -> bool {
         self.cures.values().any(|cure| matches!(cure.term, Term::For(_)))
-    }
-
-    /// Whether any fault in force may make a command fail.
-    pub fn excuses_failure(&self) -> bool {
-        self.cures.values().any(|cure| cure.excuses_failure)
     }
 }
 

@@ -118,14 +118,10 @@ impl Server {
         self.mounts.values_mut().for_each(mount::Mount::drop_cache);
     }
 
-    /// Spoils one machine's view of a folder, if there is one, and gives the way to mend it.
-    pub fn spoil_mount(
-        &mut self,
-        machine: MachineId,
-        folder: &Path,
-        fault: BadMount,
-    ) -> Option<impl FnOnce(&mut Self) + use<>> {
-        let (hidden, private) = (self.tree.find(folder)?, self.tree.next_mount());
+    /// Spoils one machine's view of a folder. Says whether there is such a folder.
+    pub fn spoil_mount(&mut self, machine: MachineId, folder: &Path, fault: BadMount) -> bool {
+        let Some(hidden) = self.tree.find(folder) else { return false };
+        let private = self.tree.next_mount();
         let mount = self.mounts.entry(machine).or_default();
         match fault {
             BadMount::Blind => _ = mount.blind_below.insert(hidden),
@@ -136,12 +132,17 @@ impl Server {
             BadMount::Copy => _ = mount.detours.insert(hidden, self.tree.copy(hidden, private)),
         }
         mount.drop_cache();
-        Some(move |server: &mut Self| {
-            let mount = server.mounts.entry(machine).or_default();
-            mount.blind_below.remove(&hidden);
-            mount.detours.remove(&hidden);
+        true
+    }
+
+    /// Shows one machine a folder as it is.
+    pub fn mend_mount(&mut self, machine: MachineId, folder: &Path) {
+        let (hidden, mount) = (self.tree.find(folder), self.mounts.entry(machine).or_default());
+        if hidden
+            .is_some_and(|it| mount.blind_below.remove(&it) | mount.detours.remove(&it).is_some())
+        {
             mount.drop_cache();
-        })
+        }
     }
 
     fn set_durably(&mut self, path: &Path, inode: Option<Inode>) {

@@ -8,19 +8,24 @@ use std::{
     cell::RefCell,
     collections::BTreeMap,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use logstep_store::run::MARKER;
 
 use crate::{
     chance,
-    check::{Checker, checker},
+    check::checker,
     cluster::{OUTPUT, STATE},
+    excuses::{Excuse, Whom},
     fake::{
         event::Call,
         machines::MachineId,
+        processes,
         storage::{BadMount, Damage, Server, server},
     },
+    job::attempts,
+    site::{Term, cure_after},
     trace::{self, note},
 };
 
@@ -59,21 +64,34 @@ pub fn damage() {
         chance::among([Damage::FlippedBit, Damage::FlippedBit, Damage::CutShort, Damage::Deleted]);
     note!(Events, "{damage:?}: {}", file.display());
     trace::count("files damaged", 1);
-    checker(|checker| checker.note_damage(file));
+    let names = server(|server| server.hard_links(file, STATE.as_ref()));
+    checker(|checker| checker.saved_work.note_damage(names));
     server(|server| server.damage(file, damage));
 }
 
-/// Gives the way to mend the mount, if the folder that was drawn exists.
-pub fn spoil_mount(machine: MachineId, fault: BadMount) -> Option<impl FnOnce()> {
+/// Spoils a machine's view of the state folder or of a folder in it, if the one that is drawn exists.
+pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
+    const NAMES: [&str; 8] = ["runs", "runs", "out", "manifests", "listings", "plans", "log", ""];
     let name = match fault {
         BadMount::Blind => chance::among(["runs", "runs", "manifests"]),
-        _ => chance::among(["runs", "runs", "out", "manifests", "listings", "plans", "log"]),
+        _ => chance::among(NAMES),
     };
-    let folder = Path::new(STATE).join(name);
-    let mend = server(|server| server.spoil_mount(machine, &folder, fault))?;
+    // A command that starts on a private state folder cannot know it, and runs a job of its own. So
+    // the whole folder drops away only under one that is at work, and is back for the next.
+    let is_at_work = || {
+        let processes = processes::on(machine);
+        attempts::all().iter().any(|attempt| processes.contains(&attempt.pid))
+    };
+    let folder = Path::new(STATE).join(name).components().collect::<PathBuf>();
+    if name.is_empty() && !is_at_work() || !server(|it| it.spoil_mount(machine, &folder, fault)) {
+        return;
+    }
     note!(Events, "machine {machine} sees {} wrongly", folder.display());
-    trace::count("mounts spoilt", 1);
-    Some(|| server(mend))
+    trace::count(if name.is_empty() { "mounts that dropped away" } else { "mounts spoilt" }, 1);
+    for excuse in [Excuse::failure(&[&folder.to_string_lossy()]), Excuse::Exclusion] {
+        excuse.grant(Whom::Only(vec![machine]), term);
+    }
+    cure_after(term, move || server(|server| server.mend_mount(machine, &folder)));
 }
 
 /// Spills are not synced, so a crash of the file server may damage them. Saved files must survive it.
@@ -85,31 +103,37 @@ pub fn crash_server() {
     spills.retain(|file, bytes| {
         file.extension().is_some_and(|it| it == "spill") && after.get(file) != Some(bytes)
     });
-    checker(|checker| checker.damaged.extend(spills.into_keys()));
+    checker(|checker| checker.saved_work.note_lost_writes(spills.into_keys()));
 }
 
-/// Gives the way to take the file away again, if there was a staging folder to leave it in.
-pub fn leave_stray() -> Option<impl FnOnce()> {
+/// Leaves a file in a staging folder, if there is one, until the user is told of it.
+pub fn leave_stray() {
     let files = unchecked_files();
-    let staging = files.iter().find_map(|file| file.ancestors().find(|it| is_staging(it)))?;
-    let stray = staging.join("part-99999");
+    let staging = files.iter().find_map(|file| file.ancestors().find(|it| is_staging(it)));
+    let Some(stray) = staging.map(|staging| staging.join("part-99999")) else { return };
     server(|server| server.put(&stray, b"stray\n".into()));
     // A file that a cached listing hides has as good as come after the last check.
     server(Server::drop_caches);
-    Some(move || {
+    Excuse::failure(&[&stray.to_string_lossy()]).grant(Whom::Everyone, Term::UntilRelaunch);
+    cure_after(Term::UntilRelaunch, move || {
         server(|server| server.damage(&stray, Damage::Deleted));
         server(Server::drop_caches);
-    })
+    });
 }
 
 pub fn take_output() {
     if server(|server| server.exists(OUTPUT.as_ref())) {
         trace::count("outputs taken", 1);
         server(|server| server.rename(OUTPUT.as_ref(), "/shared/taken".as_ref()));
-        checker(|Checker { excuses, .. }| {
-            (excuses.output_is_taken, excuses.may_fail) = (true, true);
-            excuses.commit_may_stall = true;
-        });
+        checker(|checker| checker.output_is_taken = true);
+        excuse_missing_output();
+    }
+}
+
+/// Lets each host wait for an output that has been taken, and then say that it is missing.
+pub fn excuse_missing_output() {
+    for excuse in [Excuse::failure(&["finds neither its output"]), Excuse::StalledCommit] {
+        excuse.grant(Whom::Everyone, Term::For(Duration::from_secs(3600)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! A record of every attempt at a map task, and the ways in which a call into the job goes wrong.
 
-use std::{cell::RefCell, future::pending, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use logstep_api::Context;
@@ -12,6 +12,7 @@ use crate::{
         event::{self, Event},
         machines, processes,
     },
+    fault,
     trace::{self, note},
     verdict,
 };
@@ -27,6 +28,7 @@ const BAD_AFTER: usize = 4;
 pub struct Attempt {
     pub task: u64,
     pub pid: Pid,
+    pub began: Duration,
     /// When it had emitted all its pairs.
     pub ended: Option<Duration>,
 }
@@ -90,7 +92,8 @@ pub fn set_bad_task(task: Option<(u64, Mishap)>) {
 
 /// Numbers a new attempt.
 pub(super) fn begin(task: u64) -> u32 {
-    let attempt = Attempt { task, pid: executor::current_pid(), ended: None };
+    let attempt =
+        Attempt { task, pid: executor::current_pid(), began: executor::now(), ended: None };
     RECORD.with_borrow_mut(|record| {
         record.attempts.push(attempt);
         record.attempts.len() as u32 - 1
@@ -121,6 +124,8 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
         }
     }
     ensure!(!machines::health(machine).fails_tasks, "a library is missing");
+    let is_bad_task =
+        RECORD.with_borrow(|it| it.bad_task.is_some_and(|(it, _)| call == Call::Map(it)));
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),
         (Call::Map(task), _) => record.next_map.take().inspect(|_| record.spoilt.push(task)),
@@ -129,11 +134,14 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     let Some(mishap) = mishap else { return Ok(()) };
     note!(Events, "machine {machine}: {call:?} {mishap:?}");
     trace::count("calls into the job that went wrong", 1);
+    if !is_bad_task {
+        fault::note_mishap();
+    }
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),
         Mishap::Panics => panic!("the call went wrong"),
         Mishap::CrashesItsNode => processes::exit(Exit::Signal(11)),
-        Mishap::Hangs => executor::block_on(pending()),
+        Mishap::Hangs => fault::hang(),
     }
 }
 

@@ -3,7 +3,6 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    future::pending,
     io::{self, ErrorKind},
     path::Path,
     time::Duration,
@@ -19,6 +18,7 @@ use crate::{
         event::{self, Call, Event},
         machines::{self, MachineId},
     },
+    fault,
     trace::{self, note},
 };
 
@@ -62,7 +62,7 @@ pub fn call<T>(
     {
         note!(Events, "machine {machine}: a write to {} never returns", path.display());
         trace::count("writes that never returned", 1);
-        executor::block_on(pending::<()>());
+        fault::hang();
     }
     travel(machine);
     let (fails, is_full) = server(|server| (chance::happens(server.error_rate), server.is_full));

@@ -1,0 +1,185 @@
+//! What faults allow the engine to do that it otherwise must not.
+//!
+//! A fault grants an excuse for the machines that it struck, for as long as it lasted and a little
+//! longer. The checkers ask here only when they are about to find a violation, so the seeds that
+//! needed each excuse can be counted. [`saved_work`](crate::saved_work) does the same for files.
+
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
+
+use crate::{
+    executor,
+    fake::machines::{self, MachineId},
+    site::Term,
+    trace,
+};
+
+/// How long after a fault its effects may still show. The log is retried for ten seconds, and a wave
+/// is tried in three epochs.
+const AFTERMATH: Duration = Duration::from_secs(60);
+
+/// Starts the name of the count that says that a seed has needed an excuse.
+pub const NEEDED: &str = "excuse: ";
+
+/// What is allowed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    /// A command fails, with one of these phrases in its cause.
+    Failure(Vec<String>),
+    /// A command saves and stops.
+    Stop,
+    /// Work is taken for stalled.
+    Stall,
+    /// A commit is taken for stalled.
+    StalledCommit,
+    /// A host is excluded.
+    Exclusion,
+}
+
+/// The machines that an excuse is for.
+#[derive(Clone, Debug)]
+pub enum Whom {
+    Everyone,
+    Only(Vec<MachineId>),
+}
+
+struct Grant {
+    excuse: Excuse,
+    whom: Whom,
+    until: End,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    At(Duration),
+    With(Term),
+    /// When a stall is first put down to it.
+    Noticed,
+}
+
+thread_local! {
+    static GRANTS: RefCell<Vec<Grant>> = RefCell::default();
+    /// The causes that have been excused since all processes were last gone.
+    static CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
+}
+
+impl Excuse {
+    /// A failure with one of these phrases in its cause.
+    pub fn failure(phrases: &[&str]) -> Self {
+        Self::Failure(phrases.iter().map(|&it| it.to_owned()).collect())
+    }
+
+    /// Allows it from now on.
+    pub fn grant(self, whom: Whom, term: Term) {
+        let now = executor::now();
+        let until = if let Term::For(time) = term { End::At(now + time) } else { End::With(term) };
+        GRANTS.with_borrow_mut(|grants| grants.push(Grant { excuse: self, whom, until }));
+    }
+}
+
+impl Grant {
+    fn is_for(&self, machine: MachineId) -> bool {
+        match &self.whom {
+            Whom::Everyone => true,
+            Whom::Only(machines) => machines.contains(&machine),
+        }
+    }
+
+    /// Whether it has been in force at any moment of the last `time`.
+    fn held_within(&self, time: Duration) -> bool {
+        match self.until {
+            End::At(end) => executor::now() <= end + time,
+            End::With(_) | End::Noticed => true,
+        }
+    }
+}
+
+/// Allows one stall on a machine on which a call will never return.
+pub fn grant_one_stall(machine: MachineId) {
+    let grant =
+        Grant { excuse: Excuse::Stall, whom: Whom::Only(vec![machine]), until: End::Noticed };
+    GRANTS.with_borrow_mut(|grants| grants.push(grant));
+}
+
+/// Ends the excuses of the faults that have this term.
+pub fn lapse(term: Term) {
+    GRANTS.with_borrow_mut(|grants| {
+        let ended =
+            grants.iter_mut().filter(|it| matches!(it.until, End::With(own) if own == term));
+        ended.for_each(|grant| grant.until = End::At(executor::now()));
+    });
+}
+
+/// Forgets the faults that have ended, since no process is left that could know of them.
+pub fn forget_the_past() {
+    let goes_on = |it: &Grant| it.held_within(Duration::ZERO) && !matches!(it.until, End::Noticed);
+    GRANTS.with_borrow_mut(|grants| grants.retain(goes_on));
+    CAUSES.take();
+}
+
+/// Notes that the seed needs an excuse if `is_needed`, and gives that back.
+pub fn needed(name: &str, is_needed: bool) -> bool {
+    trace::count(&format!("{NEEDED}{name}"), is_needed.into());
+    is_needed
+}
+
+/// Whether the command on a machine may fail with this cause. A fault of one machine has to be on
+/// that one, or on the one that the cause names.
+pub fn allow_failure(machine: MachineId, cause: &str) -> bool {
+    let explains = |grant: &Grant| {
+        matches!(&grant.excuse, Excuse::Failure(phrases) if phrases.iter().any(|it| cause.contains(it)))
+            && named_in(cause).chain([machine]).any(|it| grant.is_for(it))
+            && grant.held_within(AFTERMATH)
+    };
+    // A host that has slept passes on the failure of the launch that it belonged to.
+    let is_allowed = any(explains) || CAUSES.with_borrow(|causes| causes.contains(cause));
+    CAUSES.with_borrow_mut(|causes| causes.extend(is_allowed.then(|| cause.to_owned())));
+    needed("a command failed, and named a fault", is_allowed)
+}
+
+/// Whether a command may save and stop.
+pub fn allow_stop() -> bool {
+    needed("a command stopped on request", any(|grant| grant.excuse == Excuse::Stop))
+}
+
+/// Whether a machine may be excluded now.
+pub fn allow_exclusion(machine: MachineId) -> bool {
+    let explains = |grant: &Grant| {
+        grant.excuse == Excuse::Exclusion && grant.is_for(machine) && grant.held_within(AFTERMATH)
+    };
+    needed("a host that a fault had struck was excluded", any(explains))
+}
+
+/// Whether a line such as `a save on 10.0.0.2 is done again, since it made no progress for 20 s`
+/// is explained by something that held that host up in that time.
+pub fn allow_stall(line: &str) -> bool {
+    let seconds = line.rsplit_once(" for ").and_then(|(_, it)| it.split(' ').next()?.parse().ok());
+    // The time is rounded down, and was measured a few ticks before it was printed.
+    let silence = Duration::from_secs(seconds.unwrap_or(0) + 3);
+    let explains = |grant: &Grant| {
+        let is_for_this_work = match grant.excuse {
+            Excuse::Stall => true,
+            Excuse::StalledCommit => line.contains("a commit on "),
+            _ => false,
+        };
+        // A shuffle waits for every host.
+        let is_there = line.contains("a shuffle on ") || named_in(line).any(|it| grant.is_for(it));
+        is_for_this_work && is_there && grant.held_within(silence)
+    };
+    let is_allowed = any(explains);
+    GRANTS.with_borrow_mut(|grants| {
+        let noticed =
+            grants.iter_mut().filter(|it| matches!(it.until, End::Noticed) && explains(it));
+        noticed.for_each(|grant| grant.until = End::At(executor::now()));
+    });
+    needed("work stalled where a fault held it up", is_allowed)
+}
+
+fn any(explains: impl Fn(&Grant) -> bool) -> bool {
+    GRANTS.with_borrow(|grants| grants.iter().any(explains))
+}
+
+/// The machines whose addresses are in a message.
+fn named_in(message: &str) -> impl Iterator<Item = MachineId> {
+    let words = message.split(|it: char| !it.is_ascii_digit() && it != '.');
+    words.filter_map(|word| machines::at(word.parse().ok()?))
+}

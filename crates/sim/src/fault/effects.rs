@@ -1,0 +1,63 @@
+//! What each kind of fault excuses. Cuts and faults of files grant their own, once they have drawn
+//! what they strike.
+
+use std::{cell::Cell, future::pending, time::Duration};
+
+use super::Fault;
+use crate::{
+    excuses::{self, Excuse, Whom},
+    executor,
+    fake::machines::{self, MachineId},
+    site::Term,
+};
+
+const AN_INSTANT: Term = Term::For(Duration::ZERO);
+
+/// A call that fails though it took effect may report that it found its own work.
+const STORAGE_ERRORS: [&str; 3] = ["Input/output error", "entity not found", "already exists"];
+
+thread_local!(static MISHAPS: Cell<u32> = const { Cell::new(0) });
+
+impl Fault {
+    pub(super) fn grant_excuses(self, machine: MachineId, term: Term) {
+        let here = |excuse: Excuse| excuse.grant(Whom::Only(vec![machine]), term);
+        let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
+        match self {
+            Self::PauseProcess
+            | Self::PauseHost
+            | Self::SlowLink
+            | Self::SlowProcessor
+            | Self::SlowStorage
+            | Self::StorageCut => [Excuse::Stall, Excuse::Exclusion].into_iter().for_each(here),
+            Self::KillProcess | Self::LossyLink => here(Excuse::Exclusion),
+            Self::FailingTasks => {
+                here(Excuse::Exclusion);
+                here(Excuse::failure(&["a library is missing"]));
+            }
+            Self::BadTask(_) => everywhere(Excuse::failure(&["task "]), Term::UntilRelaunch),
+            Self::StorageStall => everywhere(Excuse::Stall, term),
+            Self::StorageErrors => {
+                everywhere(Excuse::failure(&STORAGE_ERRORS), term);
+                everywhere(Excuse::StalledCommit, term);
+            }
+            Self::DiskFull => everywhere(Excuse::failure(&["No space left"]), term),
+            Self::ServerCrash => everywhere(Excuse::failure(&["lost in a crash"]), AN_INSTANT),
+            _ => {}
+        }
+    }
+}
+
+/// Keeps the running thread for ever, which excuses a stall of its work.
+pub fn hang() -> ! {
+    excuses::grant_one_stall(machines::current());
+    Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
+    executor::block_on(pending())
+}
+
+/// Takes in that the running call into the job goes wrong by chance. One such call in a run proves
+/// nothing against its host.
+pub fn note_mishap() {
+    if MISHAPS.replace(MISHAPS.get() + 1) > 0 {
+        Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
+    }
+}

@@ -1,0 +1,172 @@
+//! The fourth promise: what was announced as saved stays saved.
+//!
+//! Damage to a file excuses the loss of the work that lay in that file, once, and of nothing else.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use logstep_protocol::saved::{entry::Loss, ledger::Ledger, manifest::Manifest};
+use logstep_store::ranges::RangeSet;
+
+use crate::{
+    excuses, executor,
+    fake::{
+        machines::{self, MachineId},
+        processes,
+    },
+    job::attempts::{self, Attempt},
+    trace,
+    verdict::violation,
+};
+
+/// What has been announced, and what has happened to the files since.
+#[derive(Default)]
+pub struct SavedWork {
+    /// When each phase was first announced, and the tasks that were saved with it.
+    phases: BTreeMap<u64, (Duration, u64)>,
+    /// Every name of each file that a fault has damaged.
+    damaged: Vec<PathBuf>,
+    /// The spills that lost bytes in a crash. They were not synced, so no saved work lay in them.
+    unsynced: Vec<PathBuf>,
+    /// Every part so far.
+    parts: Vec<PathBuf>,
+    /// The sealed folders that were withdrawn, and the parts whose only names they held.
+    withdrawn: Vec<PathBuf>,
+    /// How many saved tasks each phase gave up, with good cause.
+    losses: BTreeMap<u64, u64>,
+    /// When each machine was excluded, and so tried old tasks to see whether it was mended.
+    exclusions: Vec<(MachineId, Range<Duration>)>,
+}
+
+impl SavedWork {
+    /// The latest phase that was announced, and when.
+    pub fn latest(&self) -> (u64, Duration) {
+        self.phases.last_key_value().map_or((0, Duration::ZERO), |(&phase, it)| (phase, it.0))
+    }
+
+    pub fn note_announcement(&mut self, phase: u64, saved: u64) {
+        let (_, first) = *self.phases.entry(phase).or_insert((executor::now(), saved));
+        if first != saved {
+            violation(format!("phase {phase} saved {first} tasks, and later {saved}"));
+        }
+    }
+
+    pub fn note_damage(&mut self, names: Vec<PathBuf>) {
+        self.damaged.extend(names);
+    }
+
+    pub fn note_lost_writes(&mut self, spills: impl Iterator<Item = PathBuf>) {
+        self.unsynced.extend(spills);
+    }
+
+    pub fn note_part(&mut self, path: &Path) {
+        self.parts.push(path.to_owned());
+    }
+
+    /// Judges the withdrawal of a sealed folder, which takes the parts so far with it.
+    pub fn note_withdrawal(&mut self, staging: PathBuf) {
+        if !self.damaged.iter().any(|it| it.starts_with(&staging) || self.parts.contains(it)) {
+            violation(format!(
+                "{} was withdrawn, though nothing in it was damaged",
+                staging.display()
+            ));
+        }
+        self.withdrawn.extend(self.parts.drain(..).chain([staging]));
+    }
+
+    pub fn note_exclusion(&mut self, machine: MachineId) {
+        self.exclusions.push((machine, executor::now()..Duration::MAX));
+    }
+
+    /// Takes in that a machine is not excluded, whether or not it was.
+    pub fn note_return(&mut self, machine: MachineId) {
+        for (_, span) in self.exclusions.iter_mut().filter(|(it, _)| *it == machine) {
+            span.end = span.end.min(executor::now());
+        }
+    }
+
+    /// Judges a record that gave work up, between the ledgers before and after it.
+    pub fn check_loss(&mut self, loss: &Loss, before: &Ledger, after: &Ledger) {
+        trace::count("repairs", 1);
+        let is_among = |paths: &[PathBuf], file: &str| paths.iter().any(|it| it.ends_with(file));
+        for file in &loss.files {
+            let is_lost =
+                excuses::needed("a damaged file was given up", is_among(&self.damaged, file))
+                    || excuses::needed(
+                        "a spill that a crash had cut was given up",
+                        is_among(&self.unsynced, file),
+                    )
+                    || excuses::needed(
+                        "a withdrawn output's parts were given up",
+                        is_among(&self.withdrawn, file),
+                    );
+            if !is_lost {
+                violation(format!("{file} was given up, though no fault had damaged it"));
+            }
+        }
+        // The manifests are deleted by now. But a pack's name tells its phase, and only a phase with
+        // loose files can have named any other.
+        let may_name = |manifest: &Manifest, file: &String| match file.rsplit_once('.') {
+            Some((_, "spill" | "large")) => manifest.loose_files > 0,
+            _ => manifest.owns(file),
+        };
+        let damaged: Vec<_> = loss.files.iter().filter(|it| is_among(&self.damaged, it)).collect();
+        let is_hit = |it: &&Manifest| damaged.iter().any(|file| may_name(it, file));
+        for (stage, lost) in before.shape().stages().zip(&loss.units) {
+            let hit: RangeSet =
+                before.manifests(stage).iter().filter(is_hit).map(|it| &it.units).collect();
+            if lost.within(&hit) != *lost {
+                violation(format!(
+                    "{:?} cost the units {lost:?}, and held at most {hit:?}",
+                    loss.files
+                ));
+            }
+        }
+        let saved = |ledger: &Ledger| ledger.progress(Default::default()).saved_tasks;
+        let tasks = saved(before).saturating_sub(saved(after));
+        excuses::needed("the saved tasks in a damaged file ran again", tasks > 0);
+        self.losses.insert(after.phases(), tasks);
+    }
+
+    /// Holds each announcement against all that has happened since. `counted` has the attempts whose
+    /// pairs are in the output.
+    pub fn conclude(&self, tasks: u64, counted: &[usize]) {
+        trace::count("phases announced", self.phases.len() as u64);
+        let (attempts, mut last) = (attempts::all(), (0, 0));
+        let lost_in = |phases: Range<u64>| self.losses.range(phases).map(|it| it.1).sum::<u64>();
+        for (&phase, &(when, saved)) in &self.phases {
+            if saved + lost_in(last.0 + 1..phase.max(last.0) + 1) < last.1 {
+                violation(format!("saved tasks fell from {} to {saved} in phase {phase}", last.1));
+            }
+            last = (phase, saved);
+            let due = tasks - saved + lost_in(phase + 1..u64::MAX);
+            // A node that was left out may go on with its old tasks, but a new one is dealt afresh.
+            let by_new_nodes = || attempts.iter().filter(|it| processes::started(it.pid) > when);
+            let dealt = count_tasks(by_new_nodes().filter(|it| !self.is_trial(it)));
+            excuses::needed(
+                "an excluded host tried saved tasks",
+                count_tasks(by_new_nodes()) > due,
+            );
+            let redone = counted.iter().filter(|&&it| attempts[it].ended > Some(when)).count();
+            if dealt.max(redone as u64) > due {
+                violation(format!(
+                    "phase {phase} saved {saved} of {tasks} tasks at {when:.3?}, yet {dealt} were \
+                     dealt to later nodes, and {redone} counted from later attempts"
+                ));
+            }
+        }
+    }
+
+    fn is_trial(&self, attempt: &Attempt) -> bool {
+        let machine = machines::of(attempt.pid);
+        self.exclusions.iter().any(|(it, span)| *it == machine && span.contains(&attempt.began))
+    }
+}
+
+fn count_tasks<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> u64 {
+    attempts.map(|attempt| attempt.task).collect::<BTreeSet<_>>().len() as u64
+}

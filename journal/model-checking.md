@@ -20,8 +20,8 @@ Calls that no other host can affect, such as reading a record that exists, are n
 ## Results
 | Scenario | States | Outcome |
 | --- | --- | --- |
-| Pauses and crashes | 11,491,789 | Every promise holds |
-| The same, and the first sealed folder is damaged | 61,080,113 | One bug, now mended |
+| Pauses and crashes | 11,446,362 | Every promise holds |
+| The same, and the first sealed folder is damaged | 144,011,334 | One bug, now mended |
 | Planted: a link may overwrite a record | | Caught; this stays as a test |
 | Planted in `EpochLog::open`: an epoch may follow a seal | | Caught in 0.3 s |
 | Planted in `PhaseWriter`: an epoch's first phase has no snapshot | | Caught at once |

@@ -41,24 +41,21 @@ impl List {
         Ok(Self(files))
     }
 
-    /// Reads the list in `folder`, and adds the list itself to it.
-    pub fn read(folder: &Folder) -> Result<Self, Error> {
+    /// Reads the list in `folder`. Gives it with its own sum.
+    pub fn read(folder: &Folder) -> Result<(Self, Sum), Error> {
         let file = folder.open(LIST)?;
         file.distrust_cache();
         let damaged = || folder.damaged(LIST, Flaw::NotAsWritten);
         let size = Some(file.size()?).filter(|&size| size <= MOST_BYTES).ok_or_else(damaged)?;
         let mut bytes = vec![0; size as usize];
         file.fill(&mut bytes, 0)?;
-        let mut list = Self::decode(&bytes).ok_or_else(damaged)?;
-        list.0.insert(LIST.to_owned(), Sum::of(&bytes));
-        Ok(list)
+        Ok((Self::decode(&bytes).ok_or_else(damaged)?, Sum::of(&bytes)))
     }
 
-    /// The same for a list that must have this sum.
+    /// Reads a list that must have this sum.
     pub fn read_sealed(folder: &Folder, sum: Sum) -> Result<Self, Error> {
-        Some(Self::read(folder)?)
-            .filter(|list| list.0[LIST] == sum)
-            .ok_or_else(|| folder.damaged(LIST, Flaw::WrongSum(0, sum)))
+        let (list, found) = Self::read(folder)?;
+        (found == sum).then_some(list).ok_or_else(|| folder.damaged(LIST, Flaw::WrongSum(0, sum)))
     }
 
     /// The size of all files.

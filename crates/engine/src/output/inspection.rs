@@ -76,9 +76,8 @@ impl Dates {
 pub fn verify(output: &Path) -> Result<Verification> {
     ensure!(fs::is_dir(output), "{} is not a folder", output.display());
     let folder = Folder::new(output, Arc::default());
-    let mut list = List::read(&folder).context("cannot check an output without its list")?;
+    let (list, _) = List::read(&folder).context("cannot check an output without its list")?;
     let (_, extra) = compare_names(&list, output)?;
-    list.0.remove(LIST);
     let (mut errors, mut present) = (Vec::new(), Vec::new());
     for (file, date) in list.0.iter().zip(dates(&list, &folder)) {
         match date {
@@ -99,7 +98,7 @@ pub fn verify(output: &Path) -> Result<Verification> {
     Ok(Verification { files: list.0.len(), bytes: list.bytes(), problems })
 }
 
-/// The last check: makes sure that a folder holds the files of `list`, and no others. A large output
+/// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
 /// is not read again where a file bears one of the `trusted` dates.
 pub fn inspect(list: &List, folder: &Folder, trusted: &[SystemTime]) -> Result<()> {
     let trusted = if is_small(list) { &[] } else { trusted };
@@ -179,7 +178,7 @@ fn compare_names<'l>(
     list: &'l List,
     root: &Path,
 ) -> Result<(BTreeSet<&'l str>, BTreeSet<PathBuf>)> {
-    let mut missing: BTreeSet<_> = list.0.keys().map(String::as_str).collect();
+    let mut missing: BTreeSet<_> = list.0.keys().map(String::as_str).chain([LIST]).collect();
     let subfolders = named::subfolders(missing.iter().copied());
     let (mut strays, mut folders) = (BTreeSet::new(), vec![PathBuf::new()]);
     while let Some(below) = folders.pop() {
@@ -226,6 +225,7 @@ mod tests {
             folder.open(&name).unwrap().set_date(date);
             list.0.insert(name, Sum::of(b"sound"));
         }
+        fs::write(dir.path().join(LIST), list.encode()).unwrap();
         let inspect = || (inspect(&list, &folder, &[date]).is_ok(), traffic.read.load(Relaxed));
 
         assert_eq!(inspect(), (true, 0));

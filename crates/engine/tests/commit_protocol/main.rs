@@ -26,7 +26,7 @@ fn no_interleaving_breaks_a_promise() {
 }
 
 #[test]
-#[ignore = "it takes a minute and 3 GB; `make simulate` runs it"]
+#[ignore = "it takes four minutes and 7 GB; `make simulate` runs it"]
 fn nor_does_one_in_which_a_sealed_folder_is_damaged() {
     let states = explore(Scenario { damages_first_seal: true }, Links::Exclusive).unwrap();
     eprintln!("{states} states");

@@ -93,14 +93,17 @@ impl Witness {
 
     /// First finds where its heterozygous SNPs are too deep, and then where those are suspect.
     pub fn find_stretches(&mut self) {
+        // A run starts where the depth happens to be high, so its first site counts only half.
         let by_depth = |het: &Het, gap: Option<f64>| {
-            het.depth_score * gap.map_or(1.0, |gap| (gap / FRAGMENT).min(1.0))
+            het.depth_score * gap.map_or(0.5, |gap| (gap / FRAGMENT).min(1.0))
         };
         let by_alleles = |het: &Het, gap: Option<f64>| {
             // In a deep pile, as in an amplicon, a paralogue's share of the reads would be small.
             let counts = !het.is_piled_up || het.balance_score > 0.0;
-            let density = f64::from(counts) * libm::log(PARALOGOUS_HETS / USUAL_HETS);
-            density + het.balance_score - gap.unwrap_or(0.0) * (PARALOGOUS_HETS - USUAL_HETS)
+            let density = f64::from(counts) * libm::log(PARALOGOUS_HETS / USUAL_HETS)
+                - gap.unwrap_or(0.0) * (PARALOGOUS_HETS - USUAL_HETS);
+            // Here depth can only acquit, which keeps a stretch from growing past its end.
+            density + het.balance_score + by_depth(het, gap).min(0.0)
         };
         for deep in runs(&self.hets, by_depth, SURELY_DEEP) {
             self.stretches

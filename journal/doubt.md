@@ -4,7 +4,7 @@ A review of 40ce9da found three ways in which the built-in caller was wrong and 
 here are ART's, at 30x unless noted. The settings were chosen on these same sets.
 
 ## Libraries without proper pairs
-A read whose mate is astray has its mapping quality cut to 15, and a record with an MQ under 20 is filtered. So
+A read whose mate is astray has its mapping quality cut to 15, and any record with an MQ under 20 was filtered. So
 outward pairs, a second read of Ns or 12 kb inserts left no PASS call. Now the cut is not made while most of
 a task's pairs so far are improper: 292 of 292 variants pass. The count is over the whole task and not one batch,
 because a BAM file's improper pairs come together. Teaching the aligner other orientations would place reads

@@ -2,7 +2,10 @@
 
 use std::sync::LazyLock;
 
-use crate::{allele::Kind, genotype::Variant};
+use crate::{
+    allele::Kind,
+    genotype::{Variant, Verdict},
+};
 
 /// What the carriers' reads say about a variant's trustworthiness.
 #[derive(Clone, Copy, Debug)]
@@ -13,6 +16,8 @@ pub struct Annotations {
     pub mapping_quality: Option<f64>,
     /// `FS`: the Phred-scaled chance that their alleles divide so unevenly between the strands.
     pub strand_bias: f64,
+    /// `RD`, from the [`Verdict`].
+    pub relative_depth: Option<f64>,
     /// The carriers' reads.
     pub reads: u64,
     /// Those of them that show an alternate allele.
@@ -43,8 +48,13 @@ impl Filter {
     };
     const LOW_MQ: Self = Self {
         name: "LowMQ",
-        description: "MQ < 20",
-        fails: |_, figures| figures.mapping_quality.is_some_and(|quality| quality < 20.0),
+        description: "MQ < 10, or MQ < 20 unless RD is from 0.5 to 1.5",
+        fails: |_, figures| {
+            // At the usual depth, the reads are unlikely to be strays from a copy that is missing.
+            let is_usual = figures.relative_depth.is_some_and(|depth| (0.5..=1.5).contains(&depth));
+            let least = if is_usual { 10.0 } else { 20.0 };
+            figures.mapping_quality.is_some_and(|quality| quality < least)
+        },
     };
     const STRAND_BIAS: Self = Self {
         name: "StrandBias",
@@ -67,7 +77,7 @@ impl Filter {
 
 impl Annotations {
     /// They are rounded as the VCF shows them, so that a reader's filter agrees with ours.
-    pub fn of(variant: &Variant) -> Self {
+    pub fn of(variant: &Variant, verdict: &Verdict) -> Self {
         let (mut reads, mut alternate_reads, mut squares, mut strands) = (0, 0, 0, [[0; 2]; 2]);
         for (class, _) in variant.classes.iter().filter(|(_, call)| call.is_carrier()) {
             let of_all = |count: u32| u64::from(count) * u64::from(class.samples);
@@ -81,15 +91,20 @@ impl Annotations {
             }
         }
         let known: u64 = strands.as_flattened().iter().sum();
-        let rounded = |value: f64| (value * 100.0).round() / 100.0;
         Self {
             quality_by_depth: rounded(variant.quality / reads.max(1) as f64),
             mapping_quality: (known > 0).then(|| rounded((squares as f64 / known as f64).sqrt())),
             strand_bias: rounded(fisher_strand(strands)),
+            relative_depth: verdict.relative_depth.map(rounded),
             reads,
             alternate_reads,
         }
     }
+}
+
+/// A figure as the VCF shows it.
+pub fn rounded(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
 }
 
 /// A larger table is scaled down to this, or in a large cohort the slightest bias would be proof.
@@ -119,6 +134,7 @@ fn fisher_strand(table: [[u64; 2]; 2]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::evidence::Locus;
 
     #[test]
     fn strand_bias_is_fishers_exact_test() {
@@ -126,6 +142,22 @@ mod tests {
         let tables = [[[0, 0], [0, 0]], [[0, 0], [30, 0]], [[3, 1], [1, 3]], [[1, 9], [11, 3]]];
         let scores = tables.map(|table| format!("{:.2}", fisher_strand(table)));
         assert_eq!(scores, ["0.00", "0.00", "3.14", "25.59"]);
+    }
+
+    #[test]
+    fn a_middling_mapping_quality_will_do_only_at_the_usual_depth() {
+        let locus = Locus::new(0, Kind::Snp, Vec::new(), Vec::new());
+        let (classes, class_of, copies) = Default::default();
+        let variant = Variant { locus, quality: 50.0, classes, class_of, copies };
+        let fails = |(quality, relative_depth)| {
+            let figures =
+                Annotations::of(&variant, &Verdict { relative_depth, ..Verdict::default() });
+            Filter::LOW_MQ
+                .rejects(&variant, &Annotations { mapping_quality: Some(quality), ..figures })
+        };
+        let cases =
+            [(20.0, None), (15.0, Some(1.1)), (15.0, None), (15.0, Some(2.0)), (9.0, Some(1.0))];
+        assert_eq!(cases.map(fails), [false, false, true, true, true]);
     }
 
     #[test]

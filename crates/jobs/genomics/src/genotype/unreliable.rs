@@ -36,7 +36,7 @@ pub struct Judge<'a> {
 }
 
 /// Whether a variant lies in an unreliable region, and the figures that decide it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Verdict {
     pub reason: Option<Reason>,
     /// `RD`: the witnesses' depth over their usual depth, where that is known.

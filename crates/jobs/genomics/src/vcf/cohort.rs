@@ -10,7 +10,7 @@ use super::{
     fields::{self, Fields},
 };
 use crate::{
-    annotation::{Annotations, Filter},
+    annotation::{Annotations, Filter, rounded},
     evidence::Observation,
     genotype::{Call, Reason, Variant, Verdict},
     study::Study,
@@ -40,7 +40,7 @@ pub fn header(genome: &Genome, study: &Study, source: &str, filters: &[Filter]) 
 
 impl<'a> Record<'a> {
     pub fn new(variant: &'a Variant, verdict: Verdict, filters: &[Filter]) -> Self {
-        let annotations = Annotations::of(variant);
+        let annotations = Annotations::of(variant, &verdict);
         let failed = filters.iter().filter(|filter| filter.rejects(variant, &annotations));
         let failed = failed.map(|filter| filter.name).chain(verdict.reason.map(Reason::name));
         Self { variant, annotations, verdict, failed: failed.collect() }
@@ -121,7 +121,7 @@ impl<'a> Record<'a> {
             ("RD", self.verdict.relative_depth),
         ];
         for (name, figure) in figures.into_iter().filter_map(|(name, it)| Some((name, it?))) {
-            write!(fields.0, ";{name}={}", (figure * 100.0).round() / 100.0)?;
+            write!(fields.0, ";{name}={}", rounded(figure))?;
         }
         Ok(())
     }

@@ -64,6 +64,10 @@ struct Testimony<'a> {
 /// From this `ExcessHet` on, a site of doubled depth is unreliable even if it stands alone.
 const EXCESS_HET: f64 = 40.0;
 
+/// From this one on, a depth that is only raised will do. It takes over 50 heterozygotes.
+const BEYOND_ANY_FAMILY: f64 = 150.0;
+const RAISED_DEPTH: f64 = 1.25;
+
 /// A region reaches this far beyond the SNPs that gave it away.
 const PADDING: u64 = 100;
 
@@ -116,13 +120,15 @@ impl<'a> Judge<'a> {
             return Verdict { reason, ..verdict };
         }
 
-        let is_excessive = self.people_differ
-            && verdict.excess_het.is_some_and(|score| score >= EXCESS_HET)
-            && 2 * testimonies.iter().filter(|it| it.is_doubled).count() > testimonies.len();
-        let suspicion = stretch
-            .map(|stretch| (stretch.span.clone(), stretch.reason))
-            .or(is_excessive.then_some((position..position + 1, Reason::ExcessHet)))
-            .filter(|_| goes_with_extra_copies(&testimonies));
+        let suspicion = match stretch {
+            Some(stretch) if goes_with_extra_copies(&testimonies) => {
+                Some((stretch.span.clone(), stretch.reason))
+            }
+            _ if self.has_excess_heterozygotes(&verdict, &testimonies) => {
+                Some((position..position + 1, Reason::ExcessHet))
+            }
+            _ => None,
+        };
         self.regions.end_by(position, suspicion.as_ref().map(|&(_, reason)| reason));
         match suspicion {
             Some((span, reason)) => {
@@ -141,6 +147,15 @@ impl<'a> Judge<'a> {
     /// The regions, which hold just the variants that were given a reason.
     pub fn finish(self) -> Bed {
         self.regions
+    }
+
+    /// Whether the cohort condemns a site that no one sample does.
+    fn has_excess_heterozygotes(&self, verdict: &Verdict, all: &[Testimony]) -> bool {
+        let score = verdict.excess_het.filter(|_| self.people_differ).unwrap_or(0.0);
+        let is_doubled = 2 * all.iter().filter(|it| it.is_doubled).count() > all.len();
+        let is_raised = verdict.relative_depth.is_some_and(|depth| depth >= RAISED_DEPTH);
+        (score >= EXCESS_HET && is_doubled && goes_with_extra_copies(all))
+            || (score >= BEYOND_ANY_FAMILY && is_raised && show_it_alike(all.iter()))
     }
 
     fn testimonies(&self, variant: &Variant) -> Vec<Testimony<'_>> {

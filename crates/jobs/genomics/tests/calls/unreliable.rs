@@ -153,8 +153,9 @@ fn a_paralogue_is_masked_alike_under_targets_and_reuse() {
 
 #[test]
 fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
-    // A block is several windows of the first cohort, and one of the second.
-    for people in [24, 130] {
+    // A block is several windows of the first cohort, and one of the second. In the second,
+    // few of the paralogue's reads are placed.
+    for (people, depth) in [(24, 30), (130, 14)] {
         let (mut lab, span) = (Lab::new(&["c0"], &[16_000]), 8000..12_000);
         // The paralogue differs too seldom for one sample to give it away.
         let (variants, differences) = (snps(0..16_000, 300), snps(span.clone(), 970));
@@ -164,7 +165,7 @@ fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
                     variants.iter().copied().filter(|_| lab.rng.u8(..5) == 0).collect();
                 lab.copy(&person, 0..16_000, 15, &own);
             }
-            lab.copy(&person, span.clone(), 30, &differences);
+            lab.copy(&person, span.clone(), depth, &differences);
         }
         let Calls { passing, unreliable, .. } = lab.call(Builtin, "");
         assert_eq!((passing, unreliable), (variants, differences), "{people} people");

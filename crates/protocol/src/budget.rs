@@ -33,7 +33,7 @@ impl Budget {
             inbox: 4 * sixteenth,
             router: (2 * sixteenth).min(32 << 20),
             sorter: (sixteenth / threads).min(16 << 20),
-            merge: sixteenth.min(64 << 20),
+            merge: sixteenth.min(threads.max(16) * (4 << 20)),
             plans: sixteenth.min(16 << 20),
         }
     }

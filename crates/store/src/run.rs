@@ -5,6 +5,7 @@
 //! [`Piece`] is a run together with the units that count. That is how the output of a failed,
 //! duplicate or outdated attempt is left out without rewriting anything.
 
+mod block;
 mod builder;
 mod cursor;
 mod folder;
@@ -15,15 +16,17 @@ mod pool;
 mod record;
 mod sketch;
 mod slab;
+mod slices;
 mod sorter;
 mod stored;
 #[cfg(test)]
 mod tests;
 mod varint;
+mod writer;
 
 use std::sync::Arc;
 
-pub use builder::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
+pub use block::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
 use bytes::Bytes;
 pub use folder::{
     Appender, Error, Extent, Flaw, Folder, MARKER, Medium, OwnedFile, Reader, Traffic,
@@ -31,12 +34,13 @@ pub use folder::{
 };
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
-pub use merge::{Encoded, Merge, MergeLimits};
+pub use merge::{Merge, MergeLimits};
 pub use pool::{Pool, Reservation};
 pub use record::Record;
 pub use sketch::{Resolution, Sketch};
 pub use slab::Slab;
-pub use sorter::Sorter;
+pub use slices::Slices;
+pub use sorter::{Sorter, Ties};
 pub use stored::{Index, StoredRun};
 
 use crate::ranges::RangeSet;
@@ -70,14 +74,31 @@ pub enum Run {
 pub struct MemoryRun {
     blocks: Vec<Bytes>,
     bytes: u64,
-    sketch: Sketch,
+    /// Nothing if the run was not sorted here.
+    sketch: Option<Sketch>,
     _reservation: Option<Reservation>,
 }
 
 impl MemoryRun {
-    fn of(blocks: Vec<Bytes>, sketch: Sketch, reservation: Option<Reservation>) -> Run {
+    /// The memory that it takes, with its sketch and its handles.
+    pub fn footprint(&self) -> usize {
+        let sketch = self.sketch.as_ref().map_or(0, Sketch::bytes);
+        self.bytes as usize + sketch + size_of_val(&*self.blocks) + 1024
+    }
+
+    /// A handle on it, which keeps the reservation for as long as the run is read.
+    pub fn share(self, reservation: Reservation) -> Run {
+        Run::Memory(Arc::new(Self { _reservation: Some(reservation), ..self }))
+    }
+
+    fn new(blocks: Vec<Bytes>, sketch: Option<Sketch>) -> Self {
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
-        Run::Memory(Arc::new(Self { blocks, bytes, sketch, _reservation: reservation }))
+        Self { blocks, bytes, sketch, _reservation: None }
+    }
+
+    fn sketch(&self) -> Sketch {
+        let first_keys = self.blocks.iter().map(|it| (block::first_key(it), it.len() as u64));
+        self.sketch.clone().unwrap_or_else(|| first_keys.collect())
     }
 }
 
@@ -89,10 +110,12 @@ impl Piece {
 }
 
 impl Run {
-    /// Blocks that a [`BlockPacker`] made, here or on another node. They have no sketch, and are
-    /// the caller's to account for.
-    pub fn from_blocks(blocks: Vec<Bytes>) -> Self {
-        MemoryRun::of(blocks, Sketch::default(), None)
+    /// Blocks that [`BlockPacker`]s made, here or on another node. Those of one packer must be in
+    /// its order, and no two packers may have had keys of the same range. The blocks are the
+    /// caller's to account for.
+    pub fn from_blocks(mut blocks: Vec<Bytes>) -> Self {
+        blocks.sort_by(|a, b| block::first_key(a).cmp(block::first_key(b)));
+        Self::Memory(Arc::new(MemoryRun::new(blocks, None)))
     }
 
     /// A run that a commit record names.
@@ -121,7 +144,7 @@ impl Run {
     /// A sample of its keys, by weight.
     pub fn sketch(&self, folder: &Folder) -> Result<Sketch, Error> {
         match self {
-            Self::Memory(run) => Ok(run.sketch.clone()),
+            Self::Memory(run) => Ok(run.sketch()),
             Self::Stored { run, index, .. } => Ok(run.index(index, folder)?.sketch.clone()),
         }
     }

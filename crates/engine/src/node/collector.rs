@@ -7,7 +7,7 @@ use logstep_api::{Context, Emit, chained_sequence, size::format_size};
 use logstep_protocol::{file_names::Own, shape::GroupPrefix};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Error, KeyRange, LargeWriter, OwnedFile, Piece, Record, Sorter},
+    run::{Error, KeyRange, LargeWriter, OwnedFile, Piece, Record, Sorter, Ties},
 };
 
 use super::{
@@ -24,9 +24,6 @@ pub struct Collector<'a> {
     local_runs: LocalRuns,
     large: Option<(LargeWriter, Arc<OwnedFile>)>,
     unit: u64,
-    /// The next pair's number within its task, which breaks ties when sorting. `None` for chained
-    /// pairs.
-    sequence: Option<u64>,
     /// A buffer that holds the group's prefix, if keys have one, followed by the current key.
     key: Vec<u8>,
     prefix_len: usize,
@@ -46,7 +43,6 @@ impl<'a> Collector<'a> {
             local_runs,
             large: None,
             unit: 0,
-            sequence: None,
             key,
             prefix_len: 0,
             refused: false,
@@ -55,7 +51,7 @@ impl<'a> Collector<'a> {
 
     /// Pairs from now on are this task's.
     pub fn begin_task(&mut self, task: u64, prefix: Option<GroupPrefix>) {
-        (self.unit, self.sequence) = (task, Some(0));
+        self.unit = task;
         self.key.clear();
         self.key.extend(prefix.iter().flatten());
         self.prefix_len = self.key.len();
@@ -63,7 +59,7 @@ impl<'a> Collector<'a> {
 
     /// Pairs from now on are chained from this group.
     pub fn begin_group(&mut self, group: u64) {
-        (self.unit, self.sequence, self.prefix_len) = (group, None, 0);
+        (self.unit, self.prefix_len) = (group, 0);
     }
 
     /// Fails if the job ignored an error from emitting, since its output is then incomplete.
@@ -91,15 +87,15 @@ impl<'a> Collector<'a> {
         if self.sorter.is_empty() {
             return Ok(());
         }
-        let (map_output, bytes) = (&self.runtime.node_state.map_output, self.sorter.run_bytes());
-        let reservation = map_output.make_room(
-            bytes,
-            || self.runtime.node_state.mapper.held(),
-            |victims| self.runtime.spill(victims, &KeyRange::ALL, Durability::Synced),
-        )?;
+        let (map_output, run) = (&self.runtime.node_state.map_output, self.sorter.drain());
+        let bytes = run.footprint();
+        let mut room = map_output.make_room(bytes, || self.runtime.spill_map_output());
+        let reservation = room.as_mut().ok().and_then(Option::take);
         let no_room = reservation.is_none();
-        let run = self.sorter.drain(reservation.unwrap_or_else(|| map_output.overdraw(bytes)));
+        // Keep the run even after an error, since it may hold pairs of earlier tasks of the batch.
+        let run = run.share(reservation.unwrap_or_else(|| map_output.overdraw(bytes)));
         self.local_runs.pieces.push(Piece::whole(run));
+        room?;
         if no_room {
             let own = self.local_runs.take_memory();
             match self.runtime.spill(&own, &KeyRange::ALL, Durability::Synced) {
@@ -142,9 +138,9 @@ impl<'a> Collector<'a> {
     #[inline]
     fn push(&mut self, key: &[u8], order: u64, value: &[u8]) -> Result<()> {
         self.cx.check_wanted()?;
-        let sequence = match &mut self.sequence {
-            Some(next) => std::mem::replace(next, *next + 1),
-            None => chained_sequence(key, value),
+        let sequence = match self.sorter.ties() {
+            Ties::ByArrival => 0,
+            Ties::ByContent => chained_sequence(key, value),
         };
         let record = Record { key, order, unit: self.unit, sequence, large: false, value };
         if LargeWriter::is_needed(self.prefix_len + key.len(), value.len()) {

@@ -1,9 +1,10 @@
 //! The receiving side of a wave. It never waits for memory: when it is full, it spills.
 
-use std::{collections::BTreeMap, mem, ops::Range};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use logstep_collective::view::Rank;
-use logstep_io::thread;
+use logstep_io::{sync::Mutex, thread};
 use logstep_net::{Block, MAX_BLOCK_BYTES};
 use logstep_store::run::{Error, KeyRange, Piece, Run, Slab};
 use tokio::sync::mpsc::Receiver;
@@ -16,56 +17,129 @@ use super::{
 /// What a block costs beyond its bytes: its handle, and its share of a cursor in each merge.
 const BLOCK_OVERHEAD: usize = 384;
 
-/// Takes blocks until the shuffle ends, and gives them as sorted pieces.
-///
-/// On an error it drops the channel. The router then discards this node's blocks, so that other
-/// nodes are not held up.
-pub fn receive(
-    mut router: Receiver<Vec<Block>>,
-    runtime: &JobRuntime,
-) -> Result<Vec<Piece>, Error> {
-    let limit = runtime.node_state.budget.inbox;
-    let (mut pieces, mut arrivals) = (Vec::new(), Arrivals::new(limit));
-    for block in std::iter::from_fn(|| thread::block_on(router.recv())).flatten() {
-        runtime.node_state.monitor.note_progress();
-        match parking::redeem(&block.bytes) {
-            Some(parked) => pieces.push(parked),
-            None => arrivals.push(&block),
-        }
-        if arrivals.bytes >= limit {
-            runtime.node_state.measure_memory();
-            let full = mem::replace(&mut arrivals, Arrivals::new(limit)).into_pieces();
-            pieces.push(runtime.spill(&full, &KeyRange::ALL, Durability::Passing)?);
-        }
-    }
-    runtime.node_state.measure_memory();
-    pieces.extend(arrivals.into_pieces());
-    Ok(pieces)
+/// The least and the most that a [`Tray`] holds.
+const TRAY_BYTES: Range<usize> = 512 << 10..16 << 20;
+const _: () = assert!(TRAY_BYTES.start >= MAX_BLOCK_BYTES);
+
+/// The blocks that a shuffle brings to this node: from the router, and straight from the threads
+/// that send the node's own pairs.
+pub struct Inbox {
+    runtime: Arc<JobRuntime>,
+    /// It stays locked during a spill, so that nothing arrives while memory is full.
+    contents: Mutex<Contents>,
 }
 
-/// Blocks in memory. They are copied here, so that the router can reuse its buffers while those are
-/// still in the processor's cache.
-struct Arrivals {
-    slab: Slab,
-    /// Each sender's blocks arrive in key order, so they already form a run.
-    by_origin: BTreeMap<Rank, Vec<Range<usize>>>,
+#[derive(Default)]
+struct Contents {
+    /// One sender's blocks form a run.
+    by_origin: BTreeMap<Rank, Vec<Bytes>>,
+    /// What those blocks cost, and the trays that are being filled.
     bytes: usize,
+    /// Spills, and parked keys.
+    stored: Vec<Piece>,
 }
 
-impl Arrivals {
-    /// There is room for one block past the limit.
-    fn new(limit: usize) -> Self {
-        Self { slab: Slab::at_most(limit + MAX_BLOCK_BYTES), by_origin: BTreeMap::new(), bytes: 0 }
+/// Where one thread gathers blocks for the inbox. They are copied here, so that their buffers can
+/// be used again while those are still in the processor's cache.
+pub struct Tray<'a> {
+    inbox: &'a Inbox,
+    capacity: usize,
+    /// Nothing until the first block.
+    slab: Option<Slab>,
+    blocks: Vec<(Rank, Range<usize>)>,
+}
+
+impl Inbox {
+    pub fn new(runtime: Arc<JobRuntime>) -> Self {
+        Self { runtime, contents: Mutex::default() }
     }
 
-    fn push(&mut self, Block { peer, bytes }: &Block) {
-        self.by_origin.entry(*peer).or_default().push(self.slab.push(bytes));
-        self.bytes += bytes.len() + BLOCK_OVERHEAD;
+    /// A tray for one of `threads` that fill the inbox side by side.
+    pub fn tray(&self, threads: usize) -> Tray<'_> {
+        let share = self.runtime.node_state.budget.inbox / 32 / threads;
+        // A power of two fills whole huge pages.
+        let capacity = share.next_power_of_two().clamp(TRAY_BYTES.start, TRAY_BYTES.end);
+        Tray { inbox: self, capacity, slab: None, blocks: Vec::new() }
     }
 
-    fn into_pieces(self) -> Vec<Piece> {
-        let all = self.slab.freeze();
-        let blocks = |spans: Vec<_>| spans.into_iter().map(|span| all.slice(span)).collect();
-        self.by_origin.into_values().map(blocks).map(Run::from_blocks).map(Piece::whole).collect()
+    /// Takes the router's blocks until the shuffle ends.
+    ///
+    /// On an error it drops the channel. The router then discards this node's blocks, so that other
+    /// nodes are not held up.
+    pub fn receive(&self, mut router: Receiver<Vec<Block>>) -> Result<(), Error> {
+        let mut tray = self.tray(1);
+        for Block { peer, bytes } in
+            std::iter::from_fn(|| thread::block_on(router.recv())).flatten()
+        {
+            match parking::redeem(&bytes) {
+                Some(parked) => self.contents.lock().stored.push(parked),
+                None => tray.push(peer, &bytes)?,
+            }
+        }
+        tray.finish();
+        Ok(())
     }
+
+    /// Gives all that has arrived, as sorted pieces.
+    pub fn take(&self) -> Vec<Piece> {
+        self.runtime.node_state.measure_memory();
+        let Contents { by_origin, mut stored, .. } = mem::take(&mut *self.contents.lock());
+        stored.extend(pieces_of(by_origin));
+        stored
+    }
+
+    /// Charges a new tray's memory, after a spill if that is needed.
+    fn make_room(&self, bytes: usize) -> Result<(), Error> {
+        let (node_state, mut contents) = (&self.runtime.node_state, self.contents.lock());
+        if contents.bytes + bytes > node_state.budget.inbox && !contents.by_origin.is_empty() {
+            node_state.measure_memory();
+            let blocks = contents.by_origin.values().flatten();
+            contents.bytes -= blocks.map(|block| block.len() + BLOCK_OVERHEAD).sum::<usize>();
+            let full: Vec<_> = pieces_of(mem::take(&mut contents.by_origin)).collect();
+            contents.stored.push(self.runtime.spill(&full, &KeyRange::ALL, Durability::Passing)?);
+        }
+        contents.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Tray<'_> {
+    pub fn push(&mut self, origin: Rank, block: &[u8]) -> Result<(), Error> {
+        self.inbox.runtime.node_state.monitor.note_progress();
+        let overhead = self.blocks.len() * BLOCK_OVERHEAD;
+        let is_full = |slab: &Slab| slab.filled() + overhead + block.len() > self.capacity;
+        let was_filled = self.slab.as_ref().is_some_and(is_full);
+        if was_filled {
+            self.hand_in();
+        }
+        let slab = match &mut self.slab {
+            Some(slab) => slab,
+            none => {
+                self.inbox.make_room(self.capacity)?;
+                // The first slab may stay nearly empty, and should then take no huge page.
+                none.insert(Slab::new(if was_filled { self.capacity } else { 0 }, self.capacity))
+            }
+        };
+        self.blocks.push((origin, slab.push(block)));
+        Ok(())
+    }
+
+    /// Hands in the last blocks.
+    pub fn finish(mut self) {
+        self.hand_in();
+    }
+
+    fn hand_in(&mut self) {
+        let Some(all) = self.slab.take().map(Slab::freeze) else { return };
+        let mut contents = self.inbox.contents.lock();
+        contents.bytes -= self.capacity;
+        for (origin, span) in self.blocks.drain(..) {
+            contents.bytes += span.len() + BLOCK_OVERHEAD;
+            contents.by_origin.entry(origin).or_default().push(all.slice(span));
+        }
+    }
+}
+
+fn pieces_of(by_origin: BTreeMap<Rank, Vec<Bytes>>) -> impl Iterator<Item = Piece> {
+    by_origin.into_values().map(Run::from_blocks).map(Piece::whole)
 }

@@ -9,7 +9,7 @@ use logstep_protocol::{
         manifest::ManifestId,
     },
 };
-use logstep_store::run::{Error, KeyRange, Merge, Piece, Run};
+use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
 
 use super::{map_output::LocalRuns, runtime::JobRuntime};
 
@@ -27,13 +27,8 @@ pub(super) fn save(
     let mut saved_runs = SavedRuns::default();
     if !memory.is_empty() {
         let pack = runtime.pack(epoch, write_id);
-        let merge = Merge::open(
-            &memory,
-            KeyRange::ALL,
-            &runtime.folders.runs,
-            node_state.budget.merge_limits(1),
-        )?;
-        let run = merge.write_to(&pack, memory.iter().map(|piece| piece.run.bytes()).sum())?;
+        let slices = runtime.slices(&memory, &KeyRange::ALL)?;
+        let run = StoredRun::write(&slices, &KeyRange::ALL, &pack)?;
         pack.sync()?;
         let units = memory.iter().map(|piece| &piece.units).collect();
         let saved = SavedPiece { run, units, writer: node_state.id };

@@ -129,8 +129,7 @@ impl MapOutputStore {
     pub fn make_room(
         &self,
         bytes: usize,
-        accepted: impl FnOnce() -> RangeSet,
-        spill: impl FnOnce(&[Piece]) -> Result<Piece, Error>,
+        spill: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Option<Reservation>, Error> {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
             return Ok(Some(reservation));
@@ -145,30 +144,13 @@ impl MapOutputStore {
         }
         *spilling = Some(Instant::now());
         drop(spilling);
-        let room = self.spill_for(bytes, accepted, spill);
+        let room = match self.reserve_instead_of_copies(bytes) {
+            None => spill().map(|()| self.pool.reserve(bytes)),
+            room => Ok(room),
+        };
         *self.spilling.lock() = None;
         self.spilled.notify_all();
         room
-    }
-
-    fn spill_for(
-        &self,
-        bytes: usize,
-        accepted: impl FnOnce() -> RangeSet,
-        spill: impl FnOnce(&[Piece]) -> Result<Piece, Error>,
-    ) -> Result<Option<Reservation>, Error> {
-        if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
-            return Ok(Some(reservation));
-        }
-        // Spill only accepted tasks. They are all saved in one phase, so only one manifest will
-        // name the file, which can be deleted with it.
-        let victims = self.select(&accepted()).take_memory();
-        if !victims.is_empty() {
-            let spill = spill(&victims)?;
-            self.replace(&victims, spill);
-        }
-        drop(victims);
-        Ok(self.pool.reserve(bytes))
     }
 
     /// Takes room beyond the limit, for a run that is about to be spilled.
@@ -186,7 +168,7 @@ impl MapOutputStore {
     }
 
     /// Puts a spill in the place of its pieces. Some of their tasks may have been released since.
-    fn replace(&self, victims: &[Piece], mut spill: Piece) {
+    pub fn replace(&self, victims: &[Piece], mut spill: Piece) {
         let mut unsaved = self.unsaved.lock();
         let mut moved = Vec::new();
         for piece in &mut unsaved.local_runs.pieces {

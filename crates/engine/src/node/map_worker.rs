@@ -15,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{KeyRange, Sorter},
+    run::{KeyRange, Sorter, Ties},
 };
 
 use super::{
@@ -53,7 +53,8 @@ struct Output {
 impl<'a> Worker<'a> {
     fn new(runtime: &'a JobRuntime) -> Self {
         let bytes = runtime.node_state.budget.sorter / if runtime.plan.combine { 2 } else { 1 };
-        Self { runtime, sorter: Sorter::new(bytes), combine_sorter: Sorter::new(bytes) }
+        let sorter = || Sorter::new(bytes, Ties::ByArrival);
+        Self { runtime, sorter: sorter(), combine_sorter: sorter() }
     }
 
     fn run(mut self) {

@@ -13,7 +13,12 @@ use logstep_store::run::{
 };
 use tokio::sync::mpsc::Sender;
 
-use super::{map_output::LocalRuns, parking, runtime::JobRuntime};
+use super::{
+    inbox::{Inbox, Tray},
+    map_output::LocalRuns,
+    parking,
+    runtime::JobRuntime,
+};
 
 const NO_REDUCER: &str =
     "it was told of no reducer for one of its keys; run the same command again, and report this";
@@ -24,11 +29,23 @@ pub struct Outbox {
     scope: Scope,
 }
 
-/// Blocks on their way to the router, a few at a time.
-struct Batcher {
-    router: Sender<Vec<Block>>,
-    blocks: Vec<Block>,
-    bytes: usize,
+/// Where a node's pairs go.
+pub struct Routes<'a> {
+    pub splitters: &'a Splitters,
+    pub me: Rank,
+    /// For the pairs that this node reduces itself.
+    pub inbox: &'a Inbox,
+    /// For all others.
+    pub router: Sender<Vec<Block>>,
+}
+
+/// One thread's share of the sending.
+struct Courier<'a> {
+    routes: &'a Routes<'a>,
+    tray: Tray<'a>,
+    /// Blocks go to the router a few at a time.
+    batch: Vec<Block>,
+    batch_bytes: usize,
 }
 
 impl Outbox {
@@ -78,45 +95,47 @@ impl Outbox {
         Ok(add_sketches(&sketch, &Sketch::default(), resolution, fastrand::u64(..)))
     }
 
-    /// Sends every pair to the node whose range it is in, and closes the channel.
+    /// Sends every pair to the node whose range it is in, and closes the router's channel. Gives
+    /// the pieces that it has parked.
     ///
     /// It starts with the next rank and wraps round, so that at any moment each node is sending to
-    /// a different one.
+    /// different ones.
     pub fn send(
         mut self,
-        splitters: &Splitters,
         giants: &[Vec<u8>],
-        me: Rank,
-        router: Sender<Vec<Block>>,
+        routes: Routes,
         runtime: &JobRuntime,
     ) -> anyhow::Result<Vec<Piece>> {
         let (keys, limits) = (self.scope.keys, runtime.node_state.budget.merge_limits(1));
         runtime.bound_fan_in(&mut self.pieces, &keys, limits)?;
-        let pivot = splitters.first_from(Rank(me.0 + 1)).unwrap_or_else(|| keys.from.clone());
-        let halves = [
-            KeyRange { from: pivot.clone(), to: keys.to },
-            KeyRange { from: keys.from, to: Some(pivot) },
-        ];
 
-        let mut batcher = Batcher { router, blocks: Vec::new(), bytes: 0 };
         let (mut finder, mut parked, mut parked_keys) =
-            (splitters.finder(), Vec::new(), Vec::new());
+            (routes.splitters.finder(), Vec::new(), Vec::new());
         for key in giants {
             // The node has no pairs of the key's group.
-            let Some(reducer) = finder.reducer_of(key) else { continue };
+            let Some(peer) = finder.reducer_of(key) else { continue };
             let (piece, ticket) = parking::park(&self.pieces, key, runtime)?;
-            batcher.push(reducer, Some(ticket));
+            routes.send(vec![Block { peer, bytes: ticket }]);
             parked.push(piece);
             parked_keys.push(key.clone());
         }
-        let halves = halves.into_iter().flat_map(|half| parking::around(half, &parked_keys));
-        for half in halves.filter(|half| half.contains(&half.from)) {
-            batcher.route(
-                Merge::open(&self.pieces, half, &runtime.folders.runs, limits)?,
-                splitters,
-            )?;
+
+        let slices = runtime.slices(&self.pieces, &keys)?;
+        let pivot = routes.splitters.first_from(Rank(routes.me.0 + 1)).unwrap_or_default();
+        let send_slice = |slice: &KeyRange| {
+            let mut courier = Courier::new(&routes, slices.count());
+            let halves = from_pivot(slice.clone(), &pivot).into_iter();
+            let ranges = halves.flat_map(|half| parking::around(half, &parked_keys));
+            for range in ranges.filter(|range| range.contains(&range.from)) {
+                courier.deliver(slices.merge(range)?)?;
+            }
+            courier.finish();
+            anyhow::Ok(())
+        };
+        match slices.split(keys).as_slice() {
+            [only] => send_slice(only)?,
+            many => thread::each(many, send_slice).into_iter().collect::<anyhow::Result<()>>()?,
         }
-        batcher.flush();
         Ok(parked)
     }
 
@@ -149,37 +168,63 @@ impl Outbox {
     }
 }
 
-impl Batcher {
-    fn route(&mut self, mut records: Merge, splitters: &Splitters) -> anyhow::Result<()> {
-        let (mut finder, mut packer, mut to) =
-            (splitters.finder(), BlockPacker::default(), Rank(0));
-        while let Some((key, record)) = records.next_encoded()?
-            && !self.router.is_closed()
-        {
-            let reducer = finder.reducer_of(key).context(NO_REDUCER)?;
-            if reducer != to {
-                self.push(mem::replace(&mut to, reducer), packer.flush());
+impl Routes<'_> {
+    fn send(&self, blocks: Vec<Block>) {
+        // The router is gone only if the epoch has ended, so the error can be ignored.
+        let _ = thread::block_on(self.router.send(blocks));
+    }
+}
+
+impl<'a> Courier<'a> {
+    fn new(routes: &'a Routes<'a>, couriers: usize) -> Self {
+        Self { routes, tray: routes.inbox.tray(couriers), batch: Vec::new(), batch_bytes: 0 }
+    }
+
+    fn deliver(&mut self, mut records: Merge) -> anyhow::Result<()> {
+        let (mut finder, mut to) = (self.routes.splitters.finder(), Rank(0));
+        let mut packer = BlockPacker::new(BLOCK_BYTES);
+        while let Some(record) = records.next_record()? {
+            let reducer = finder.reducer_of(record.key).context(NO_REDUCER)?;
+            if reducer != to || packer.is_too_full_for(&record) {
+                self.ship(&mut packer, mem::replace(&mut to, reducer))?;
+                if self.routes.router.is_closed() {
+                    return Ok(());
+                }
             }
-            self.push(to, packer.push(record));
+            packer.push(&record);
         }
-        self.push(to, packer.flush());
+        Ok(self.ship(&mut packer, to)?)
+    }
+
+    /// Sends the packer's block, if it has begun one, and clears it.
+    fn ship(&mut self, packer: &mut BlockPacker, peer: Rank) -> Result<(), Error> {
+        match packer.block() {
+            [] => {}
+            block if peer == self.routes.me => self.tray.push(peer, block)?,
+            block => {
+                self.batch_bytes += block.len() + size_of::<Block>();
+                self.batch.push(Block { peer, bytes: block.to_vec() });
+            }
+        }
+        packer.clear();
+        if self.batch_bytes >= 3 * BLOCK_BYTES {
+            self.batch_bytes = 0;
+            self.routes.send(mem::take(&mut self.batch));
+        }
         Ok(())
     }
 
-    #[inline]
-    fn push(&mut self, peer: Rank, block: Option<Vec<u8>>) {
-        if let Some(bytes) = block {
-            self.bytes += bytes.len() + size_of::<Block>();
-            self.blocks.push(Block { peer, bytes });
-            if self.bytes >= 3 * BLOCK_BYTES {
-                self.flush();
-            }
-        }
+    fn finish(self) {
+        self.routes.send(self.batch);
+        self.tray.finish();
     }
+}
 
-    fn flush(&mut self) {
-        self.bytes = 0;
-        // The router is gone only if the epoch has ended, so the error can be ignored.
-        let _ = thread::block_on(self.router.send(mem::take(&mut self.blocks)));
+/// A range's keys from `pivot` on, and then those before it.
+fn from_pivot(range: KeyRange, pivot: &[u8]) -> Vec<KeyRange> {
+    if !range.contains(pivot) {
+        return vec![range];
     }
+    let early = KeyRange { from: range.from, to: Some(pivot.to_vec()) };
+    vec![KeyRange { from: pivot.to_vec(), to: range.to }, early]
 }

@@ -5,9 +5,9 @@ use logstep_store::run::{Error, KeyRange, Piece, Run, StoredRun};
 
 use super::runtime::{Durability, JobRuntime};
 
-/// Marks a block as a ticket. No record can start with these bytes, since its key's length would
+/// Marks a block as a ticket. No record can start with these bytes, since its value's length would
 /// overflow.
-const TICKET: [u8; 10] = [0xff; 10];
+const TICKET: [u8; 11] = [0xff; 11];
 
 /// Writes the values of `key`. Gives the piece, which must be kept until they are reduced, and
 /// its ticket.

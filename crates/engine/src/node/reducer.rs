@@ -11,7 +11,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Run, Sorter},
+    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Run, Sorter, Ties},
     sum::Summer,
 };
 
@@ -154,7 +154,7 @@ impl Reduction<'_> {
     }
 
     fn chain(&self, stage: Stage, pair_reader: &mut PairReader, cx: &Context) -> Result<LocalRuns> {
-        let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter);
+        let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);
         let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
         while let Some(group) = pair_reader.next_group()? {
             out.begin_group(group);

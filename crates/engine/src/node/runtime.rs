@@ -15,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, Error, KeyRange, Merge, MergeLimits, Piece, Run},
+    run::{Appender, Error, KeyRange, MergeLimits, Piece, Run, Slices, StoredRun},
 };
 use tokio::sync::SetOnce;
 
@@ -63,6 +63,12 @@ impl JobRuntime {
         self.folders.runs.write_through(name, pack)
     }
 
+    /// Shares the merge of the pieces' records within `keys` among the node's threads.
+    pub fn slices(&self, pieces: &[Piece], keys: &KeyRange) -> Result<Slices<'_>, Error> {
+        let budget = self.node_state.budget;
+        Slices::cut(pieces, keys, &self.folders.runs, budget.merge_limits(1), budget.threads)
+    }
+
     /// Merges the pieces' records within `keys` into a file of their own.
     pub fn spill(
         &self,
@@ -71,19 +77,25 @@ impl JobRuntime {
         durability: Durability,
     ) -> Result<Piece, Error> {
         let (file, owner) = self.folders.runs.create(self.node_state.file_name(Own::Spill))?;
-        let merge = Merge::open(
-            pieces,
-            keys.clone(),
-            &self.folders.runs,
-            self.node_state.budget.merge_limits(1),
-        )?;
-        let run = merge.write_to(&file, pieces.iter().map(|piece| piece.run.bytes()).sum())?;
+        let run = StoredRun::write(&self.slices(pieces, keys)?, keys, &file)?;
         if durability == Durability::Synced {
             file.sync()?;
         }
         self.node_state.usage().spilled_bytes += run.bytes;
         let units: RangeSet = pieces.iter().map(|piece| &piece.units).collect();
         Ok(Piece { run: Run::Stored { run, index: None, owner: Some(owner) }, units })
+    }
+
+    /// Moves the pairs of accepted tasks from memory to storage.
+    pub fn spill_map_output(&self) -> Result<(), Error> {
+        // Only accepted tasks are sure to be saved in one phase. So only one manifest will name the
+        // file, which can be deleted with it.
+        let map_output = &self.node_state.map_output;
+        let victims = map_output.select(&self.node_state.mapper.held()).take_memory();
+        if !victims.is_empty() {
+            map_output.replace(&victims, self.spill(&victims, &KeyRange::ALL, Durability::Synced)?);
+        }
+        Ok(())
     }
 
     /// Merges the smallest stored runs, until one merge within `limits` can read all that are left.

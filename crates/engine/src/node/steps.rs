@@ -25,10 +25,10 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
-    inbox,
+    inbox::Inbox,
     map_output::LocalRuns,
     node_state::NodeState,
-    outbox::Outbox,
+    outbox::{Outbox, Routes},
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
     saved_pieces::Share,
@@ -195,12 +195,15 @@ impl Steps {
         let (me, scope) = (*me, outbox.scope().clone());
         let (runtime, ranges) = (self.runtime.clone(), splitters.ranges_of(me, &scope.keys));
         let sending = runtime.node_state.monitor.watch(Work::Send);
+        let inbox = Arc::new(Inbox::new(runtime.clone()));
+        let (for_sender, for_receiver) = (inbox.clone(), inbox.clone());
         let sent = blocking(move || {
             let _sending = sending;
-            outbox.send(&splitters, &giants, me, to_router, &runtime)
+            let routes =
+                Routes { splitters: &splitters, me, inbox: &for_sender, router: to_router };
+            outbox.send(&giants, routes, &runtime)
         });
-        let runtime = self.runtime.clone();
-        let received = blocking(move || inbox::receive(from_router, &runtime));
+        let received = blocking(move || for_receiver.receive(from_router));
         let tally = tokio::select! {
             biased;
             tally = mesh.exchange(bytes_per_pair, source, sink) => tally?,
@@ -208,7 +211,8 @@ impl Steps {
         };
 
         let sent = sent.await.map(|parked| self.parked = parked);
-        Ok(sent.and(received.await.map_err(Into::into)).map(|pieces| {
+        Ok(sent.and(received.await.map_err(Into::into)).map(|()| {
+            let pieces = inbox.take();
             let loads =
                 vec![self.delivery.insert(Delivery { stage: scope.stage, ranges, pieces }).bytes()];
             let (sent, received) = (tally.sent, tally.received);

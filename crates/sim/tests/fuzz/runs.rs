@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use logstep_store::run::{
-    Error, Extent, Folder, KeyRange, LargeWriter, Merge, MergeLimits, Piece, Record, Resolution,
-    Resolved, Run, Sketch, StoredRun,
+    BlockPacker, Error, Extent, Folder, KeyRange, LargeWriter, Merge, MergeLimits, Piece, Record,
+    Resolution, Resolved, Run, Sketch, Slices, StoredRun,
 };
 
 use crate::mutation::{fuzz, garble, mutate};
@@ -16,9 +16,9 @@ fn record<'a>(key: &'a [u8], value: &'a [u8]) -> Record<'a> {
 }
 
 fn block(keys: std::ops::Range<u8>, value: &[u8]) -> Vec<u8> {
-    let mut block = Vec::new();
-    keys.for_each(|key| record(&[b'k', key], value).encode(&mut block));
-    block
+    let mut packer = BlockPacker::new(usize::MAX);
+    keys.for_each(|key| _ = packer.push(&record(&[b'k', key], value)));
+    packer.block().to_vec()
 }
 
 fn in_memory(blocks: Vec<Vec<u8>>) -> Piece {
@@ -58,11 +58,12 @@ fn a_garbled_location_yields_no_large_pair_that_was_not_written() {
         (stand_in.key.to_vec(), stand_in.value.to_vec())
     });
     fuzz(3000, |rng| {
-        let mut block = Vec::new();
+        let mut packer = BlockPacker::new(usize::MAX);
         for (key, location) in &stand_ins {
             let location = if rng.bool() { &mutate(location, rng) } else { location };
-            Record { large: true, ..record(key, location) }.encode(&mut block);
+            packer.push(&Record { large: true, ..record(key, location) });
         }
+        let block = packer.block().to_vec();
         // The border between key and value is under the block's checksum, not the pair's.
         let is_an_end = |value: &Vec<u8>| value.ends_with(b"value") || b"value".ends_with(value);
         assert!(read(&[in_memory(vec![block])], &[], &folder).iter().flatten().all(is_an_end));
@@ -74,9 +75,9 @@ fn a_garbled_index_yields_no_pair_that_was_not_written() {
     let dir = tempfile::tempdir().unwrap();
     let (folder, value) = (Folder::new(dir.path(), Arc::default()), [7; 20_000]);
     let file = folder.write_from("run".into(), 0).unwrap();
-    let merge =
-        Merge::open(&[in_memory(vec![block(0..8, &value)])], KeyRange::ALL, &folder, LIMITS);
-    let run = merge.unwrap().write_to(&file, 160_000).unwrap();
+    let pieces = [in_memory(vec![block(0..8, &value)])];
+    let slices = Slices::cut(&pieces, &KeyRange::ALL, &folder, LIMITS, 1).unwrap();
+    let run = StoredRun::write(&slices, &KeyRange::ALL, &file).unwrap();
     let sound = folder.open("run").unwrap().read(run.index).unwrap();
     fuzz(5000, |rng| {
         let index = mutate(&sound, rng);
@@ -84,7 +85,9 @@ fn a_garbled_index_yields_no_pair_that_was_not_written() {
         let garbled = StoredRun { index, ..run.clone() };
         let garbled = Run::saved(if rng.u8(..8) == 0 { garble(&run, rng) } else { garbled });
         let _ = garbled.sketch(&folder).map(|sketch| sketch.weight());
-        let values = read(&[Piece::whole(garbled)], &[b'k', rng.u8(..8)], &folder);
+        let (pieces, limits) = ([Piece::whole(garbled)], MergeLimits { bytes: 64 << 20 });
+        let _ = Slices::cut(&pieces, &KeyRange::ALL, &folder, limits, 4);
+        let values = read(&pieces, &[b'k', rng.u8(..8)], &folder);
         assert!(values.iter().flatten().all(|read| *read == value));
     });
 }

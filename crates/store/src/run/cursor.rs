@@ -5,30 +5,23 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use super::{
-    Error, Folder, KeyRange, MemoryRun, OwnedFile, Piece, Record, Run, record::Prefix,
-    slab::prefetch, stored::BlockReader,
+    Error, Folder, KeyRange, MemoryRun, OwnedFile, Piece, Record, Run,
+    block::{BlockDecoder, Place, first_key},
+    record::Prefix,
+    slab::prefetch,
+    stored::BlockReader,
 };
 use crate::ranges::RangeSet;
 
 pub(super) struct Cursor {
     /// Of the current record's key, or [`Prefix::END`] when there are no more.
     pub prefix: Prefix,
-    head: Head,
+    decoder: BlockDecoder,
     block: Bytes,
     blocks: Blocks,
     units: RangeSet,
-}
-
-/// The current record, decoded, as places in its block.
-#[derive(Default)]
-struct Head {
-    start: usize,
-    key: Range<usize>,
-    end: usize,
-    order: u64,
-    unit: u64,
-    sequence: u64,
-    large: bool,
+    /// Whether the current record is of one of those units.
+    counts: bool,
 }
 
 enum Blocks {
@@ -47,9 +40,7 @@ impl Cursor {
     ) -> Result<Option<Self>, Error> {
         let blocks = match &piece.run {
             Run::Memory(run) => {
-                let starts_before = |block: &Bytes| {
-                    Record::decode(&mut &block[..]).is_some_and(|first| *first.key < *range.from)
-                };
+                let starts_before = |block: &Bytes| *first_key(block) < *range.from;
                 let first = run.blocks.partition_point(starts_before).saturating_sub(1);
                 Blocks::Memory { run: run.clone(), unread: first..run.blocks.len() }
             }
@@ -62,9 +53,9 @@ impl Cursor {
                 Blocks::Stored { reader, _owner: owner.clone() }
             }
         };
-        let (head, units) = (Head::default(), piece.units.clone());
-        let mut cursor =
-            Self { prefix: Prefix::default(), head, block: Bytes::new(), blocks, units };
+        let (prefix, decoder, block) = Default::default();
+        let units = piece.units.clone();
+        let mut cursor = Self { prefix, decoder, block, blocks, units, counts: false };
         loop {
             cursor.advance()?;
             if cursor.prefix == Prefix::END || range.ends_by(cursor.key()) {
@@ -79,26 +70,27 @@ impl Cursor {
     #[inline]
     pub fn advance(&mut self) -> Result<(), Error> {
         loop {
-            let start = self.head.end;
-            let mut rest = &self.block[start..];
-            if rest.is_empty() {
+            if self.decoder.end() == self.block.len() {
                 if self.next_block()? {
                     continue;
                 }
                 self.prefix = Prefix::END;
                 return Ok(());
             }
-            let Some(record) = Record::decode(&mut rest) else { return Err(Error::Malformed) };
-            let Record { key, order, unit, sequence, large, value } = record;
-            let end = self.block.len() - rest.len();
+            let Some(changes) = self.decoder.advance(&self.block) else {
+                return Err(Error::Malformed);
+            };
             // Prefetch the next records. They will be in the cache by the time this cursor is next
             // advanced.
+            let end = self.decoder.end();
             [64, 128, 192].into_iter().for_each(|ahead| prefetch(&self.block, end + ahead));
-            let key_end = end - value.len();
-            let key_span = key_end - key.len()..key_end;
-            self.head = Head { start, key: key_span, end, order, unit, sequence, large };
-            if self.units.contains(unit) {
-                self.prefix = Prefix::of(key);
+            if changes.has_key() {
+                self.prefix = Prefix::of(self.key());
+            }
+            if changes.has_unit() {
+                self.counts = self.units.contains(self.place().unit);
+            }
+            if self.counts {
                 return Ok(());
             }
         }
@@ -106,31 +98,24 @@ impl Cursor {
 
     #[inline]
     pub fn key(&self) -> &[u8] {
-        &self.block[self.head.key.clone()]
+        self.decoder.key(&self.block)
     }
 
-    /// What orders the records of one key, short of their values.
     #[inline]
-    pub fn place(&self) -> (u64, u64, u64) {
-        (self.head.order, self.head.unit, self.head.sequence)
+    pub fn place(&self) -> Place {
+        self.decoder.place
     }
 
     #[inline]
     pub fn record(&self) -> Record<'_> {
-        let Head { order, unit, sequence, large, .. } = self.head;
-        let value = &self.block[self.head.key.end..self.head.end];
-        Record { key: self.key(), order, unit, sequence, large, value }
-    }
-
-    #[inline]
-    pub fn encoded(&self) -> &[u8] {
-        &self.block[self.head.start..self.head.end]
+        self.decoder.record(&self.block)
     }
 
     #[cold]
     fn next_block(&mut self) -> Result<bool, Error> {
         // Let go first, so that two read buffers are never held at once.
-        (self.block, self.head) = (Bytes::new(), Head::default());
+        (self.block, self.decoder) = Default::default();
+        (self.prefix, self.counts) = (Prefix::of(&[]), self.units.contains(self.place().unit));
         let next = match &mut self.blocks {
             Blocks::Memory { run, unread } => unread.next().map(|at| run.blocks[at].clone()),
             Blocks::Stored { reader, .. } => reader.next()?,

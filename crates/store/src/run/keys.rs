@@ -55,6 +55,17 @@ impl KeyList {
         KeyReader { rest: &self.bytes, key: Vec::new() }
     }
 
+    /// The keys of several lists, each of which comes after the one before.
+    pub(super) fn concat<'a>(lists: impl Iterator<Item = KeyReader<'a>>) -> Self {
+        let mut all = KeyWriter::default();
+        for mut list in lists {
+            while let Some(number) = list.advance() {
+                all.push(list.key(), number);
+            }
+        }
+        all.finish()
+    }
+
     /// Its size in memory.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
@@ -113,6 +124,7 @@ pub(super) fn separator<'a>(before: &[u8], key: &'a [u8]) -> &'a [u8] {
     &key[..key.len().min(shared_len(before, key) + 1)]
 }
 
-fn shared_len(a: &[u8], b: &[u8]) -> usize {
+#[inline]
+pub(super) fn shared_len(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }

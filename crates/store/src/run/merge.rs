@@ -1,17 +1,14 @@
 //! Reading many pieces as one, in order.
 
-use std::mem;
+use std::{hint::select_unpredictable, mem};
 
-use super::{
-    Appender, BLOCK_BYTES, Error, Folder, KeyRange, Piece, Record, StoredRun, cursor::Cursor,
-    record::Prefix, stored::RunWriter,
-};
+use super::{BLOCK_BYTES, Error, Folder, KeyRange, Piece, Record, cursor::Cursor, record::Prefix};
 
 /// The records of some pieces within a range of keys, in order.
 pub struct Merge {
     cursors: Vec<Cursor>,
     /// A tournament over the cursors: the winner, then the loser of each match.
-    losers: Vec<u32>,
+    losers: Vec<Player>,
     range: KeyRange,
     /// The prefix of the range's end. Keys with a lower prefix are in the range without a full
     /// comparison.
@@ -20,8 +17,13 @@ pub struct Merge {
     ended: bool,
 }
 
-/// A record's key, and all its bytes.
-pub type Encoded<'a> = (&'a [u8], &'a [u8]);
+/// A cursor in the tournament, with enough of its record to settle most matches on the spot.
+#[derive(Clone, Copy, Default)]
+struct Player {
+    /// The key's prefix. Then, if that is the whole key, the order and the unit, which is capped at
+    /// 32 bits. The last 32 bits are the cursor's index.
+    words: [u64; 4],
+}
 
 /// What one merge may use for its stored runs.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +54,7 @@ impl Merge {
             cursors.extend(Cursor::open(piece, &range, folder, read_bytes)?);
         }
         let end = range.to.as_deref().map_or(Prefix::END, Prefix::of);
-        let (losers, ended) = (vec![0; cursors.len()], cursors.is_empty());
+        let (losers, ended) = (vec![Player::default(); cursors.len()], cursors.is_empty());
         let mut merge = Self { cursors, losers, range, end, started: false, ended };
         if !ended {
             merge.losers[0] = merge.play(1);
@@ -81,31 +83,21 @@ impl Merge {
         (self.started && !self.ended).then(|| self.winner().record())
     }
 
-    /// Moves to the next record, and gives it as it lies in its block.
+    /// Moves to the next record, and gives it.
     #[inline]
-    pub fn next_encoded(&mut self) -> Result<Option<Encoded<'_>>, Error> {
-        Ok(self.advance()?.then(|| (self.winner().key(), self.winner().encoded())))
-    }
-
-    /// Writes the remaining records, about `expected_bytes` of them, as one run.
-    pub fn write_to(mut self, file: &Appender, expected_bytes: u64) -> Result<StoredRun, Error> {
-        let seed = self.cursors.first().map_or(0, |cursor| cursor.place().1 << 32);
-        let mut run = RunWriter::new(file, expected_bytes, seed ^ expected_bytes);
-        while let Some((key, record)) = self.next_encoded()? {
-            run.push(key, record)?;
-        }
-        run.finish()
+    pub fn next_record(&mut self) -> Result<Option<Record<'_>>, Error> {
+        Ok(self.advance()?.then(|| self.winner().record()))
     }
 
     #[inline]
     fn winner(&self) -> &Cursor {
-        &self.cursors[self.losers[0] as usize]
+        &self.cursors[self.losers[0].index()]
     }
 
     /// Plays all matches below `node`, and gives their winner.
-    fn play(&mut self, node: usize) -> u32 {
+    fn play(&mut self, node: usize) -> Player {
         if let Some(leaf) = node.checked_sub(self.cursors.len()) {
-            return leaf as u32;
+            return Player::new(&self.cursors[leaf], leaf);
         }
         let (left, right) = (self.play(2 * node), self.play(2 * node + 1));
         let (winner, loser) = if self.beats(left, right) { (left, right) } else { (right, left) };
@@ -116,13 +108,16 @@ impl Merge {
     /// Moves the winner on, and plays its matches again.
     #[inline]
     fn replay(&mut self) -> Result<(), Error> {
-        let mut winner = self.losers[0];
-        self.cursors[winner as usize].advance()?;
-        let mut node = (winner as usize + self.cursors.len()) / 2;
+        let index = self.losers[0].index();
+        self.cursors[index].advance()?;
+        let mut winner = Player::new(&self.cursors[index], index);
+        let mut node = (index + self.cursors.len()) / 2;
         while node > 0 {
             let rival = self.losers[node];
+            // Either is as likely to win, so a branch here would cost more than all the rest.
             let upset = self.beats(rival, winner);
-            (self.losers[node], winner) = if upset { (winner, rival) } else { (rival, winner) };
+            self.losers[node] = Player::select(upset, winner, rival);
+            winner = Player::select(upset, rival, winner);
             node /= 2;
         }
         self.losers[0] = winner;
@@ -130,14 +125,41 @@ impl Merge {
     }
 
     #[inline]
-    fn beats(&self, a: u32, b: u32) -> bool {
-        let (a, b) = (&self.cursors[a as usize], &self.cursors[b as usize]);
-        if a.prefix != b.prefix {
-            a.prefix < b.prefix
-        } else if a.prefix.is_whole_key() && a.place() != b.place() {
-            a.place() < b.place()
-        } else {
-            a.record() < b.record()
+    fn beats(&self, a: Player, b: Player) -> bool {
+        let ([a0, a1, a2, a3], [b0, b1, b2, b3]) = (a.words, b.words);
+        if (a0 ^ b0) | (a1 ^ b1) | (a2 ^ b2) | (a3 ^ b3) >> 32 == 0 {
+            return self.wins_tie(a.index(), b.index());
         }
+        let join = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
+        let borrows = join(a2, a3) < join(b2, b3);
+        join(a0, a1) < join(b0, b1) + u128::from(borrows)
+    }
+
+    #[inline(never)]
+    fn wins_tie(&self, a: usize, b: usize) -> bool {
+        self.cursors[a].record() < self.cursors[b].record()
+    }
+}
+
+impl Player {
+    #[inline]
+    fn new(cursor: &Cursor, index: usize) -> Self {
+        let ([high, low], place) = (cursor.prefix.words(), cursor.place());
+        let (order, unit) = match cursor.prefix.is_whole_key() {
+            true => (place.order, place.unit.min(u32::MAX.into())),
+            false => (0, 0),
+        };
+        Self { words: [high, low, order, unit << 32 | index as u64] }
+    }
+
+    #[inline]
+    fn select(is_first: bool, first: Self, second: Self) -> Self {
+        let word = |at: usize| select_unpredictable(is_first, first.words[at], second.words[at]);
+        Self { words: std::array::from_fn(word) }
+    }
+
+    #[inline]
+    fn index(self) -> usize {
+        self.words[3] as u32 as usize
     }
 }

@@ -1,7 +1,5 @@
 //! One pair in a run, and the order of all pairs.
 
-use super::varint;
-
 /// A pair, with what decides its place among its key's values.
 ///
 /// The derived order is the order of every run. It is total, and nothing in it depends on where or
@@ -14,7 +12,7 @@ pub struct Record<'a> {
     pub order: u64,
     /// The task or group that made it.
     pub unit: u64,
-    /// Its place within that unit.
+    /// Its place among that unit's records of the same key and order.
     pub sequence: u64,
     /// Whether the pair lies in a file of its own, and the value only says where.
     pub large: bool,
@@ -27,35 +25,9 @@ pub struct Record<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Prefix(u128);
 
-impl<'a> Record<'a> {
-    /// Appends its bytes.
-    #[inline]
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        varint::put(out, (self.key.len() as u64) << 1 | u64::from(self.large));
-        varint::put(out, self.value.len() as u64);
-        varint::put(out, self.order);
-        varint::put(out, self.unit);
-        varint::put(out, self.sequence);
-        out.extend_from_slice(self.key);
-        out.extend_from_slice(self.value);
-    }
-
-    /// Reads the record that `bytes` start with, and moves past it. Gives nothing if it is cut short.
-    #[inline]
-    pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
-        let tagged = varint::get(bytes)?;
-        let value_len = usize::try_from(varint::get(bytes)?).ok()?;
-        let (order, unit, sequence) =
-            (varint::get(bytes)?, varint::get(bytes)?, varint::get(bytes)?);
-        let key = bytes.split_off(..usize::try_from(tagged >> 1).ok()?)?;
-        let value = bytes.split_off(..value_len)?;
-        Some(Self { key, order, unit, sequence, large: tagged & 1 == 1, value })
-    }
-}
-
 impl Prefix {
-    /// A prefix that sorts after that of every key.
-    pub const END: Self = Self(u128::MAX);
+    /// A prefix that sorts after that of every key. One can still be added to it.
+    pub const END: Self = Self(u128::MAX - 1);
 
     #[inline]
     pub fn of(key: &[u8]) -> Self {
@@ -74,6 +46,12 @@ impl Prefix {
                 .fold(0, |all, (&byte, at)| all | u128::from(byte) << (120 - 8 * at)),
         };
         Self(bytes | key.len() as u128)
+    }
+
+    /// Its high half and its low half.
+    #[inline]
+    pub fn words(self) -> [u64; 2] {
+        [(self.0 >> 64) as u64, self.0 as u64]
     }
 
     /// Whether another key with this prefix must be the same key.

@@ -7,6 +7,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::keys::{KeyList, KeyReader, KeyWriter};
 
+/// A record weighs its bytes, but at least this. However well it is coded, it takes its reducer's
+/// time, and it grows when it is merged with the records of other units.
+const LEAST_RECORD_WEIGHT: usize = 8;
+
 /// Distinct, ascending keys, each standing for a number of bytes.
 ///
 /// One key is sampled from every stride of bytes, from a random start. So the estimated weight of
@@ -50,6 +54,11 @@ impl Sketch {
     /// Its size in memory.
     pub fn bytes(&self) -> usize {
         self.0.bytes()
+    }
+
+    /// The sum of sketches of ascending ranges of keys.
+    pub(super) fn concat<'a>(sketches: impl Iterator<Item = &'a Self>) -> Self {
+        Self(KeyList::concat(sketches.map(Self::reader)))
     }
 
     /// The samples whose keys are wanted.
@@ -110,8 +119,14 @@ impl Sampler {
         Self { resolution, seed, until_next, open: None, closed: KeyWriter::default() }
     }
 
+    /// Takes a record that was coded in `bytes`.
     #[inline]
-    pub fn add(&mut self, key: &[u8], weight: u64) {
+    pub fn add_record(&mut self, key: &[u8], bytes: usize) {
+        self.add(key, bytes.max(LEAST_RECORD_WEIGHT) as u64);
+    }
+
+    #[inline]
+    fn add(&mut self, key: &[u8], weight: u64) {
         match weight.checked_sub(self.until_next) {
             Some(beyond @ 1..) => self.draw(key, beyond),
             _ => self.until_next -= weight,

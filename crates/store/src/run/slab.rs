@@ -14,7 +14,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Anything smaller is not worth a mapping of its own.
 const MAPPED_BYTES: usize = 256 << 10;
 
-/// Room for a known number of bytes. Pages cost nothing until they are filled.
+/// Room for a bounded number of bytes. Pages cost nothing until they are filled.
 pub struct Slab {
     memory: Memory,
     filled: usize,
@@ -26,20 +26,12 @@ enum Memory {
 }
 
 impl Slab {
-    /// A slab that will be filled with `bytes`.
-    pub fn exactly(bytes: usize) -> Self {
-        let mapped = (bytes >= MAPPED_BYTES).then(|| map(bytes)).flatten();
-        let memory = mapped.map_or_else(|| Memory::Heap(vec![0; bytes]), Memory::Mapped);
+    /// A slab with room for `most` bytes. Only the `least` that are sure to be filled take huge
+    /// pages, since nobody has accounted for the rest of a page that is partly filled.
+    pub fn new(least: usize, most: usize) -> Self {
+        let mapped = (most >= MAPPED_BYTES).then(|| map(least, most)).flatten();
+        let memory = mapped.map_or_else(|| Memory::Heap(vec![0; most]), Memory::Mapped);
         Self { memory, filled: 0 }
-    }
-
-    /// A slab that may stay nearly empty, and should then take no huge page.
-    pub fn at_most(bytes: usize) -> Self {
-        let slab = Self::exactly(bytes);
-        if let Memory::Mapped(memory) = &slab.memory {
-            let _ = memory.advise_range(Advice::NoHugePage, 0, bytes.min(HUGE_PAGE_BYTES));
-        }
-        slab
     }
 
     /// Appends bytes, and says where they lie. Panics if there is no room.
@@ -63,33 +55,36 @@ impl Slab {
     /// Its bytes, which are freed with the last slice of them.
     pub fn freeze(self) -> Bytes {
         match self.memory {
-            Memory::Heap(memory) => Bytes::from(memory),
+            Memory::Heap(memory) => Bytes::copy_from_slice(&memory[..self.filled]),
+            Memory::Mapped(memory) if self.filled < MAPPED_BYTES => {
+                Bytes::copy_from_slice(&memory[..self.filled])
+            }
             Memory::Mapped(memory) => Bytes::from_owner(memory),
         }
     }
 }
 
-/// Starts to load the cache line at `bytes[at]`, which need not exist. A merge reads from more
+/// Starts to load the cache line at `items[at]`, which need not exist. A merge reads from more
 /// places, and a sort from less regular ones, than the processor can follow by itself.
 #[inline]
-pub(super) fn prefetch(bytes: &[u8], at: usize) {
+pub(super) fn prefetch<T>(items: &[T], at: usize) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: every x86-64 has SSE, and a prefetch may be given any address.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(at).cast());
+        _mm_prefetch::<_MM_HINT_T0>(items.as_ptr().wrapping_add(at).cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = (bytes, at);
+    let _ = (items, at);
 }
 
-fn map(capacity: usize) -> Option<MmapMut> {
-    let whole = capacity / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+fn map(least: usize, capacity: usize) -> Option<MmapMut> {
+    let whole = least.min(capacity) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
     // The kernel aligns a mapping to huge pages only if its size is a multiple of theirs.
     let size = if whole > 0 { capacity.next_multiple_of(HUGE_PAGE_BYTES) } else { capacity };
     let memory = MmapOptions::new().len(size).no_reserve_swap().map_anon().ok()?;
-    // Advice may be refused. The tail must not take a huge page, which nobody has accounted for.
+    // Advice may be refused.
     let _ = memory.advise_range(Advice::HugePage, 0, whole);
     let _ = memory.advise_range(Advice::NoHugePage, whole, size - whole);
     Some(memory)

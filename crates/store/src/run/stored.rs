@@ -6,15 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    Appender, BLOCK_BYTES, Error, Extent, Flaw, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader,
-    Resolution, Sketch,
-    keys::{KeyWriter, separator},
-    sketch::Sampler,
-};
-
-/// Blocks are written together, in pieces of about this size.
-const WRITE_BYTES: usize = 512 << 10;
+use super::{Error, Extent, Flaw, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader, Sketch};
 
 /// Where a run lies. Whoever has this can check every byte of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,25 +22,11 @@ pub struct StoredRun {
 /// What is known about a stored run without reading its records.
 #[derive(Serialize, Deserialize)]
 pub struct Index {
-    blocks: Vec<Extent>,
+    pub(super) blocks: Vec<Extent>,
     /// For each block, a separator: a key that is at most its first key, and at least the last key
     /// of the block before.
-    borders: KeyList,
+    pub(super) borders: KeyList,
     pub(super) sketch: Sketch,
-}
-
-/// Writes a run from records in order.
-pub(super) struct RunWriter<'a> {
-    file: &'a Appender,
-    /// Blocks not yet written, then the open one.
-    buffer: Vec<u8>,
-    open_start: usize,
-    /// Every block's extent. From index `written` on, their offsets are relative to the buffer.
-    blocks: Vec<Extent>,
-    written: usize,
-    borders: KeyWriter,
-    last_key: Vec<u8>,
-    sampler: Sampler,
 }
 
 /// Reads the blocks that may hold a range of keys.
@@ -92,65 +70,6 @@ impl Index {
         }
         blocks.shrink_to_fit();
         blocks
-    }
-}
-
-impl<'a> RunWriter<'a> {
-    pub fn new(file: &'a Appender, expected_bytes: u64, seed: u64) -> Self {
-        Self {
-            file,
-            buffer: Vec::new(),
-            open_start: 0,
-            blocks: Vec::new(),
-            written: 0,
-            borders: KeyWriter::default(),
-            last_key: Vec::new(),
-            sampler: Sampler::new(Resolution::for_run(expected_bytes), seed),
-        }
-    }
-
-    #[inline]
-    pub fn push(&mut self, key: &[u8], record: &[u8]) -> Result<(), Error> {
-        if self.buffer.len() - self.open_start + record.len() > BLOCK_BYTES {
-            self.close_block();
-            if self.buffer.len() >= WRITE_BYTES {
-                self.write()?;
-            }
-        }
-        if self.buffer.len() == self.open_start {
-            self.borders.push(separator(&self.last_key, key), 0);
-        }
-        self.buffer.extend_from_slice(record);
-        self.sampler.add(key, record.len() as u64);
-        key.clone_into(&mut self.last_key);
-        Ok(())
-    }
-
-    pub fn finish(mut self) -> Result<StoredRun, Error> {
-        self.close_block();
-        self.write()?;
-        let bytes = self.blocks.iter().map(|block| block.bytes).sum();
-        let (borders, sketch) = (self.borders.finish(), self.sampler.finish());
-        let index = postcard::to_stdvec(&Index { blocks: self.blocks, borders, sketch });
-        let index = index.expect("an index can always be encoded");
-        let index = Extent::of(&index, self.file.append(&index)?);
-        Ok(StoredRun { file: self.file.name().to_owned(), index, bytes })
-    }
-
-    fn close_block(&mut self) {
-        if self.open_start < self.buffer.len() {
-            self.blocks.push(Extent::of(&self.buffer[self.open_start..], self.open_start as u64));
-            self.open_start = self.buffer.len();
-        }
-    }
-
-    fn write(&mut self) -> Result<(), Error> {
-        let offset = self.file.append(&self.buffer)?;
-        self.blocks[self.written..].iter_mut().for_each(|block| block.offset += offset);
-        self.written = self.blocks.len();
-        self.buffer.clear();
-        self.open_start = 0;
-        Ok(())
     }
 }
 

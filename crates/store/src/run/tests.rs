@@ -18,23 +18,27 @@ fn folder() -> (tempfile::TempDir, Folder) {
 fn run_of(unit: u64, pairs: &[Pair], folder: &Folder) -> Run {
     let (large, large_file) = folder.create(format!("large-{unit}")).unwrap();
     large_file.keep();
-    let (mut sorter, mut large) = (Sorter::new(usize::MAX), LargeWriter::new(large));
-    for ((key, order, value), sequence) in pairs.iter().zip(0..) {
-        let record = Record { key, order: *order, unit, sequence, large: false, value };
+    let (mut sorter, mut large) =
+        (Sorter::new(usize::MAX, Ties::ByArrival), LargeWriter::new(large));
+    for (key, order, value) in pairs {
+        let record = Record { key, order: *order, unit, sequence: 0, large: false, value };
         if LargeWriter::is_needed(key.len(), value.len()) {
             sorter.push(&large.write(&[], &record).unwrap());
         } else {
             sorter.push(&record);
         }
     }
-    let run = sorter.drain(Pool::new(0).charge(0));
-    if unit.is_multiple_of(2) {
-        return run;
-    }
-    let bytes = run.bytes();
-    let merge = Merge::open(&[Piece::whole(run)], KeyRange::ALL, folder, LIMITS).unwrap();
-    let (file, owner) = folder.create(format!("run-{unit}")).unwrap();
-    Run::Stored { run: merge.write_to(&file, bytes).unwrap(), index: None, owner: Some(owner) }
+    let run = sorter.drain().share(Pool::new(0).charge(0));
+    if unit.is_multiple_of(2) { run } else { store(&[Piece::whole(run)], unit, 1, folder) }
+}
+
+fn store(pieces: &[Piece], number: u64, threads: usize, folder: &Folder) -> Run {
+    let limits = MergeLimits { bytes: threads << 21 };
+    let slices = Slices::cut(pieces, &KeyRange::ALL, folder, limits, threads).unwrap();
+    assert_eq!(slices.count(), threads);
+    let (file, owner) = folder.create(format!("run-{number}")).unwrap();
+    let run = StoredRun::write(&slices, &KeyRange::ALL, &file).unwrap();
+    Run::Stored { run, index: None, owner: Some(owner) }
 }
 
 fn read(pieces: &[Piece], range: KeyRange, folder: &Folder) -> Result<Vec<Pair>, Error> {
@@ -49,9 +53,15 @@ fn read(pieces: &[Piece], range: KeyRange, folder: &Folder) -> Result<Vec<Pair>,
 
 /// Keys that often tie, at each length where their handling changes.
 fn keys() -> impl Strategy<Value = Vec<u8>> {
-    let lengths = prop_oneof![30 => 0..20usize, 1 => Just((32 << 10) - 2), 1 => Just(70 << 10)];
+    let lengths = prop_oneof![30 => 0..20usize, 5 => 29..35usize, 1 => Just((32 << 10) - 2), 1 => Just(70 << 10)];
     let tails = prop::collection::vec(prop::sample::select(&[0, 1, 255]), 0..4);
     (lengths, tails).prop_map(|(length, tail)| [vec![1; length], tail].concat())
+}
+
+/// Numbers that often tie, and those at which differences wrap.
+fn numbers() -> impl Strategy<Value = u64> {
+    let edges = prop::sample::select(&[(1 << 32) - 1, 1 << 32, 1 << 63, u64::MAX]);
+    prop_oneof![8 => 0..3u64, 1 => edges, 1 => any::<u64>()]
 }
 
 fn pairs() -> impl Strategy<Value = Vec<Pair>> {
@@ -88,6 +98,52 @@ proptest! {
     }
 
     #[test]
+    fn a_block_gives_back_any_records(
+        mut records in prop::collection::vec((keys(), [numbers(), numbers(), numbers()], 0..20usize), 1..40),
+    ) {
+        records.sort();
+        let records: Vec<_> = records
+            .iter()
+            .map(|&(ref key, [order, unit, sequence], bytes)| {
+                Record { key, order, unit, sequence, large: bytes == 7, value: &[9; 20][..bytes] }
+            })
+            .collect();
+        let mut packer = BlockPacker::new(usize::MAX);
+        for record in &records {
+            let framing = packer.push(record).saturating_sub(record.key.len() + record.value.len());
+            prop_assert!(framing <= block::MAX_FRAMING_BYTES);
+        }
+        prop_assert!(block::first_key(packer.block()) == records[0].key);
+        let mut decoder = block::BlockDecoder::default();
+        for record in records {
+            prop_assert!(decoder.advance(packer.block()).is_some());
+            prop_assert!(decoder.record(packer.block()) == record);
+        }
+        prop_assert_eq!(decoder.end(), packer.block().len());
+    }
+
+    #[test]
+    fn a_sort_by_content_is_the_order_of_records(
+        mut records in prop::collection::vec((keys(), [numbers(), numbers(), numbers()], 0..3u8), 0..300),
+    ) {
+        let mut sorter = Sorter::new(usize::MAX, Ties::ByContent);
+        records.retain(|(key, ..)| key.len() < 100);
+        let mut records: Vec<_> = records
+            .iter()
+            .map(|&(ref key, [order, unit, sequence], ref value)| {
+                Record { key, order, unit, sequence, large: false, value: std::slice::from_ref(value) }
+            })
+            .collect();
+        records.iter().for_each(|record| sorter.push(record));
+        let pieces = [Piece::whole(sorter.drain().share(Pool::new(0).charge(0)))];
+        let mut merge = Merge::open(&pieces, KeyRange::ALL, &folder().1, LIMITS).unwrap();
+        records.sort();
+        for record in records {
+            prop_assert_eq!(merge.next_record().unwrap(), Some(record));
+        }
+    }
+
+    #[test]
     fn prefixes_never_contradict_their_keys(a in keys(), b in keys()) {
         let (prefix_a, prefix_b) = (Prefix::of(&a), Prefix::of(&b));
         if prefix_a != prefix_b || prefix_a.is_whole_key() {
@@ -109,6 +165,47 @@ proptest! {
     }
 }
 
+/// Three units' pairs, with many ties, from a sorter that is often emptied.
+fn small_runs(count: u32) -> (Vec<Pair>, Vec<Piece>) {
+    let (mut sorter, mut rng) =
+        (Sorter::new(1 << 20, Ties::ByArrival), fastrand::Rng::with_seed(1));
+    let (mut pairs, mut pieces) = (Vec::new(), Vec::new());
+    for number in 0..count {
+        let (key, order) = (rng.u64(..300).to_be_bytes(), rng.u64(..100));
+        let (unit, value) = (u64::from(number * 3 / count), [number.to_le_bytes(); 3].concat());
+        sorter.push(&Record { key: &key, order, unit, sequence: 0, large: false, value: &value });
+        pairs.push((key.to_vec(), order, value));
+        if sorter.is_full() || number + 1 == count {
+            pieces.push(Piece::whole(sorter.drain().share(Pool::new(0).charge(0))));
+        }
+    }
+    pairs.sort_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
+    (pairs, pieces)
+}
+
+#[test]
+fn a_key_an_order_a_unit_and_a_sequence_number_take_about_two_bytes_together() {
+    let (pairs, pieces) = small_runs(50_000);
+    let bytes: u64 = pieces.iter().map(|piece| piece.run.bytes()).sum();
+    let framing = bytes as f64 / pairs.len() as f64 - 12.0;
+    assert!(framing < 2.2, "{framing}");
+}
+
+#[test]
+fn a_run_written_by_several_threads_keeps_ties_in_order_and_is_read_by_any_range() {
+    let ((_dir, folder), (pairs, mut pieces)) = (folder(), small_runs(500_000));
+    pieces.reverse();
+    let stored = [Piece::whole(store(&pieces, 0, 4, &folder))];
+    for start in (0..300u64).step_by(10) {
+        let [from, to] = [start, start + 10].map(|key| key.to_be_bytes().to_vec());
+        let range = KeyRange { from, to: Some(to) };
+        let expected = pairs.iter().filter(|pair| range.contains(&pair.0));
+        assert!(read(&stored, range.clone(), &folder).unwrap().iter().eq(expected));
+    }
+    let weight = stored[0].run.sketch(&folder).unwrap().weight();
+    assert!(weight.abs_diff(stored[0].run.bytes()) < weight / 50);
+}
+
 #[test]
 fn sketches_weigh_a_hot_key_among_long_shared_prefixes() {
     let (_dir, folder) = folder();
@@ -117,12 +214,13 @@ fn sketches_weigh_a_hot_key_among_long_shared_prefixes() {
     let mut sum = Sketch::default();
     for unit in 0..8u32 {
         let pair =
-            |n: u32| (key(if n.is_multiple_of(4) { 77 } else { n * 8 + unit }), 0, Vec::new());
+            |n: u32| (key(if n.is_multiple_of(4) { 77 } else { n * 8 + unit }), 0, vec![0; 1500]);
         let run = run_of(unit.into(), &(0..4000).map(pair).collect::<Vec<_>>(), &folder);
         sum = sum.plus(&run.sketch(&folder).unwrap(), resolution, unit.into());
     }
     let hot = sum.filter(|sample| sample == key(77)).weight() as f64 / sum.weight() as f64;
-    assert!((0.23..0.27).contains(&hot), "{hot}");
+    // A quarter of the pairs, but their key is written only once.
+    assert!((0.18..0.22).contains(&hot), "{hot}");
     assert!(sum.bytes() < 7000, "{}", sum.bytes());
 }
 

@@ -31,7 +31,7 @@ mod verdict;
 use std::{collections::VecDeque, time::Duration};
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{Action, Fitness, LinkEvent, Local, LogStatus, Reply, Waiting};
+pub use interface::{Action, Admission, LinkEvent, Local, LogStatus, Reply, Waiting};
 pub use message::Message;
 
 use self::{
@@ -80,7 +80,8 @@ struct HostState {
     entry: Host,
     /// Whether this host is starting nodes that the next view should wait briefly for.
     settling: bool,
-    fitness: Fitness,
+    /// Whether this host is excluded, and has yet to pass its trial.
+    is_on_probation: bool,
     links: Links,
     roll: RollCall,
     probe: Probe,
@@ -120,7 +121,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             now: Duration::ZERO,
             entry: config.host.clone(),
             settling: true,
-            fitness: Fitness::Fit,
+            is_on_probation: false,
             links: Links::new(config.roster.overlay(config.seat)),
             roll: RollCall::new(view, &config.roster, Duration::ZERO),
             probe: Probe::default(),
@@ -185,8 +186,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 self.host_state.settling = settling;
             }
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
-            (Local::Busy(busy), Role::Member(member)) => {
-                member.handle_busy(busy, self.host_state.now)
+            (Local::Admission(admission), Role::Member(member)) => {
+                member.handle_admission(admission, self.host_state.now)
             }
             (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
                 if let Some(view) = view.filter(|view| view.epoch == epoch) {
@@ -200,7 +201,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             {
                 outsider.yield_launch(Some(exclusion));
             }
-            (Local::Fitness(fitness), _) => self.host_state.fitness = fitness,
+            (Local::Probation(is_on), _) => self.host_state.is_on_probation = is_on,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
@@ -232,7 +233,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 match &mut self.role {
                     Role::Outsider(outsider) if is_first => {
                         let address = self.host_state.entry.address;
-                        let exclusion = |reason| Exclusion { address, reason, is_slow: false };
+                        let exclusion = |reason| Exclusion::for_setup(address, reason);
                         outsider.yield_launch(reason.map(exclusion));
                         self.refusal = Some(ending);
                     }

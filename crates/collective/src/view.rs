@@ -1,6 +1,6 @@
 //! Who takes part in an epoch, and in which order.
 
-use std::{fmt, net::SocketAddr, ops::Range};
+use std::{fmt, net::SocketAddr, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,15 +18,37 @@ pub struct View {
     pub excluded: Vec<Exclusion>,
 }
 
-/// Why a host is left out. It stays out until it has passed a health check.
+/// Why a host is left out. It stays out until it has passed its trial.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exclusion {
     /// Where it listens. This names it even after its command has been started again.
     pub address: SocketAddr,
     /// What is wrong, for people.
     pub reason: String,
-    /// Whether it is only slow. Such a host is still of some use, so few are left out at a time.
-    pub is_slow: bool,
+    /// How it can show that it is mended.
+    pub trial: Trial,
+}
+
+/// Work for an excluded host, of the kind that went badly there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trial {
+    /// Run map tasks on every thread, and drop their pairs.
+    Tasks {
+        /// Tasks that have succeeded on other hosts.
+        tasks: Range<u64>,
+        /// How long each may take, if that matters.
+        within: Option<Duration>,
+    },
+    /// Read the shared files, and make a file durable in the state folder.
+    Write {
+        /// How long that may take, if it matters.
+        within: Option<Duration>,
+    },
+    /// Exchange some blocks with a member.
+    Send {
+        /// How long that may take.
+        within: Duration,
+    },
 }
 
 /// One run of the command on one machine.
@@ -88,14 +110,6 @@ impl View {
         Self { epoch, hosts, excluded: Vec::new() }
     }
 
-    /// How many more hosts may be excluded for being slow: a quarter of all, but at least one, and
-    /// never the last.
-    pub fn room_for_slow_exclusions(&self) -> usize {
-        let limit = ((self.hosts.len() + self.excluded.len()) / 4).max(1);
-        let slow = self.excluded.iter().filter(|it| it.is_slow).count();
-        limit.saturating_sub(slow).min(self.hosts.len().saturating_sub(1))
-    }
-
     /// The number of nodes.
     pub fn node_count(&self) -> usize {
         self.hosts.iter().map(|host| host.nodes.len()).sum()
@@ -131,6 +145,23 @@ impl View {
         let node = host.nodes[(rank.0 - ranks.start) as usize];
         let id = NodeId { host: host.id, serial: node.serial };
         Some((id, SocketAddr::new(host.address.ip(), node.port)))
+    }
+}
+
+impl Trial {
+    /// How long it may take, if that matters.
+    pub fn limit(&self) -> Option<Duration> {
+        match *self {
+            Self::Tasks { within, .. } | Self::Write { within } => within,
+            Self::Send { within } => Some(within),
+        }
+    }
+}
+
+impl Exclusion {
+    /// For a host that is set up differently from the others, such as one with a bad mount.
+    pub fn for_setup(address: SocketAddr, reason: String) -> Self {
+        Self { address, reason, trial: Trial::Write { within: None } }
     }
 }
 

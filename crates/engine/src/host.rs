@@ -17,7 +17,6 @@ mod host_names;
 mod nodes;
 mod peers;
 mod pipe;
-mod probes;
 mod progress_reporter;
 mod recorder;
 pub(crate) mod secret;
@@ -26,6 +25,7 @@ mod start;
 mod storage_threads;
 mod supervisor;
 mod watchdog;
+mod witness;
 mod write_coalescer;
 
 use std::{path::Path, process::ExitCode, sync::Arc};

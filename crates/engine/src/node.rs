@@ -14,11 +14,11 @@ mod inbox;
 mod leader;
 mod lister;
 mod local_runs;
-mod losses;
 mod map_output;
 mod map_worker;
 mod mapper;
 mod member;
+mod meter;
 mod monitor;
 mod node_state;
 mod outbox;
@@ -30,6 +30,7 @@ mod reducer;
 mod runtime;
 mod saved_pieces;
 mod steps;
+mod trial;
 
 use std::{
     future::{Future, pending},
@@ -39,11 +40,8 @@ use std::{
 
 use blocking::blocking;
 use logstep_io::task;
-use logstep_protocol::message::{
-    health::{Mode, Retry},
-    local::{Loaded, ToNode},
-};
-use logstep_store::{log::Log, ranges::RangeSet};
+use logstep_protocol::message::local::{Loaded, ToHost, ToNode};
+use logstep_store::log::Log;
 use node_state::NodeState;
 use runtime::{JobRuntime, RuntimeSlot};
 
@@ -89,10 +87,14 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             Some(ToNode::History { epoch, failures, has_recovered }) => {
                 node_state.monitor.handle_history(epoch, failures, has_recovered);
             }
-            Some(ToNode::Trial(task)) => node_state.mapper.with_task_queue(|task_queue, _| {
-                task_queue
-                    .handle_retries([Retry { task, mode: Mode::Trial }], &RangeSet::default());
-            }),
+            Some(ToNode::Trial { tasks, is_timed }) => {
+                let (node_state, runtime) = (node_state.clone(), runtime.clone());
+                task::spawn(async move {
+                    let runtime = runtime.wait().await.clone();
+                    let took = blocking(move || trial::run(&runtime, tasks, is_timed)).await;
+                    node_state.tell_host(ToHost::Tried(took.ok()));
+                });
+            }
             Some(ToNode::Stop) => node_state.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.pending_writes.handle_answer(request_id, answer)

@@ -8,6 +8,7 @@ mod orphans;
 mod processes;
 pub mod procfs;
 mod stderr_relay;
+mod tcp_info;
 mod threads;
 mod transport;
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-pub use crate::traits::{ReadHalf, SocketOptions, WriteHalf};
+pub use crate::traits::{Delivery, ReadHalf, SocketOptions, WriteHalf};
 use crate::{machine, traits};
 
 /// One end of a connection.
@@ -36,9 +36,4 @@ impl Listener {
     pub async fn accept(&self) -> io::Result<Stream> {
         poll_fn(|cx| self.0.poll_accept(cx)).await
     }
-}
-
-/// The bytes that this machine has received from others, and sent to them.
-pub fn interface_bytes() -> (u64, u64) {
-    machine::current().transport.interface_bytes()
 }

@@ -18,7 +18,7 @@ pub use processes::{
 };
 pub use threads::{Routine, Threads};
 pub use transport::{
-    Connection, Inlet, Listener, Outlet, ReadHalf, SocketOptions, Transport, WriteHalf,
+    Connection, Delivery, Inlet, Listener, Outlet, ReadHalf, SocketOptions, Transport, WriteHalf,
 };
 
 /// A future whose type is the machine's own affair.

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use logstep_collective::membership::Admission;
 use logstep_collective::view::{Host, NodeId};
 use logstep_protocol::{
     message::{
@@ -78,7 +79,7 @@ impl NodeSide for Clockwork {
             ToNode::Loaded(_)
             | ToNode::Answer { .. }
             | ToNode::History { .. }
-            | ToNode::Trial(_) => {}
+            | ToNode::Trial { .. } => {}
         }
     }
 }
@@ -100,8 +101,10 @@ impl Shift {
         };
         self.ticks += 1;
         world.nodes.last_work = Some((world.now(), self.opening.view.hosts.len()));
-        let (progress, busy) = (Progress::default(), self.ticks % TICKS_PER_PHASE > 5);
-        world.tell_host(self.pid, ToHost::Progress { progress, log_len: self.log_len, busy });
+        let is_busy = self.ticks % TICKS_PER_PHASE > 5;
+        let (progress, admission) =
+            (Progress::default(), if is_busy { Admission::Closed } else { Admission::Open });
+        world.tell_host(self.pid, ToHost::Progress { progress, log_len: self.log_len, admission });
         match self.next_record(world) {
             Some(record) => self.commit(world, log, record),
             None => self.wait(world),

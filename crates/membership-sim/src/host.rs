@@ -151,9 +151,9 @@ impl<N: NodeSide> World<N> {
                 Local::LinkBroken { epoch, peer, timed_out }
             }
             ToHost::Fenced => Local::Fenced,
-            ToHost::Progress { log_len, busy, .. } => {
+            ToHost::Progress { log_len, admission, .. } => {
                 self.hosts[pid].log_len = log_len;
-                Local::Busy(busy)
+                Local::Admission(admission)
             }
             ToHost::Ended(ending) => Local::Ended(ending),
             _ => return,

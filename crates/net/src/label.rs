@@ -22,8 +22,8 @@ pub enum Channel {
     Membership,
     /// Chunks of shared files, between hosts.
     Allgather,
-    /// Probes and their readings, between hosts.
-    HealthCheck,
+    /// Second opinions and trials, between hosts.
+    Witness,
     /// Reports and orders, between nodes.
     Tree,
     /// Blocks and credits, between nodes.

@@ -57,6 +57,14 @@ pub enum LinkError {
     /// The peer belongs to this job, but is not the process that was asked for.
     #[error("another process has taken over the peer's port")]
     Replaced,
+    /// This end has a message that the peer would refuse. No new link can help that.
+    #[error("a message of {bytes} bytes is over the limit of {limit}")]
+    TooLarge {
+        /// Its size.
+        bytes: usize,
+        /// The most that the link takes.
+        limit: usize,
+    },
     /// The stream holds something that is no frame.
     #[error(transparent)]
     Frame(#[from] FrameError),
@@ -109,7 +117,7 @@ impl Sender {
     pub(crate) async fn send_in_place(&mut self, payload: &mut [u8]) -> Result<(), LinkError> {
         if payload.len() > self.max_frame_bytes {
             let (bytes, limit) = (payload.len(), self.max_frame_bytes);
-            return Err(FrameError::Oversized { bytes, limit }.into());
+            return Err(LinkError::TooLarge { bytes, limit });
         }
         let header = self.cipher.seal(payload);
         let mut parts = &mut [IoSlice::new(&header), IoSlice::new(payload)][..];

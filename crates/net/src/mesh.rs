@@ -14,8 +14,10 @@ use logstep_collective::{
     view::{Rank, View},
 };
 use logstep_io::time::{Interval, interval};
+use logstep_timing::{ROUND, SHORTEST_TICK};
 use tokio::sync::mpsc;
 
+pub use self::sockets::Deliveries;
 use self::{dialer::Dialer, sockets::Sockets};
 use crate::{BrokenLink, Endpoint, LinkError, frame::HEADER_BYTES};
 
@@ -29,7 +31,7 @@ pub struct Mesh {
     router: Router,
     dialer: Dialer,
     sockets: Sockets,
-    /// When to ask the kernel whether it has given up on a link.
+    /// When to ask the kernel how the links are doing.
     checks: Interval,
 }
 
@@ -46,7 +48,7 @@ impl Mesh {
     ) -> Result<Self, TooSmall> {
         let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
         let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
-        let checks = interval((patience / 4).max(Duration::from_millis(10)));
+        let checks = interval((patience / 4).clamp(SHORTEST_TICK, ROUND / 2));
         Ok(Self {
             checks,
             router: Router::new(Arc::clone(&topology), me),
@@ -54,6 +56,11 @@ impl Mesh {
             sockets: Sockets::default(),
             topology,
         })
+    }
+
+    /// Follows what is sent on the links, also during an exchange.
+    pub fn deliveries(&self) -> Deliveries {
+        self.sockets.deliveries.clone()
     }
 
     /// The routes.

@@ -97,12 +97,4 @@ impl AttemptHistory {
         });
         self.failures.iter().map(|(it, then)| Failure { age: now - *then, ..it.clone() }).collect()
     }
-
-    /// Forgets everything, since the host has been left out. Returns the task of its last failed
-    /// trial, unless a task has succeeded here since.
-    pub fn reset(&mut self) -> Option<u64> {
-        let Self { failures, .. } = std::mem::take(self);
-        let trial = failures.into_iter().rev().find(|(it, _)| it.attempt.is_trial);
-        trial.filter(|(it, _)| !it.has_recovered).and_then(|(it, _)| it.attempt.work.task())
-    }
 }

@@ -3,63 +3,66 @@
 //! Once a tick, the caller passes in the sum of the nodes' reports ([`handle_report`]) and sends
 //! the resulting orders down the tree ([`poll_orders`]). The coordinator asks for one storage
 //! operation at a time ([`poll_effect`]), and relies on it only after hearing that it is durable
-//! ([`handle_outcome`]). It lives for one epoch. All that it knows comes from the commit log and
-//! the reports, so any node can take over.
+//! ([`handle_outcome`]). It lives for one epoch. All that decides the answer comes from the commit
+//! log and the reports, so any node can take over.
+//!
+//! Three things go on side by side. The `map` deals tasks. The `activity` is a wave or the
+//! output, one step after another. And `saves` write map output that has waited too long for a
+//! wave. Whatever they make durable goes through `commits`.
 //!
 //! [`handle_report`]: Coordinator::handle_report
 //! [`poll_orders`]: Coordinator::poll_orders
 //! [`poll_effect`]: Coordinator::poll_effect
 //! [`handle_outcome`]: Coordinator::handle_outcome
 
-mod ages;
+mod activity;
+mod commits;
 mod damage;
-mod decisions;
 mod effect;
 mod health;
-mod members;
+mod map;
+mod memory;
 mod pacing;
 mod planner;
-mod save;
+mod saves;
 mod scheduler;
 mod sequences;
 mod splitters;
-pub mod task_queue;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod vigil;
 mod wave;
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{mem, time::Duration};
 
-pub use effect::{Effect, Outcome};
+use activity::Activity;
+use commits::Commits;
+use damage::Repairs;
+pub use effect::{Effect, Outcome, OutputOutcome};
 use health::Health;
 pub use health::Renewal;
 use logstep_api::Stage;
+use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-pub use members::Members;
-pub use pacing::Losses;
+use logstep_timing::{ADMISSIONS, DRAIN};
+use map::Map;
+pub use memory::Memory;
 use pacing::Pacing;
-use planner::Planner;
-use save::Save;
-use scheduler::Scheduler;
+use saves::{Saved, Saves};
 pub use throttle::CONGESTED;
-use throttle::Throttle;
-use wave::Wave;
+pub use vigil::Vigil;
 
 use crate::{
+    members::Members,
     message::{
-        orders::{Command, Orders, Step, WriteId},
+        health::Failure,
+        orders::{Command, Orders, WriteId},
         record::Halt,
-        report::{Answer, Demand, Report},
+        report::Report,
     },
     saved::{files::Change, ledger::Ledger, progress::Progress},
 };
-
-/// The job fails once damaged files have been reported more often than this in one epoch.
-const MAX_REPAIRS: u32 = 20;
-
-/// When the job stops, how long to wait for a running task that ignores its cancellation.
-const DRAIN: Duration = Duration::from_secs(2);
 
 /// [`Command::Settle`] names at most this many ranges of consumed units, to keep orders small.
 /// Nodes keep their cached copies of the others a little longer, but evict them if they need the
@@ -69,344 +72,342 @@ const CONSUMED_STRETCHES: usize = 16;
 /// The leader of one epoch.
 pub struct Coordinator {
     members: Members,
-    save_every: Duration,
     /// The work that is durable. A change that is being committed is not in it yet, so no save or
-    ///  wave starts during a commit.
+    /// wave starts during a commit.
     ledger: Ledger,
     /// The ledger's counts of saved work, as shown to the user.
     announced: Progress,
-    planner: Planner,
-    scheduler: Scheduler,
-    throttle: Throttle,
+    map: Map,
+    activity: Activity,
     pacing: Pacing,
-    save: Option<Save>,
-    /// When a save last ended without the silent nodes.
-    last_partial_save: Option<Duration>,
-    /// What the whole cluster is doing.
-    work: Activity,
-    /// The answers of the nodes that have done their share in publishing.
-    publishing: Option<Answer>,
-    /// Whether the output is sealed. While it is, nothing may be added to the log.
-    is_sealed: bool,
-    changes: VecDeque<Change>,
-    effect: Option<Effect>,
-    awaiting_outcome: bool,
-    commands: Vec<Command>,
+    saves: Saves,
+    repairs: Repairs,
+    commits: Commits,
     health: Health,
-    /// The sequence number of the last orders.
-    sequence: u64,
-    /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
-    /// once every node has obeyed them, and so has reported the tasks that it lost.
-    unseen_forget: Option<u64>,
-    /// How many nodes do not answer.
-    silent: u64,
-    write_id: WriteId,
-    /// When this epoch's last wave started.
-    last_wave: Option<Duration>,
-    repairs: u32,
-    fullest: u8,
-    loading: u32,
-    ending: Option<Halt>,
-    /// While the job is ending: the deadline for cancelled batches to report the tasks they
-    /// finished.
-    drain_until: Option<Duration>,
+    course: Course,
+    levels: Levels,
+    next: NextOrders,
 }
 
-/// What the whole cluster is working on, besides mapping and saving.
-enum Activity {
-    Nothing,
-    Wave(Box<Wave>),
-    /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
-    /// output, even after a failure, so this change is committed only once these tasks are saved.
-    AwaitingSave(Change, RangeSet),
-    Staging(WriteId),
-    Assembling(Box<Answer>),
-    /// Other hosts are looking for reported damage.
-    Verifying(Box<Answer>),
-    /// A step has failed, and the next epoch will do it again.
-    AwaitingEpoch,
-    Over,
+/// What the user and the job have said that the coordinator needs to know.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long finished work may stay unsaved.
+    pub save_every: Duration,
+    /// Whether a bad task fails the job only once all other work is saved.
+    pub keep_going: bool,
+    /// About how much each task reads from storage, which limits how many tasks start at first.
+    pub task_bytes: u64,
+}
+
+/// Where the launch is heading.
+enum Course {
+    ToTheOutput,
+    /// Tasks are cancelled, and what they have finished is saved. Until the deadline, the leader
+    /// waits for those that are still running.
+    Stopping {
+        halt: Halt,
+        deadline: Duration,
+    },
+}
+
+/// What the last report said of the nodes' state.
+#[derive(Clone, Copy, Default)]
+struct Levels {
+    /// How many nodes do not answer.
+    silent: u64,
+    /// How many lack the shared files.
+    loading: u64,
+    /// How many tasks they have, running or queued.
+    outstanding: u64,
+    /// How full of unsaved pairs the fullest is, in percent.
+    fullest: u8,
+    /// The sequence number of the last orders that all have obeyed, apart from the silent.
+    seen: u64,
+}
+
+/// The orders that will answer the current report.
+struct NextOrders {
+    sequence: u64,
+    commands: Vec<Command>,
+    /// The last that was given to a command.
+    write_id: WriteId,
 }
 
 impl Coordinator {
-    /// Starts an epoch from what the log holds. Times are counted from now.
-    pub fn new(members: Members, ledger: Ledger, save_every: Duration) -> Self {
-        let scheduler = Scheduler::new(ledger.saved_tasks(), &members);
+    /// Starts to lead, from what the log holds. Times are counted from now.
+    pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
+        let Vigil { members, mut health, losses } = vigil;
+        health.keep_going = settings.keep_going;
         let mut coordinator = Self {
-            planner: Planner::new(&ledger),
+            map: Map::new(&ledger, &members, settings.task_bytes),
             members,
-            save_every,
             ledger,
             announced: Progress::default(),
-            scheduler,
-            throttle: Throttle::new(0),
-            pacing: Pacing::new(save_every),
-            save: None,
-            last_partial_save: None,
-            work: Activity::Nothing,
-            publishing: None,
-            is_sealed: false,
-            changes: VecDeque::new(),
-            effect: None,
-            awaiting_outcome: false,
-            commands: Vec::new(),
-            health: Health::default(),
-            sequence: 0,
-            unseen_forget: None,
-            silent: 0,
-            write_id: WriteId::default(),
-            last_wave: None,
-            repairs: 0,
-            fullest: 0,
-            loading: 0,
-            ending: None,
-            drain_until: None,
+            activity: Activity::Idle,
+            pacing: Pacing::new(settings.save_every, losses),
+            saves: Saves::new(settings.save_every),
+            repairs: Repairs::default(),
+            commits: Commits::default(),
+            health,
+            course: Course::ToTheOutput,
+            levels: Levels::default(),
+            next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
         coordinator.settle();
         coordinator
     }
 
-    /// Takes the history of lost hosts, to keep waves short if losses are frequent. `now` is on the
-    /// same clock as `losses`.
-    #[must_use]
-    pub fn after(mut self, losses: &Losses, now: Duration) -> Self {
-        self.pacing.handle_losses(losses, now);
-        self
-    }
-
-    /// Sets about how much each task reads from storage, which limits how many tasks start at
-    /// first.
-    #[must_use]
-    pub fn reading(self, task_bytes: u64) -> Self {
-        Self { throttle: Throttle::new(task_bytes), ..self }
-    }
-
-    /// If `keep_going`, a bad task fails the job only once all other work is saved.
-    #[must_use]
-    pub fn keeping_going(mut self, keep_going: bool) -> Self {
-        self.health.keep_going = keep_going;
-        self
+    /// Ends the epoch, and leaves what the next leader on this node is to know.
+    pub fn retire(self, memory: &mut Memory) {
+        self.health.retire(memory);
     }
 
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
-        self.throttle.handle_delay(delay, now);
+        self.map.throttle.handle_delay(delay, now);
     }
 
     /// Takes the sum of the reports that have come in time.
-    pub fn handle_report(&mut self, mut report: Report, now: Duration) {
-        // Deal nothing until the discard is committed. The tasks that nodes lost may be part of a
-        // save that is being committed ahead of it.
-        if self.changes.iter().any(|change| matches!(change, Change::Discarded(_))) {
-            report.claims.demand = Demand::default();
-        }
-        self.silent = report.silent.len();
-        self.unseen_forget.take_if(|sequence| report.silent.is_empty() && report.seen >= *sequence);
-        if self.health.is_swamped(self.members.threads()) {
-            report.claims.demand = Demand::default();
-        }
-        report.claims.demand = self.throttle.allow(report.claims.demand, report.claims.outstanding);
-        (self.fullest, self.loading) = (report.fullest, report.loading);
-        self.members.set_slow(&report.claims.slow);
-        let at_work = report.claims.outstanding > 0;
-        self.scheduler.handle_claims(mem::take(&mut report.claims), now);
-        for result in mem::take(&mut report.listed) {
-            if let Err(failure) = self.planner.handle_result(result, now) {
-                self.ending.get_or_insert(Halt::Failed(failure));
-            }
-        }
-        if report.stop {
-            // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
-            // stopped and not as failed.
-            self.ending.get_or_insert(Halt::Stopped);
-        }
-        let health = mem::take(&mut report.health);
-        self.health.handle_report(health, &mut self.scheduler, &mut self.members, now);
-        if let Some(failure) =
-            report.failure.take().or_else(|| self.health.fatal(&self.members, false))
+    pub fn handle_report(&mut self, report: Report, now: Duration) {
+        let Report { claims, seen, silent, save, saving, step, listed, fullest, .. } = report;
+        let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
+        self.levels = Levels { silent: silent.len(), loading, outstanding, fullest, seen };
+        self.repairs.handle_levels(self.levels);
+
+        // Deal nothing until a discard is committed. The tasks that nodes lost may be part of a save
+        // that is being committed ahead of it.
+        let may_deal = !self.commits.has_discard() && !self.health.is_swamped(&self.members);
+        self.map.handle_claims(claims, may_deal, now);
+        let unlisted = self.map.handle_listings(listed, now).err();
+
+        let needs_everyone = self.activity.needs_everyone();
+        let delays = &report.health.delays;
+        self.health.handle_evidence(
+            report.evidence,
+            delays,
+            &silent,
+            needs_everyone,
+            &self.members,
+            now,
+        );
+        self.health.handle_report(report.health, &mut self.map.scheduler, &mut self.members, now);
+
+        // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
+        // stopped and not as failed.
+        let failure =
+            || unlisted.or(report.failure).or_else(|| self.health.fatal(&self.members, false));
+        if let Some(halt) =
+            report.stop.then_some(Halt::Stopped).or_else(|| failure().map(Halt::Failed))
         {
-            self.ending.get_or_insert(Halt::Failed(failure));
+            self.stop(halt, now);
         }
-        self.handle_save(&mut report, now);
-        self.handle_step(report.step, now);
-        self.drain_until =
-            (self.ending.is_some() && at_work).then(|| self.drain_until.unwrap_or(now + DRAIN));
+        if let Some(saved) =
+            self.saves.handle_answers(save, saving, self.levels, &self.members, now)
+        {
+            self.handle_saved(saved);
+        }
+        if let Some(answers) = step {
+            self.handle_answers(answers, now);
+        }
     }
 
     /// Gives the orders that answer the last report.
     pub fn poll_orders(&mut self, now: Duration) -> Orders {
-        self.sequence += 1;
-        self.commands.extend(self.health.poll_orders().map(Command::Health));
-        let is_worthwhile = self.ending.is_some() || !self.health.is_renewing();
-        if self.is_settled() && self.unseen_forget.is_none() && is_worthwhile {
-            self.start_work(now);
+        if self.is_stopping() {
+            self.health.withdraw_renewal_unless_stalled();
+        } else {
+            self.health.consult_judge(self.is_busy(), &self.map.scheduler, &self.members, now);
+        }
+        self.next.commands.extend(self.health.poll_orders().map(Command::Health));
+        let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
+        if self.commits.is_settled() && !self.repairs.is_under_way() && is_worthwhile {
+            self.start_activity(now);
             self.start_save(now);
         }
-        if self.ending.is_none() {
-            self.plan(now);
+        if !self.is_stopping() {
+            let (batches, listings) = self.map.poll_listing(&self.ledger, &self.members, now);
+            self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
+            listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
         }
-        let mut assignment = self.scheduler.poll_assignment(
-            self.ledger.shape(),
-            self.planner.sequences(),
-            self.ending.is_some(),
-        );
+        self.start_effect();
+
+        let mut assignment =
+            self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
         assignment.pace.relief_due = self.is_relief_due();
-        assignment.pace.slow_excused = self.members.has_slow();
-        assignment.pace.throttled = self.throttle.is_below(self.members.threads());
-        Orders { sequence: self.sequence, assignment, commands: mem::take(&mut self.commands) }
+        let sequence = self.next.sequence;
+        self.next.sequence += 1;
+        Orders { sequence, assignment, commands: mem::take(&mut self.next.commands) }
     }
 
-    /// Gives the next thing to do on storage, unless the last one is still under way.
+    /// Gives the next thing to do on storage, if it is time.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        if self.awaiting_outcome {
-            return None;
+        let mut effect = self.commits.poll_effect(self.levels.seen)?;
+        if let Effect::Commit { progress, .. } | Effect::Seal { progress, .. } = &mut effect {
+            *progress = self.progress();
         }
-        let effect = match self.changes.pop_front_if(|_| !self.is_sealed) {
-            Some(change) => Effect::Commit { change, progress: self.progress() },
-            None => match self.effect.take()? {
-                // A save that was under way may have been committed since the seal was decided.
-                Effect::Seal { files, .. } => Effect::Seal { files, progress: self.progress() },
-                effect => effect,
-            },
-        };
-        self.awaiting_outcome = true;
         Some(effect)
-    }
-
-    /// The held tasks that this effect will make durable, if there are any.
-    pub fn tasks_saved_by(&self, effect: &Effect) -> Option<RangeSet> {
-        let tasks = match effect {
-            Effect::Commit { change: Change::Mapped { tasks, .. }, .. } => tasks.clone(),
-            Effect::Commit { change: Change::Reduced(wave), .. } if wave.stage == Stage::FIRST => {
-                self.ledger.shape().units_of(Stage::FIRST, &wave.groups)
-            }
-            _ => return None,
-        };
-        Some(tasks.within(self.scheduler.held())).filter(|tasks| !tasks.is_empty())
-    }
-
-    /// Gives the request for a new epoch, once a failure calls for one.
-    pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
-        // A job that is ending needs no new epoch, unless its last save has stalled.
-        let renewal = self.health.poll_renewal(now)?;
-        if self.ending.is_some() && renewal.stalls.is_empty() {
-            self.health.withdraw_renewal();
-            return None;
-        }
-        Some(renewal)
     }
 
     /// Takes what came of the last effect.
     pub fn handle_outcome(&mut self, outcome: Outcome) {
-        self.awaiting_outcome = false;
-        match (outcome, &self.work) {
-            (Outcome::Committed(ledger), _) => {
+        self.commits.handle_outcome();
+        match outcome {
+            Outcome::Committed(ledger) => {
                 let released = mem::replace(&mut self.ledger, *ledger).released_by(&self.ledger);
-                self.commands.extend((!released.is_empty()).then_some(Command::Release(released)));
+                self.next
+                    .commands
+                    .extend((!released.is_empty()).then_some(Command::Release(released)));
                 self.settle();
             }
-            (Outcome::Damaged(damage), Activity::Staging(_)) => {
-                self.work = Activity::Nothing;
-                self.handle_damage(&damage);
-            }
-            (Outcome::Staged(assembly), &Activity::Staging(write_id)) => {
-                let assembly = self.members.assign(assembly);
-                self.commands.push(Command::Step(Step::Assemble { write_id, assembly }));
-                self.work = Activity::Assembling(Box::default());
-            }
-            (Outcome::Staged(_) | Outcome::Damaged(_), _) => {}
-            (Outcome::Delegated(ops), _) => {
-                self.commands.push(Command::Step(Step::Publish(self.members.spread(ops))));
-                (self.publishing, self.is_sealed) = (Some(Answer::default()), true);
-            }
-            (Outcome::Withdrawn(folder, problem), _) => {
-                self.is_sealed = false;
-                self.work = Activity::Nothing;
-                self.repairs += 1;
-                if self.repairs > MAX_REPAIRS {
-                    self.give_up_on_storage(&problem);
-                } else {
-                    self.discard(vec![folder]);
-                }
-            }
+            Outcome::Output(outcome) => self.handle_output(outcome),
         }
+    }
+
+    /// Gives the request for a new epoch, once one is due.
+    pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
+        self.health.poll_renewal(&self.map.scheduler, &self.members, now)
+    }
+
+    /// Gives failures that the leader has found itself. Its host keeps them for later leaders.
+    pub fn poll_findings(&mut self) -> Vec<Failure> {
+        self.health.poll_findings()
     }
 
     /// Where the job stands. Only what is durable counts as saved.
     pub fn progress(&self) -> Progress {
-        let activity = match &self.work {
-            _ if self.ending.is_some() => "saving before it stops".to_owned(),
-            _ if self.silent == 1 => "going on while 1 node does not answer".to_owned(),
-            _ if self.silent > 0 => format!("going on while {} nodes do not answer", self.silent),
-            _ if self.loading == 1 => "1 node waits for the shared files".to_owned(),
-            _ if self.loading > 0 => format!("{} nodes wait for the shared files", self.loading),
-            Activity::Wave(wave) => wave.activity(self.members.nodes()),
-            Activity::Verifying(_) => "checking files that seem damaged".to_owned(),
-            Activity::AwaitingEpoch => "recovering from a failure".to_owned(),
-            Activity::Staging(_) | Activity::Assembling(_) | Activity::Over => {
-                "writing the output".to_owned()
-            }
-            _ if self.save.is_some() || self.awaiting_outcome => "saving".to_owned(),
-            _ if self.planner.sources_left() > 0 => {
-                format!("mapping, with {} sources still to list", self.planner.sources_left())
-            }
-            _ if self.throttle.is_below(self.members.threads()) => {
-                "mapping, as fast as storage reads".to_owned()
-            }
-            _ => "mapping".to_owned(),
+        let Levels { silent, loading, .. } = self.levels;
+        let activity = match self.activity.describe(&self.members) {
+            _ if self.is_stopping() => "saving before it stops".to_owned(),
+            _ if silent == 1 => "going on while 1 node does not answer".to_owned(),
+            _ if silent > 0 => format!("going on while {silent} nodes do not answer"),
+            _ if loading == 1 => "1 node waits for the shared files".to_owned(),
+            _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
+            Some(activity) => activity,
+            None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
+            None => self.map.describe(&self.members),
         };
-        let done_tasks = self.announced.saved_tasks + self.scheduler.held().len();
+        let done_tasks = self.announced.saved_tasks + self.map.scheduler.held().len();
         let longest_running = self.health.longest_running();
         Progress { done_tasks, activity, longest_running, ..self.announced.clone() }
     }
 
-    /// Whether a new epoch now would throw away costly work, such as a shuffle. Joining hosts then
-    /// wait.
-    pub fn is_busy(&self) -> bool {
-        match &self.work {
-            Activity::Nothing => !self.is_settled(),
-            _ => true,
+    /// Whether the epoch is worth ending for hosts that wait to join.
+    pub fn admission(&self, now: Duration) -> Admission {
+        if self.is_busy() {
+            Admission::Closed
+        } else if now < ADMISSIONS || self.map.is_nearly_done() {
+            Admission::OnlyMany
+        } else {
+            Admission::Open
         }
     }
 
-    /// Whether no change is waiting to be committed, so that the ledger is up to date.
-    fn is_settled(&self) -> bool {
-        !self.awaiting_outcome && self.changes.is_empty()
+    /// Whether a new epoch now would throw away costly work, such as a shuffle.
+    fn is_busy(&self) -> bool {
+        !matches!(self.activity, Activity::Idle) || !self.commits.is_settled()
+    }
+
+    fn is_stopping(&self) -> bool {
+        matches!(self.course, Course::Stopping { .. })
+    }
+
+    /// Whether a wave will soon free memory. One that has a silent member will not.
+    fn is_relief_due(&self) -> bool {
+        self.levels.silent == 0 && matches!(&self.activity, Activity::Wave(it) if it.frees_memory())
+    }
+
+    /// Takes up the next effect. A record that saves tasks also has what the job counted in them, so
+    /// that each task counts once, and it must wait for the nodes to report that.
+    fn start_effect(&mut self) {
+        let (shape, held) = (self.ledger.shape(), self.map.scheduler.held());
+        let saved_by = |change: &Change| match change {
+            Change::Mapped { tasks, .. } => tasks.within(held),
+            Change::Reduced(wave) if wave.stage == Stage::FIRST => {
+                shape.units_of(Stage::FIRST, &wave.groups).within(held)
+            }
+            _ => RangeSet::default(),
+        };
+        let counted =
+            self.commits.start_next(self.activity.is_sealed(), saved_by, self.next.sequence);
+        self.next.commands.extend(counted.map(Command::Count));
     }
 
     /// Passes the current ledger on to the coordinator's parts, and tells the nodes what is
     /// durable.
     fn settle(&mut self) {
-        let listed = self.planner.handle_ledger(&self.ledger);
-        self.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));
         let saved = self.ledger.saved_tasks();
-        self.scheduler.handle_saved(self.planner.tasks(), &saved);
+        let listed = self.map.handle_ledger(&self.ledger, &saved);
+        self.next.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));
         self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {
             self.ledger.consumed(stage).ranges().iter().take(CONSUMED_STRETCHES).cloned().collect()
         };
         let consumed = self.ledger.shape().stages().map(lowest).collect();
-        self.commands.push(Command::Settle { saved, consumed });
+        self.next.commands.push(Command::Settle { saved, consumed });
     }
 
-    fn plan(&mut self, now: Duration) {
-        let batches = self.planner.poll_batches(&self.ledger, &self.members, now);
-        self.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
-        self.changes.extend(self.planner.poll_commit(now).map(Change::Listed));
+    /// Saves the map output that is held, if it is time. A launch that is stopping halts once there
+    /// is none.
+    fn start_save(&mut self, now: Duration) {
+        let is_draining = matches!(self.course, Course::Stopping { deadline, .. }
+            if self.levels.outstanding > 0 && now < deadline);
+        if is_draining || self.activity.is_final() || !self.saves.is_free(self.levels, now) {
+            return;
+        }
+        let (scheduler, held) = (&self.map.scheduler, self.map.scheduler.held());
+        // A wave that has just started will make most of these tasks durable, and its result is
+        // much smaller than their map output.
+        let is_spared = self.is_relief_due()
+            && !self.ledger.shape().is_last(Stage::FIRST)
+            && self.pacing.has_just_started_a_wave(now);
+        let is_due = !is_spared && self.saves.is_due(scheduler.longest_wait(now));
+        let is_needed = self.activity.needs_saved(held) || self.health.wants_a_save(now);
+        if !held.is_empty() && (is_due || is_needed || self.is_stopping()) {
+            let write_id = self.next.write_id.advance();
+            self.saves.start(write_id, self.next.sequence, held.clone());
+            self.next.commands.push(Command::Save(write_id));
+        } else if let Course::Stopping { halt, .. } = &self.course {
+            self.halt(halt.clone());
+        }
     }
 
+    fn handle_saved(&mut self, saved: Saved) {
+        match (saved, &self.course) {
+            (Saved::Durable(change), _) => self.commits.push(change),
+            (Saved::Nothing, _) => {}
+            // The next epoch will save again.
+            (Saved::Failed(_), Course::ToTheOutput) if self.health.is_renewing() => {}
+            (Saved::Failed(_), Course::Stopping { halt, .. }) if *halt != Halt::Stopped => {
+                self.halt(halt.clone());
+            }
+            (Saved::Failed(failure), _) => self.halt(Halt::Failed(failure)),
+            (Saved::AuditFailed, _) => self.halt(audit_failed("the tasks of a save")),
+        }
+    }
+
+    /// Has the launch end once its finished work is saved. The first cause stands.
+    fn stop(&mut self, halt: Halt, now: Duration) {
+        if !self.is_stopping() {
+            self.course = Course::Stopping { halt, deadline: now + DRAIN };
+        }
+    }
+
+    /// Ends the launch at once, unless its output is being sealed.
     fn halt(&mut self, halt: Halt) {
+        if self.activity.is_final() {
+            return;
+        }
         let halt = match (halt, self.health.bad_tasks()) {
             (Halt::Failed(cause), bad) if !bad.is_empty() => {
                 Halt::BadTasks { cause, tasks: bad.clone() }
             }
             (halt, _) => halt,
         };
-        if !matches!(self.work, Activity::Over) {
-            self.ending = Some(halt.clone());
-            (self.effect, self.work) = (Some(Effect::Halt(halt)), Activity::Over);
-        }
+        self.course = Course::Stopping { halt: halt.clone(), deadline: Duration::ZERO };
+        self.activity = Activity::Halted;
+        self.commits.request(Effect::Halt(halt));
     }
 }
 

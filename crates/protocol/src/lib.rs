@@ -9,15 +9,19 @@
     warn(clippy::disallowed_macros, clippy::disallowed_methods, clippy::disallowed_types)
 )]
 
+mod ages;
 pub mod aggregator;
 pub mod attempt_history;
 pub mod broker;
 pub mod budget;
 pub mod coordinator;
 pub mod file_names;
-pub mod health_check;
+pub mod judge;
+pub mod members;
 pub mod message;
+pub mod probation;
 pub mod run_set;
 pub mod saved;
 pub mod shape;
 pub mod snapshot;
+pub mod task_queue;

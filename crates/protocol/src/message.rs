@@ -1,5 +1,7 @@
 //! What the engine's processes tell each other and write down.
 
+pub mod answer;
+pub mod evidence;
 pub mod handover;
 pub mod health;
 pub mod heartbeat;

@@ -106,3 +106,19 @@ fn a_wrong_command_fails_the_job_and_no_host_is_blamed() {
         assert_eq!(job.excluded(), []);
     }
 }
+
+#[test]
+fn a_task_that_takes_down_its_whole_host_is_named() {
+    let node = CRASH.split_once("; kill").unwrap().0;
+    let job = job(
+        200,
+        "150",
+        &format!("{node}; kill -9 $(cut -d' ' -f4 /proc/$pid/stat) $pid; sleep 60"),
+    );
+    let exits: Vec<_> = job.start_numbered(12, "--threads 1").into_iter().map(Host::wait).collect();
+    let survivors: Vec<_> =
+        exits.iter().filter(|exit| exit.stderr.contains("task 150 failed")).collect();
+    assert!(survivors.len() >= 4, "{} hosts lived to name it", survivors.len());
+    survivors.iter().for_each(|exit| exit.assert_refused(&["its whole host was lost"]));
+    assert!(job.count("saved_tasks") > 0 && job.excluded().is_empty(), "{}", job.status());
+}

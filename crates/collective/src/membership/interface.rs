@@ -1,5 +1,7 @@
 //! What goes into the state machine, and what comes out.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Message, Seat};
 use crate::view::{Epoch, Exclusion, Host, Node, NodeId, View};
 
@@ -60,8 +62,8 @@ pub enum Local<E> {
     },
     /// Answers the latest [`Action::Approach`].
     Loaded,
-    /// The leader says whether a new epoch would throw work away.
-    Busy(bool),
+    /// The leader says whether hosts may join now.
+    Admission(Admission),
     /// A node's link failed, so its epoch cannot go on.
     LinkBroken {
         /// The epoch.
@@ -71,12 +73,12 @@ pub enum Local<E> {
         /// Whether the link fell silent rather than closed.
         timed_out: bool,
     },
-    /// Whether this host, which is outside the view, may join it. At first it may.
-    Fitness(Fitness),
+    /// Whether this host, which is outside the view, is on probation. Then it may not join.
+    Probation(bool),
     /// The nodes need a new epoch, even one with the same members.
     Renew,
     /// A member, which may be this host, is to be left out of the next view. Or this host, while it
-    /// plans a launch, has found itself unfit, so that another had better plan too.
+    /// plans a launch, has taken so long that another had better plan too.
     Exclude(Exclusion),
     /// The leader found a record in the log that it did not write.
     Fenced,
@@ -86,15 +88,18 @@ pub enum Local<E> {
     Ended(E),
 }
 
-/// What a host's health checks have shown.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fitness {
-    /// It may join.
-    Fit,
-    /// It may not, until a check has passed.
-    Unproven,
-    /// It may not, and the view is to say why.
-    Unfit(Exclusion),
+/// Whether a new epoch is worth opening only to let hosts in. One that opens for any other reason
+/// lets in all that are ready.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// It is.
+    #[default]
+    Open,
+    /// Only if they add a quarter to the members or more, since the last epoch has just opened, or
+    /// the job is nearly done.
+    OnlyMany,
+    /// It would throw work away.
+    Closed,
 }
 
 /// The outcome of a request.
@@ -141,7 +146,7 @@ pub enum Waiting {
     Arrivals(usize),
     /// The job is running, and this host has yet to be let in.
     Admission,
-    /// The job is running, and this host has yet to pass its health checks.
+    /// The job is running, and this host has yet to pass its trial.
     Recovery,
     /// The job may be running on hosts that are out of reach.
     OtherSide,
@@ -156,7 +161,7 @@ impl std::fmt::Display for Waiting {
             Self::Arrivals(1) => write!(f, "one more host to start"),
             Self::Arrivals(count) => write!(f, "{count} more hosts to start"),
             Self::Admission => write!(f, "a chance to join the running job"),
-            Self::Recovery => write!(f, "this host to pass its health checks"),
+            Self::Recovery => write!(f, "this host to pass its trial"),
             Self::OtherSide => write!(f, "other hosts, which hold this job, to finish or die"),
         }
     }

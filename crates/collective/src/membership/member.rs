@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    HostState, Intent, Seat,
+    Admission, HostState, Intent, Seat,
     message::{Author, Statement, Suspicion},
     outsider::Past,
     verdict::{ViewPlanner, ring},
@@ -32,8 +32,10 @@ const PROPOSER_WAIT: Duration = Duration::from_secs(30);
 pub(super) struct Member {
     /// Since when some member has stood accused.
     accused_since: Option<Duration>,
-    /// Since when the leader, if it is here, has had work that a new epoch would lose.
-    busy_since: Option<Duration>,
+    /// Whether the leader, if it is here, lets hosts join, and since when it has said so.
+    admission: (Admission, Duration),
+    /// What it said last, other than [`Admission::Closed`].
+    between_waves: Admission,
     index: usize,
     joined: Duration,
     epoch_start: Duration,
@@ -71,7 +73,8 @@ impl Member {
         }
         Self {
             accused_since: None,
-            busy_since: None,
+            admission: Default::default(),
+            between_waves: Admission::OnlyMany,
             index,
             joined: host_state.now,
             epoch_start: host_state.now,
@@ -169,16 +172,24 @@ impl Member {
         let is_accused = host_state.roll.member_statements().any(|(_, it)| !it.accused.is_empty());
         self.accused_since = is_accused.then(|| self.accused_since.unwrap_or(host_state.now));
         // Waves may follow each other with no gap, which would keep joining hosts out for ever. So
-        // the leader does not count as busy at the very start of a wave.
-        let busy = self
-            .busy_since
-            .is_some_and(|since| host_state.now > since + 3 * host_state.timing.idle);
-        let verdict = || ViewPlanner::new(host_state, view).verdict(self.index, busy);
+        // admission closes only a moment after a wave has started.
+        let admission = match self.admission {
+            (Admission::Closed, since) if host_state.now <= since + 3 * host_state.timing.idle => {
+                self.between_waves
+            }
+            (admission, _) => admission,
+        };
+        let verdict = || ViewPlanner::new(host_state, view).verdict(self.index, admission);
         may_propose.then(verdict).flatten().map(Intent::Propose)
     }
 
-    pub fn handle_busy(&mut self, busy: bool, now: Duration) {
-        self.busy_since = busy.then(|| self.busy_since.unwrap_or(now));
+    pub fn handle_admission(&mut self, admission: Admission, now: Duration) {
+        if admission != self.admission.0 {
+            self.admission = (admission, now);
+        }
+        if admission != Admission::Closed {
+            self.between_waves = admission;
+        }
     }
 
     /// Whether a ping awaits its answer.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
 use super::{
-    Fitness, HostState, Intent, Seat, Waiting,
+    HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
 use crate::view::{Epoch, Exclusion, Host, HostId, View};
@@ -179,7 +179,7 @@ impl Outsider {
         let missing =
             host_state.config.roster.size().saturating_sub(host_state.roll.applicants().count());
         match self.knock {
-            _ if host_state.fitness != Fitness::Fit => Some(Waiting::Recovery),
+            _ if host_state.is_on_probation => Some(Waiting::Recovery),
             _ if self.approached => Some(Waiting::Admission),
             Knock::Unproven { .. } => Some(Waiting::OtherSide),
             _ if self.heartbeat_watch.has_moved => Some(Waiting::OtherSide),
@@ -215,8 +215,8 @@ impl Outsider {
         let is_listed = view.is_some_and(|view| {
             view.excluded.iter().any(|it| it.address == host_state.entry.address)
         });
-        let is_fit = host_state.fitness == Fitness::Fit;
-        // An excluded host may fail its health checks for days, and each application sets off a
+        let is_fit = !host_state.is_on_probation;
+        // An excluded host may fail its trials for days, and each application sets off a
         // roll call of all members. So it does not apply, unless it lacks the shared files or the
         // members seem to have died.
         let is_needed =
@@ -228,16 +228,12 @@ impl Outsider {
         {
             return;
         }
-        let excludes = match &host_state.fitness {
-            Fitness::Unfit(exclusion) if !is_listed => vec![exclusion.clone()],
-            _ => self.own_exclusion.iter().cloned().collect(),
-        };
         let says = Statement {
             host: host_state.entry.clone(),
             ready: self.loaded && is_fit && !host_state.settling && self.may_rejoin(host_state),
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
-            excludes,
+            excludes: self.own_exclusion.iter().cloned().collect(),
             yields_launch: self.yields_launch,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {

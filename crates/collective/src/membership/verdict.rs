@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::{
-    HostState,
+    Admission, HostState,
     message::{Author, Statement, Suspicion},
 };
 use crate::view::{Exclusion, Host, View};
@@ -26,10 +26,9 @@ pub(super) fn ring(index: usize, size: usize) -> impl Iterator<Item = usize> {
     [next, previous].into_iter().take(size - 1)
 }
 
-/// Grants the exclusions that members have asked for, within two limits: at least one host that can
-/// propose a view stays, and only a few may be excluded for being slow.
+/// Grants the exclusions that members have asked for, as long as one host stays that can
+/// propose a view.
 fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, &'a Exclusion> {
-    let (slow_limit, mut slow) = (view.room_for_slow_exclusions(), 0);
     let mut unfit = BTreeMap::new();
     let can_propose = |index| {
         host_state.roll.members().contains(index)
@@ -42,10 +41,8 @@ fn unfit_members<'a>(host_state: &'a HostState, view: &View) -> BTreeMap<usize, 
         // storage cannot.
         let would_stay =
             |other| Some(other) != index && !unfit.contains_key(&other) && can_propose(other);
-        let has_room =
-            (0..view.hosts.len()).any(would_stay) && !(exclusion.is_slow && slow >= slow_limit);
+        let has_room = (0..view.hosts.len()).any(would_stay);
         if let Some(index) = index.filter(|index| has_room && !unfit.contains_key(index)) {
-            slow += usize::from(exclusion.is_slow);
             unfit.insert(index, exclusion);
         }
     }
@@ -64,7 +61,7 @@ impl<'a> ViewPlanner<'a> {
     }
 
     /// The next view, if it is time for one and the member at `me` is the one to propose it.
-    pub fn verdict(&self, me: usize, busy: bool) -> Option<View> {
+    pub fn verdict(&self, me: usize, admission: Admission) -> Option<View> {
         let HostState { roll, timing, now, probe, .. } = self.host_state;
         if !roll.is_open(*now, timing) || (0..me).any(|senior| self.is_sure_to_stay(senior)) {
             return None;
@@ -107,14 +104,18 @@ impl<'a> ViewPlanner<'a> {
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
         let urgent = stay.len() < size || lost_nodes || roll.renew();
-        let grows = || {
-            !hosts.iter().copied().eq(&self.view.hosts)
-                || self.exclusions(&hosts) != self.view.excluded
+        let grows = || match admission {
+            Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),
+            Admission::OnlyMany => {
+                4 * hosts.len() >= 5 * size
+                    || !hosts.iter().copied().take(size).eq(&self.view.hosts)
+            }
+            Admission::Closed => false,
         };
         // Hosts tend to come back together, and one epoch can take them all.
         let gathered = hosts.len() == self.host_state.config.roster.size()
             || *now >= roll.last.application + timing.quiet;
-        (urgent || (!busy && gathered && grows())).then(|| View {
+        (urgent || (gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
             excluded: self.exclusions(&hosts),
             hosts: hosts.into_iter().cloned().collect(),
@@ -123,12 +124,7 @@ impl<'a> ViewPlanner<'a> {
 
     /// The exclusions that stand in a view of these hosts.
     fn exclusions(&self, hosts: &[&Host]) -> Vec<Exclusion> {
-        let is_new =
-            |it: &&Exclusion| self.view.excluded.iter().all(|old| old.address != it.address);
-        let applicants = self.host_state.roll.able_applicants();
-        let unfit_applicants = applicants.flat_map(|(_, says)| &says.excludes).filter(is_new);
-        let all =
-            self.view.excluded.iter().chain(self.unfit.values().copied()).chain(unfit_applicants);
+        let all = self.view.excluded.iter().chain(self.unfit.values().copied());
         all.filter(|it| hosts.iter().all(|host| host.address != it.address)).cloned().collect()
     }
 

@@ -1,11 +1,13 @@
 //! What the host's threads and tasks tell its event loop.
 
+use std::time::Duration;
+
 use anyhow::Error;
 use logstep_collective::membership::{LinkEvent, Message, Reply, Seat};
 use logstep_io::process::Channel;
 use logstep_protocol::{
-    health_check::reading::Finding,
     message::local::{Ending, ToHost},
+    probation::TrialId,
 };
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -19,8 +21,10 @@ pub(super) enum Event {
     Reply(Reply<LoggedEpoch, Ending>),
     /// From the node with this serial.
     Node(u32, NodeEvent),
-    /// A health check has ended.
-    Checked(Finding),
+    /// What is wrong with this host's mount, if the other hosts have no such trouble.
+    MountChecked(Option<String>),
+    /// How long a trial took, unless it failed.
+    Tried(TrialId, Option<Duration>),
     /// This host cannot go on. The others may.
     Fatal(Error),
 }

@@ -1,25 +1,23 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::ControlFlow, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, Fitness, Local, LogStatus, Membership, Reply, Seat},
-    view::{Epoch, HostId, View},
+    membership::{Action, Config, Local, LogStatus, Membership, Reply, Seat},
+    view::{Epoch, Exclusion, HostId, Trial},
 };
 use logstep_io::{
     process::{Signal, Signals},
     time::{Instant, interval, sleep_until, timeout},
 };
 use logstep_net::Endpoint;
-use logstep_protocol::{
-    health_check::reading::{Finding, Scope},
-    message::{
-        health::{Cause, Failure},
-        local::{Ending, NodeConfig, ToHost, ToNode},
-        record::Halt,
-    },
+use logstep_protocol::message::{
+    health::{Cause, Failure},
+    local::{Ending, NodeConfig, ToHost, ToNode},
+    record::{EpochRecord, Halt},
 };
+use logstep_timing::{PLANNING, ROUND};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -33,21 +31,18 @@ use super::{
     event::Event,
     failure,
     files::Files,
-    fitness::FitnessMonitor,
+    fitness::Fitness,
     host_names::HostNames,
     nodes::Nodes,
     peers::Peers,
-    probes::Prober,
     progress_reporter::ProgressReporter,
     recorder::Recorder,
     signals::{Stop, StopSignals},
     storage_threads::{LogClient, LogRequest, Sign, StorageThreads},
     supervisor::{ProcessCommand, ReapLock, Supervisor},
     watchdog::alive_period,
+    witness::Witness,
 };
-
-/// Planning that takes longer is a reason to check the link.
-const USUAL_PLANNING: Duration = Duration::from_secs(1);
 
 /// What start-up hands to the event loop.
 pub(super) struct Parts {
@@ -71,14 +66,15 @@ pub(super) struct EventLoop {
     membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<LoggedEpoch>,
-    /// The view that this host is planning a launch for, and since when.
-    launching: Option<(View, Duration)>,
+    /// Since when this host has been planning a launch that others could plan too.
+    launching: Option<Duration>,
+    address: SocketAddr,
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
     peers: Peers,
     files: Files,
-    fitness: FitnessMonitor,
+    fitness: Fitness,
     storage_threads: StorageThreads,
     supervisor: Supervisor,
     progress_reporter: ProgressReporter,
@@ -109,7 +105,7 @@ impl EventLoop {
         let supervisor = Supervisor::start(sender.clone(), reap_lock, recorder.clone())?;
         let roster = Arc::clone(&config.roster);
         let address = config.host.address;
-        let prober = Prober::start(endpoint.clone(), id, address, log_client.anchor.clone());
+        let witness = Witness::start(endpoint.clone(), id, log_client.anchor.clone());
         let files =
             Files::new(Arc::clone(&workload), log_client.anchor.clone(), id, endpoint.clone());
         let started = Instant::now();
@@ -121,9 +117,10 @@ impl EventLoop {
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
             launching: None,
+            address,
             stopping: false,
             interrupted: false,
-            fitness: FitnessMonitor::new(address, prober, sender.clone(), console.clone()),
+            fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(
@@ -209,7 +206,8 @@ impl EventLoop {
             self.tell(Local::Nodes { nodes, settling });
         }
         self.membership.handle_timeout(self.started.elapsed());
-        self.check_health();
+        self.share_slow_planning();
+        self.start_trial();
         let speaks =
             self.progress_reporter.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
         self.progress_reporter.handle_waiting(self.membership.waiting_for(), speaks);
@@ -249,64 +247,72 @@ impl EventLoop {
                     self.membership.wake();
                 }
             }
-            Event::Checked(finding) => self.handle_finding(finding)?,
+            Event::MountChecked(fault) => {
+                if let Some(local) = self.fitness.handle_mount_check(fault) {
+                    self.tell(local);
+                }
+            }
+            Event::Tried(id, took) if self.fitness.handle_trial(id, took, now) => {
+                self.tell(Local::Probation(false));
+                self.load_again_if_failed()?;
+            }
+            Event::Tried(..) => {}
             Event::Fatal(error) => return Err(error),
         }
         Ok(())
     }
 
-    fn check_health(&mut self) {
+    /// Has the next host plan too, if this one takes long. The log takes whichever plan comes first.
+    fn share_slow_planning(&mut self) {
         let now = self.started.elapsed();
-        let (view, shared) = match (&self.launching, self.membership.opening()) {
-            _ if self.workload.is_benchmark() => return,
-            (Some((view, _)), _) => (view, &[][..]),
-            (None, Some(opened)) => (&opened.opening.view, &opened.opening.launch.shared[..]),
-            (None, None) => return,
-        };
-        let is_slow_to_plan =
-            self.launching.as_ref().is_some_and(|(_, since)| now > *since + USUAL_PLANNING);
-        if is_slow_to_plan || self.files.is_overdue() {
-            self.fitness.handle_delay(Scope::Link, now);
-        }
-        if let Some(task) = self.fitness.start_check(view, shared, now) {
-            self.nodes.start_trial(task, self.files.loaded().map(|loaded| &*loaded));
+        if self.launching.take_if(|since| now > *since + PLANNING).is_some() {
+            let reason =
+                "its link is slow, or its storage: another host planned the job far sooner";
+            let (address, trial) = (self.address, Trial::Send { within: ROUND });
+            self.tell(Local::Exclude(Exclusion { address, reason: reason.into(), trial }));
         }
     }
 
-    fn handle_finding(&mut self, finding: Finding) -> Result<()> {
-        let launching = self.launching.as_ref().map(|(view, _)| view);
-        let view = launching.or(self.membership.opening().map(AsRef::as_ref));
-        if let Some(local) = self.fitness.handle_finding(finding, view, self.started.elapsed()) {
-            self.tell(local);
-        }
-        self.membership.wake();
-        // This host is healthy again. If its fault also made loading the shared files fail, load
-        // them again.
-        let has_recovered = !self.membership.is_member() && !self.fitness.is_on_probation();
-        match self
-            .membership
-            .opening()
-            .filter(|_| has_recovered && self.files.has_failed())
-            .cloned()
+    fn start_trial(&mut self) {
+        let now = self.started.elapsed();
+        if let Some(trial) =
+            self.latest_epoch().and_then(|epoch| self.fitness.start_trial(&epoch, now))
         {
-            Some(opened) => {
+            self.nodes.start_trial(trial, self.files.loaded().map(|loaded| &*loaded));
+        }
+    }
+
+    fn latest_epoch(&self) -> Option<Arc<EpochRecord>> {
+        self.membership.opening().map(|opened| Arc::clone(&opened.opening))
+    }
+
+    /// Takes an error of storage. `ending` is how the launch ends if this host is not at fault.
+    fn check_mount(&mut self, ending: Option<Ending>) {
+        if let Some(epoch) = self.latest_epoch().filter(|_| self.membership.is_member()) {
+            self.fitness.handle_error(ending, &epoch);
+        }
+    }
+
+    /// An outsider needs the shared files to join, and whatever kept it from loading them may be gone.
+    fn load_again_if_failed(&mut self) -> Result<()> {
+        match self.membership.opening().cloned() {
+            Some(opened) if self.files.has_failed() && !self.fitness.is_on_probation() => {
                 self.files.forget();
                 self.follow(&opened)
             }
-            None => Ok(()),
+            _ => Ok(()),
         }
     }
 
-    /// This host is outside the latest epoch, and may not join until it has passed a health check.
-    fn start_probation(&mut self, trial: Option<u64>) {
-        if let Some(opened) = self.membership.opening() {
-            self.fitness.handle_left_out(&opened.opening, trial, self.started.elapsed());
-            self.tell(Local::Fitness(Fitness::Unproven));
+    /// This host is outside the latest epoch. If it is excluded, it must pass a trial to join.
+    fn stand_outside(&mut self) {
+        if let Some(epoch) = self.latest_epoch() {
+            self.fitness.handle_outsider(&epoch, self.started.elapsed());
+            self.tell(Local::Probation(self.fitness.is_on_probation()));
         }
     }
 
     fn handle_node(&mut self, message: ToHost) {
-        let now = self.started.elapsed();
         match message {
             ToHost::LinkBroken { epoch, peer, timed_out } => {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
@@ -322,23 +328,20 @@ impl EventLoop {
                 self.console
                     .say(format!("{attempt} on {host_name} is done again, since {message}"));
             }
-            ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
-                self.fitness.handle_error(None, now);
+            ToHost::Failed(Failure { attempt, host_name, cause: Cause::Crash { .. }, .. }) => {
+                self.console.warn(format!("warning: {attempt} was on {host_name} when that host was lost, and has been lost before"));
             }
+            ToHost::Failed(failure) if !failure.attempt.work.is_call() => self.check_mount(None),
             ToHost::WrongMount(reason) if self.can_resign() => {
                 self.tell(self.fitness.resign(reason));
             }
-            ToHost::CannotRecord(halt) => {
-                self.fitness.handle_error(Some(Ending::Halted(halt)), now)
-            }
-            ToHost::ShuffleDelayed => self.fitness.handle_delay(Scope::Link, now),
-            ToHost::Straggling => self.fitness.handle_delay(Scope::Storage, now),
+            ToHost::CannotRecord(halt) => self.check_mount(Some(Ending::Halted(halt))),
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
-            ToHost::Progress { progress, log_len, busy } => {
+            ToHost::Progress { progress, log_len, admission } => {
                 self.recorder.report(false);
                 self.progress_reporter.handle_progress(progress, log_len);
-                self.tell(Local::Busy(busy));
+                self.tell(Local::Admission(admission));
             }
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
             _ => {}
@@ -356,7 +359,7 @@ impl EventLoop {
     }
 
     /// Takes the result of loading the shared files. A member's error, such as a changed file, ends
-    /// the launch, unless a health check shows that other hosts can read what this one cannot.
+    /// the launch, unless a witness shows that other hosts can read what this one cannot.
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
         match loaded {
             Ok(()) => self.offer_files(),
@@ -367,7 +370,7 @@ impl EventLoop {
                 self.handle_node(ToHost::WrongMount(format!("{error:#}")));
             }
             Err(error) if self.membership.is_member() => {
-                self.fitness.handle_error(Some(failure(&error)), self.started.elapsed());
+                self.check_mount(Some(failure(&error)));
             }
             Err(_) if self.fitness.is_on_probation() => {}
             Err(error) => return Err(error),
@@ -404,8 +407,8 @@ impl EventLoop {
             }
             Action::Propose(view) => {
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
-                self.launching =
-                    (!self.membership.is_member()).then(|| (view.clone(), self.started.elapsed()));
+                let is_launch = !self.membership.is_member() && view.hosts.len() > 1;
+                self.launching = is_launch.then(|| self.started.elapsed());
                 self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,
@@ -414,13 +417,16 @@ impl EventLoop {
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
-                let trial = self.nodes.retire();
-                self.start_probation(trial);
+                self.nodes.retire();
+                self.stand_outside();
+                if !self.fitness.is_on_probation() {
+                    self.console
+                        .say("the job went on without this host, which will try to rejoin".into());
+                }
+                self.load_again_if_failed()?;
             }
             Action::Approach(opened) => {
-                if self.fitness.is_newly_excluded_by(&opened.opening) {
-                    self.start_probation(None);
-                }
+                self.stand_outside();
                 self.follow(&opened)?;
             }
             Action::Stop => {
@@ -448,7 +454,8 @@ impl EventLoop {
         if self.stopping {
             self.nodes.stop();
         }
-        self.fitness.handle_member(self.started.elapsed());
+        self.fitness.handle_member(&opening);
+        self.tell(Local::Probation(false));
         self.entered = Some(opened);
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! The shared files of the launch that this host is in, or wants to join.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_collective::view::{HostId, View};
-use logstep_io::time::{self, Instant};
+use logstep_io::time;
 use logstep_net::Endpoint;
 use logstep_protocol::message::{local::Loaded, record::EpochRecord};
 use logstep_store::anchor::Anchor;
@@ -15,9 +15,6 @@ use super::{
     detached::{LAST_WAIT, detached},
 };
 use crate::shared::SharedFiles;
-
-/// Loading that takes longer is a reason to check the link.
-const USUAL_LOAD: Duration = Duration::from_secs(1);
 
 pub(super) struct Files {
     workload: Arc<dyn Workload>,
@@ -32,7 +29,6 @@ struct Copy {
     files: SharedFiles,
     views: watch::Sender<Arc<View>>,
     loaded: Option<Loaded>,
-    began: Instant,
     has_failed: bool,
 }
 
@@ -53,14 +49,8 @@ impl Files {
             let patience = self.workload.options().suspect_after;
             let (state, endpoint) = (&self.state, self.endpoint.clone());
             let files = SharedFiles::load(state, launch, self.me, endpoint, updates, patience)?;
-            self.copy = Some(Copy {
-                launch: launch.id,
-                files,
-                views,
-                loaded: None,
-                began: Instant::now(),
-                has_failed: false,
-            });
+            self.copy =
+                Some(Copy { launch: launch.id, files, views, loaded: None, has_failed: false });
         }
         Ok(())
     }
@@ -70,12 +60,6 @@ impl Files {
         let Some(copy) = &mut self.copy else { return std::future::pending().await };
         copy.loaded = Some(copy.files.loaded().await.inspect_err(|_| copy.has_failed = true)?);
         Ok(())
-    }
-
-    /// Whether loading has gone on for so long that this host's link may be at fault.
-    pub fn is_overdue(&self) -> bool {
-        let is_loading = |copy: &&Copy| copy.loaded.is_none() && !copy.has_failed;
-        self.copy.as_ref().filter(is_loading).is_some_and(|copy| copy.began.elapsed() > USUAL_LOAD)
     }
 
     pub fn has_failed(&self) -> bool {

@@ -1,181 +1,184 @@
-//! Runs a host's [`HealthCheck`]: starts its probes, and says what they mean for membership.
+//! Whether this host is fit for the job, as far as that is its own business.
+//!
+//! The leader's [judge](logstep_protocol::judge) finds hosts that are slow or fail their work. A
+//! member judges itself only after an error of storage, to tell a bad mount from a full disk. An
+//! excluded host serves its [`Probation`].
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{mem, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use logstep_collective::{
-    membership::{Fitness, Local},
-    view::{Exclusion, View},
+    membership::Local,
+    view::{Exclusion, Trial},
 };
 use logstep_io::task;
 use logstep_protocol::{
-    health_check::{
-        Check, Conclusion, HealthCheck,
-        reading::{Ailment, Finding, Scope},
-    },
-    message::{
-        local::Ending,
-        record::{EpochRecord, SharedFile},
-    },
+    message::{local::Ending, record::EpochRecord},
+    probation::{Probation, TrialId},
 };
 
 use super::{
     console::Console,
     event::{Event, Events},
-    probes::{Prober, Surroundings},
+    witness::{Chore, Witness},
 };
 
-/// How many other members a check draws on.
-const PEERS: usize = 3;
+/// How many members are asked for a second opinion.
+const WITNESSES: usize = 2;
 
-pub(super) struct FitnessMonitor {
+pub(super) struct Fitness {
     address: SocketAddr,
-    check: HealthCheck,
-    prober: Arc<Prober>,
-    /// A failure that ends the launch, unless the next check shows that it is this host's alone.
-    doubtful_ending: Option<Ending>,
-    is_excluded: bool,
-    /// Varies the peers from one check to the next.
-    checks: u64,
+    mount: Mount,
+    probation: Probation,
+    witness: Arc<Witness>,
     events: Events,
     console: Console,
 }
 
-impl FitnessMonitor {
-    pub fn new(address: SocketAddr, prober: Arc<Prober>, events: Events, console: Console) -> Self {
-        let check = HealthCheck::default();
+/// What is known of this member's mount. Some errors end the launch if they turn out not to be this
+/// host's fault, and such an ending waits here.
+enum Mount {
+    Trusted,
+    BeingChecked(Option<Ending>),
+    /// This host has asked to be excluded.
+    Bad(Option<Ending>),
+}
+
+/// A trial for this host's nodes to run.
+pub(super) struct TaskTrial {
+    pub id: TrialId,
+    pub tasks: Range<u64>,
+    pub is_timed: bool,
+}
+
+impl Fitness {
+    pub fn new(
+        address: SocketAddr,
+        witness: Arc<Witness>,
+        events: Events,
+        console: Console,
+    ) -> Self {
         Self {
             address,
-            check,
-            prober,
-            doubtful_ending: None,
-            is_excluded: false,
-            checks: 0,
+            mount: Mount::Trusted,
+            probation: Probation::default(),
+            witness,
             events,
             console,
         }
     }
 
-    pub fn handle_delay(&mut self, scope: Scope, now: Duration) {
-        self.check.handle_delay(scope, now);
-    }
-
-    /// Takes an error on this host, and has it checked. `ending` is how the launch ends if the host
-    /// turns out not to be at fault.
-    pub fn handle_error(&mut self, ending: Option<Ending>, now: Duration) {
-        self.doubtful_ending = self.doubtful_ending.take().or(ending);
-        self.check.handle_error(now);
-    }
-
-    /// Asks for this host to be excluded, for a fault that needs no check.
-    pub fn resign(&self, reason: String) -> Local<Ending> {
-        Local::Exclude(Exclusion { address: self.address, reason, is_slow: false })
-    }
-
     pub fn is_on_probation(&self) -> bool {
-        self.check.is_on_probation()
+        !self.probation.is_free()
     }
 
-    pub fn handle_member(&mut self, now: Duration) {
-        self.is_excluded = false;
-        self.check.handle_member();
-        if self.doubtful_ending.is_some() {
-            self.check.handle_error(now);
+    /// Takes a member's error of storage, and has its mount checked.
+    pub fn handle_error(&mut self, ending: Option<Ending>, epoch: &EpochRecord) {
+        match &mut self.mount {
+            Mount::BeingChecked(first) | Mount::Bad(first) => *first = first.take().or(ending),
+            Mount::Trusted => {
+                self.mount = Mount::BeingChecked(ending);
+                let (witness, chore, peers) =
+                    (self.witness.clone(), chore(epoch), self.peers(epoch));
+                self.spawn(async move {
+                    let is_alone = peers.is_empty();
+                    Event::MountChecked(if is_alone {
+                        None
+                    } else {
+                        witness.check_mount(chore, peers).await
+                    })
+                });
+            }
         }
     }
 
-    /// Whether this host has yet to learn that an epoch names it as excluded.
-    pub fn is_newly_excluded_by(&self, epoch: &EpochRecord) -> bool {
-        !self.is_excluded && self.exclusion_in(epoch).is_some()
-    }
-
-    /// Puts this host on probation, since an epoch has opened without it.
-    pub fn handle_left_out(&mut self, epoch: &EpochRecord, trial: Option<u64>, now: Duration) {
-        let was_excluded = self.is_excluded;
-        match self.exclusion_in(epoch) {
-            _ if was_excluded => {}
-            Some(Exclusion { reason, .. }) => self.announce(reason),
-            None => self
-                .console
-                .say("the job went on without this host, which will try to rejoin".into()),
+    /// Takes the outcome of that check, and gives what membership has to be told.
+    pub fn handle_mount_check(&mut self, fault: Option<String>) -> Option<Local<Ending>> {
+        match (mem::replace(&mut self.mount, Mount::Trusted), fault) {
+            (Mount::BeingChecked(ending), None) => ending.map(Local::Ended),
+            (Mount::BeingChecked(ending), Some(reason)) => {
+                self.mount = Mount::Bad(ending);
+                Some(self.resign(reason))
+            }
+            (unchanged, _) => {
+                self.mount = unchanged;
+                None
+            }
         }
-        self.doubtful_ending = None;
-        self.check.handle_left_out(self.is_excluded, trial, now);
     }
 
-    /// Starts the next check, if one is due. If that is a trial, gives its task for a node to run.
-    pub fn start_check(
-        &mut self,
-        view: &View,
-        shared: &[SharedFile],
-        now: Duration,
-    ) -> Option<u64> {
-        let scope = match self.check.poll_check(now)? {
-            Check::Trial(task) => return Some(task),
-            Check::Measure(scope) => scope,
-        };
-        self.checks += 1;
-        let (prober, around, events) =
-            (self.prober.clone(), self.surroundings(view, shared), self.events.clone());
-        task::spawn(async move {
-            let finding = if around.peers.is_empty() {
-                Finding::Sound
-            } else {
-                prober.check(scope, &around).await
-            };
-            let _ = events.send(Event::Checked(finding));
-        });
+    /// Asks for this host to be excluded for its mount.
+    pub fn resign(&self, reason: String) -> Local<Ending> {
+        Local::Exclude(Exclusion::for_setup(self.address, reason))
+    }
+
+    /// This host is in a new epoch. If it had resigned, that was not granted, and it checks again.
+    pub fn handle_member(&mut self, epoch: &EpochRecord) {
+        self.probation.handle_member();
+        if let Mount::Bad(ending) = &mut self.mount {
+            let ending = ending.take();
+            self.mount = Mount::Trusted;
+            self.handle_error(ending, epoch);
+        }
+    }
+
+    /// This host is outside an epoch. It is put on probation if the epoch names it as excluded.
+    pub fn handle_outsider(&mut self, epoch: &EpochRecord, now: Duration) {
+        self.mount = Mount::Trusted;
+        let exclusion = epoch.view.excluded.iter().find(|it| it.address == self.address);
+        if let Some(Exclusion { reason, trial, .. }) = exclusion
+            && self.probation.handle_exclusion(trial.clone(), now)
+        {
+            self.console
+                .warn(format!("warning: this host is excluded until it is mended: {reason}"));
+        }
+    }
+
+    /// Starts the next trial, if one is due. Returns it if it is for the nodes to run.
+    pub fn start_trial(&mut self, epoch: &EpochRecord, now: Duration) -> Option<TaskTrial> {
+        let ((id, trial), witness) = (self.probation.poll_trial(now)?, self.witness.clone());
+        match trial {
+            Trial::Tasks { tasks, within } => {
+                return Some(TaskTrial { id, tasks, is_timed: within.is_some() });
+            }
+            Trial::Write { .. } => {
+                let chore = chore(epoch);
+                self.spawn(async move {
+                    Event::Tried(id, witness.try_chore(chore).await.and_then(Result::ok))
+                });
+            }
+            Trial::Send { .. } => {
+                let peer = self.peers(epoch).pop();
+                self.spawn(async move {
+                    Event::Tried(id, async { witness.exchange(peer?).await }.await)
+                });
+            }
+        }
         None
     }
 
-    /// Takes the outcome of a check, and gives what membership has to be told.
-    pub fn handle_finding(
-        &mut self,
-        finding: Finding,
-        view: Option<&View>,
-        now: Duration,
-    ) -> Option<Local<Ending>> {
-        tracing::debug!(?finding, "health check");
-        self.check.handle_finding(finding, now);
-        let Ailment { reason, is_slow } = match self.check.poll_conclusion()? {
-            Conclusion::Unfit(ailment) => ailment,
-            Conclusion::Sound => return self.doubtful_ending.take().map(Local::Ended),
-            Conclusion::Recovered => {
-                if self.is_excluded {
-                    self.console
-                        .say("this host has passed its health checks, and will rejoin".into());
-                }
-                return Some(Local::Fitness(Fitness::Fit));
-            }
-        };
-        let exclusion = Exclusion { address: self.address, reason, is_slow };
-        if self.check.is_on_probation() {
-            self.announce(&exclusion.reason);
-            Some(Local::Fitness(Fitness::Unfit(exclusion)))
-        } else if is_slow && view.is_none_or(|view| view.room_for_slow_exclusions() == 0) {
-            self.doubtful_ending.take().map(Local::Ended)
-        } else {
-            Some(Local::Exclude(exclusion))
+    /// Takes the outcome of a trial, and says whether that has ended the probation.
+    pub fn handle_trial(&mut self, id: TrialId, took: Option<Duration>, now: Duration) -> bool {
+        tracing::debug!(?took, "trial");
+        let has_ended = self.probation.handle_outcome(id, took, now);
+        if has_ended {
+            self.console.say("this host has passed its trial, and will rejoin".into());
         }
+        has_ended
     }
 
-    fn announce(&mut self, reason: &str) {
-        self.is_excluded = true;
-        self.console.warn(format!("warning: this host is excluded until it is mended: {reason}"));
+    fn spawn(&self, work: impl Future<Output = Event> + Send + 'static) {
+        let events = self.events.clone();
+        task::spawn(async move { drop(events.send(work.await)) });
     }
 
-    fn exclusion_in<'a>(&self, epoch: &'a EpochRecord) -> Option<&'a Exclusion> {
-        epoch.view.excluded.iter().find(|it| it.address == self.address)
+    /// A few other members, chosen at random so that none is asked by many.
+    fn peers(&self, epoch: &EpochRecord) -> Vec<SocketAddr> {
+        let addresses = epoch.view.hosts.iter().map(|host| host.address);
+        fastrand::choose_multiple(addresses.filter(|&peer| peer != self.address), WITNESSES)
     }
+}
 
-    fn surroundings(&self, view: &View, shared: &[SharedFile]) -> Surroundings {
-        let mut peers: Vec<_> = view.hosts.iter().map(|host| host.address).collect();
-        peers.retain(|&peer| peer != self.address);
-        // Each host has its own order, so that no witness is asked by many.
-        let seed =
-            xxhash_rust::xxh3::xxh3_64_with_seed(self.address.to_string().as_bytes(), self.checks);
-        fastrand::Rng::with_seed(seed).shuffle(&mut peers);
-        peers.truncate(PEERS);
-        let shared_files = shared.iter().map(|file| file.path.clone()).collect();
-        Surroundings { epoch: view.epoch, peers, shared_files }
-    }
+fn chore(epoch: &EpochRecord) -> Chore {
+    let shared_files = epoch.launch.shared.iter().map(|file| file.path.clone()).collect();
+    Chore { epoch: epoch.view.epoch, shared_files }
 }

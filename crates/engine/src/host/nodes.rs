@@ -11,12 +11,12 @@ use logstep_io::{
 };
 use logstep_protocol::{
     attempt_history::AttemptHistory,
-    health_check::reading::{Ailment, Finding},
     message::{
         health::Failure,
         local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
         record::Halt,
     },
+    probation::TrialId,
 };
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -26,6 +26,7 @@ use tokio::{
 use super::{
     console::Console,
     event::{Event, Events, NodeEvent},
+    fitness::TaskTrial,
     pipe::{self, Frame},
     supervisor::{ProcessCommand, Supervisor},
     watchdog::{Watchdog, alive_period},
@@ -54,12 +55,19 @@ pub(super) struct Nodes {
     /// The latest epoch that the nodes have been told of.
     epoch: Epoch,
     history: AttemptHistory,
-    /// The node whose trial has yet to end, and when it started.
-    trial: Option<(u32, Duration)>,
+    trial: Option<Trial>,
     write_coalescer: WriteCoalescer,
     supervisor: Supervisor,
     events: Events,
     console: Console,
+}
+
+/// A trial that the nodes are running.
+struct Trial {
+    id: TrialId,
+    since: Duration,
+    /// The longest that a task has taken on the nodes that are done.
+    slowest: Duration,
 }
 
 struct Process {
@@ -87,7 +95,7 @@ enum Lifecycle {
     Working {
         port: u16,
     },
-    /// It runs one task for a host on probation, and will be in no epoch.
+    /// It runs tasks for a host on probation, and will be in no epoch.
     OnTrial,
     Crashed,
     Silent,
@@ -160,11 +168,8 @@ impl Nodes {
                 }
             }
             (NodeEvent::Said(_), Lifecycle::Retired) => {}
-            (NodeEvent::Said(ToHost::CallEnded { has_mapped, .. }), Lifecycle::OnTrial) => {
-                self.end_trial(serial, has_mapped);
-            }
-            (NodeEvent::Said(ToHost::Stuck), Lifecycle::OnTrial) => {
-                self.end_trial(serial, false);
+            (NodeEvent::Said(ToHost::Tried(took)), Lifecycle::OnTrial) => {
+                self.handle_tried(serial, took)
             }
             (NodeEvent::Said(_), Lifecycle::OnTrial) => {}
             (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
@@ -200,10 +205,8 @@ impl Nodes {
         self.now += alive_period(self.suspect_after);
         self.changed |= was_replacing != self.is_replacing();
         // A trial may take as long as a task does, so the limit grows with the age of this host.
-        if let Some((serial, _)) =
-            self.trial.filter(|(_, since)| self.now > *since + LONG_LIFE.max(*since))
-        {
-            self.end_trial(serial, false);
+        if self.trial.as_ref().is_some_and(|it| self.now > it.since + LONG_LIFE.max(it.since)) {
+            self.end_trial(None);
         }
         let mut hung = Vec::new();
         for (&serial, process) in &mut self.processes {
@@ -258,38 +261,54 @@ impl Nodes {
         self.changed = true;
     }
 
-    /// Replaces every node that may have been in a view. Gives a task that fails on this host and has
-    /// succeeded on another, if there is one.
-    pub fn retire(&mut self) -> Option<u64> {
+    /// Replaces every node that may have been in a view.
+    pub fn retire(&mut self) {
         self.changed = true;
         for serial in self.serials(|process| process.port().is_some()) {
             self.kill(serial, Lifecycle::Retired);
         }
-        self.history.reset()
+        self.history = AttemptHistory::default();
     }
 
-    /// Has an idle node run a task. The outcome is an [`Event::Checked`].
-    pub fn start_trial(&mut self, task: u64, loaded: Option<&Loaded>) {
-        let is_idle =
-            |(_, it): &(_, &mut Process)| matches!(it.lifecycle, Lifecycle::Listening { .. });
-        let Some(((&serial, process), loaded)) =
-            self.processes.iter_mut().find(is_idle).zip(loaded)
-        else {
-            return drop(self.events.send(Event::Checked(Finding::Unknown)));
+    /// Has the idle nodes run a trial, or one of them if it is not timed. The outcome is an
+    /// [`Event::Tried`].
+    pub fn start_trial(
+        &mut self,
+        TaskTrial { id, tasks, is_timed }: TaskTrial,
+        loaded: Option<&Loaded>,
+    ) {
+        self.trial = Some(Trial { id, since: self.now, slowest: Duration::ZERO });
+        let is_idle = |it: &&mut Process| matches!(it.lifecycle, Lifecycle::Listening { .. });
+        let mut idle = self.processes.values_mut().filter(is_idle).peekable();
+        let Some(loaded) = loaded.filter(|_| idle.peek().is_some()) else {
+            return self.end_trial(None);
         };
-        process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
-        process.send(&pipe::encode(&ToNode::Trial(task)));
-        (process.lifecycle, self.trial, self.changed) =
-            (Lifecycle::OnTrial, Some((serial, self.now)), true);
+        for process in idle.take(if is_timed { usize::MAX } else { 1 }) {
+            process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
+            process.send(&pipe::encode(&ToNode::Trial { tasks: tasks.clone(), is_timed }));
+            process.lifecycle = Lifecycle::OnTrial;
+        }
+        self.changed = true;
     }
 
-    /// Does nothing unless this node is on trial.
-    fn end_trial(&mut self, serial: u32, has_passed: bool) {
-        if self.trial.take_if(|(on_trial, _)| *on_trial == serial).is_some() {
-            let failed = Ailment { reason: "tasks still fail there".into(), is_slow: false };
-            let finding = if has_passed { Finding::Sound } else { Finding::Ailing(failed) };
-            let _ = self.events.send(Event::Checked(finding));
+    fn handle_tried(&mut self, serial: u32, took: Option<Duration>) {
+        self.kill(serial, Lifecycle::Retired);
+        let Some((trial, took)) = self.trial.as_mut().zip(took) else {
+            return self.end_trial(None);
+        };
+        trial.slowest = trial.slowest.max(took);
+        let slowest = trial.slowest;
+        if self.serials(|process| process.lifecycle == Lifecycle::OnTrial).is_empty() {
+            self.end_trial(Some(slowest));
+        }
+    }
+
+    fn end_trial(&mut self, took: Option<Duration>) {
+        for serial in self.serials(|process| process.lifecycle == Lifecycle::OnTrial) {
             self.kill(serial, Lifecycle::Retired);
+        }
+        if let Some(Trial { id, .. }) = self.trial.take() {
+            let _ = self.events.send(Event::Tried(id, took));
         }
     }
 
@@ -355,7 +374,9 @@ impl Nodes {
     /// Replaces a node once it has exited and all its messages have been read. The last of them say
     /// which calls it was running.
     fn replace_if_gone(&mut self, serial: u32) -> Result<()> {
-        self.end_trial(serial, false);
+        if self.processes.get(&serial).is_some_and(|it| it.lifecycle == Lifecycle::OnTrial) {
+            self.end_trial(None);
+        }
         self.kill(serial, Lifecycle::Crashed);
         let is_gone = |_: &u32, process: &mut Process| process.is_closed && process.exit.is_some();
         let Some((_, dead)) = self.processes.extract_if(serial..=serial, is_gone).next() else {

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use anyhow::{Result, anyhow};
 use logstep_collective::{
     membership::{LogStatus, Reply},
-    view::{Epoch, Exclusion, HostId, View},
+    view::{Epoch, Exclusion, HostId, Trial, View},
 };
 use logstep_io::{fs, sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
@@ -20,6 +20,7 @@ use logstep_store::{
     log::{LogError, Protocol},
     storage::{Folder, block_on, knock, refresh},
 };
+use logstep_timing::PLANNING;
 use tokio::sync::oneshot;
 
 use super::{
@@ -192,6 +193,7 @@ impl LogClient {
             }
             builds::exclude_others(self.workload.build(), &mut view);
         }
+        let began = Instant::now();
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),
@@ -214,6 +216,10 @@ impl LogClient {
                 }
             },
         };
+        // A host that this one has overtaken in planning is slow only if planning is quick here.
+        if matches!(next, Next::Launch) && began.elapsed() > PLANNING / 2 {
+            view.excluded.retain(|exclusion| !matches!(exclusion.trial, Trial::Send { .. }));
+        }
         let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();
         let named = |exclusion: &Exclusion| {
             let host = self.placement.as_ref()?.name_of(exclusion.address);

@@ -76,8 +76,9 @@ impl HandoverService {
 
 impl Handovers for HandoverService {
     fn join(&self, sequence: SequenceId, position: u64) -> Box<dyn Handover> {
-        let (client, session) =
-            client::new(sequence, position, self.archive.clone(), self.patience);
+        // A node that is on trial is in no epoch, and has no broker to wait for.
+        let patience = if self.epoch.borrow().is_some() { self.patience } else { Duration::ZERO };
+        let (client, session) = client::new(sequence, position, self.archive.clone(), patience);
         // Without the event loop, the client falls back on storage.
         let _ = self.sessions.send(session);
         Box::new(client)

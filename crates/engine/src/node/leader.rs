@@ -2,52 +2,69 @@
 //! carry out its effects on storage.
 
 mod committer;
+mod epoch_writer;
 mod latency_probe;
 mod publication;
 
-use std::{future::pending, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use committer::Committer;
+use epoch_writer::EpochWriter;
 use latency_probe::LatencyProbe;
-use logstep_collective::view::Epoch;
+use logstep_collective::{membership::Admission, view::Epoch};
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
-    coordinator::{Coordinator, Effect, Members, Outcome, Renewal},
+    coordinator::{Coordinator, Outcome, Renewal, Settings, Vigil},
     message::{
         health::Work,
         local::ToHost,
-        orders::{Command, Orders},
+        orders::Orders,
         record::{EpochRecord, Halt},
         report::Report,
         usage::Usage,
     },
+    saved::ledger::Ledger,
 };
+use logstep_timing::{LONGEST_TICK, ROUND};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
-
-/// How often the host hears of progress, apart from commits.
-const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 /// Leads one epoch.
 pub struct Leader {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     epoch: Epoch,
-    /// `None` while it carries out an effect on another thread. It then returns through `back`.
-    committer: Option<Committer>,
-    back: Option<mpsc::Receiver<(Committer, Outcome)>>,
-    /// Missing until the log has been read.
-    coordinator: Option<Coordinator>,
-    /// Present only if tasks read from storage.
-    latency_probe: Option<LatencyProbe>,
-    /// A commit that waits for the nodes to report its tasks' counters, and the sequence number of
-    /// the orders that asked for them.
-    counting: Option<(Effect, u64)>,
-    log_len: u64,
+    state: State,
     /// The resources used since the last record.
     usage: Usage,
+    /// When the current state's clock started.
     started: Instant,
-    told_host: Option<(Instant, bool)>,
+}
+
+enum State {
+    /// Its host is loading the shared files, and with them the plan.
+    Loading(Vigil, EpochWriter),
+    /// Another thread reads the log. If that fails, or the launch is halted, nothing comes back.
+    Recovering(Vigil, mpsc::Receiver<(Committer, Ledger)>),
+    Leading(Box<Leading>),
+    /// Stands in while one state turns into the next.
+    Changing,
+}
+
+struct Leading {
+    coordinator: Coordinator,
+    committer: Whereabouts,
+    /// Present only if tasks read from storage.
+    latency_probe: Option<LatencyProbe>,
+    log_len: u64,
+    /// When the host last heard of the progress, and what it heard of admission.
+    told_host: Option<(Instant, Admission)>,
+}
+
+enum Whereabouts {
+    Here(Box<Committer>),
+    /// It carries out an effect on another thread. If that ends the epoch, it does not come back.
+    Away(mpsc::Receiver<(Box<Committer>, Outcome)>),
 }
 
 impl Leader {
@@ -58,141 +75,173 @@ impl Leader {
         opening: Arc<EpochRecord>,
         position: u64,
     ) -> Self {
-        Self {
-            epoch: opening.view.epoch,
-            committer: Some(Committer::new(
-                node_state.clone(),
-                runtime.clone(),
-                opening,
-                position + 1,
-            )),
-            node_state,
-            runtime,
-            back: None,
-            coordinator: None,
-            latency_probe: None,
-            counting: None,
-            log_len: position + 1,
-            usage: Usage::default(),
-            started: Instant::now(),
-            told_host: None,
-        }
+        let now = node_state.mapper.started.elapsed();
+        let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), now);
+        let epoch = opening.view.epoch;
+        let state =
+            State::Loading(vigil, EpochWriter::new(node_state.clone(), opening, position + 1));
+        Self { node_state, runtime, epoch, state, usage: Usage::default(), started: Instant::now() }
     }
 
-    /// Waits for the plan and reads the log, if it has not yet. Should that fail, the launch ends.
-    pub async fn get_ready(&mut self) {
-        let Some(mut committer) = self.committer.take_if(|_| self.coordinator.is_none()) else {
-            return;
-        };
-        let node_state = self.node_state.clone();
-        while !self.runtime.initialized() {
-            let halt = node_state
-                .failure()
-                .map(Halt::Failed)
-                .or(node_state.is_stopping().then_some(Halt::Stopped));
-            if let Some(halt) = halt {
-                blocking(move || committer.halt(halt)).await;
-                return pending().await;
-            }
-            node_state.news.notified().await;
-        }
-        let task_bytes = self.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
-        self.latency_probe =
-            (task_bytes > 0).then(|| LatencyProbe::start(node_state.spec.state.join("log")));
-        let members = Members::of(committer.view());
-        let (committer, Some(ledger)) = blocking(move || committer.catch_up()).await else {
-            return pending().await;
-        };
-        let (losses, now) = node_state.losses.lock().read();
-        self.coordinator = Some(
-            Coordinator::new(members, ledger, node_state.spec.options.save_every)
-                .after(&losses, now)
-                .reading(task_bytes)
-                .keeping_going(node_state.spec.options.keep_going),
-        );
-        (self.committer, self.started) = (Some(committer), Instant::now());
+    /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
+    /// moment, and until then it could only ask the nodes to report again.
+    pub fn first_tick(&self) -> Duration {
+        if matches!(self.state, State::Leading(_)) { Duration::ZERO } else { ROUND }
     }
 
-    /// Whether the committer is carrying out an effect.
+    /// Takes in what other threads have finished, and says whether it still waits for one.
     pub fn is_waiting(&mut self) -> bool {
-        self.take_outcome();
-        self.committer.is_none()
+        self.advance();
+        !matches!(&self.state, State::Leading(it) if matches!(it.committer, Whereabouts::Here(_)))
     }
 
     /// Takes a sum of reports, starts any storage work that is due, and returns the orders.
     pub fn decide(&mut self, mut report: Report) -> Orders {
-        self.take_outcome();
-        let Some(coordinator) = &mut self.coordinator else { return Orders::default() };
-        let now = self.started.elapsed();
-        if self.told_host.is_none() {
-            tracing::info!("the nodes have reported, and work goes on");
-        }
+        self.advance();
         self.usage.add(mem::take(&mut report.usage));
-        if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
-            coordinator.handle_storage_delay(delay, now);
-        }
-        let counted = self.counting.take_if(|(_, sequence)| report.seen >= *sequence);
-        coordinator.handle_report(report, now);
-        let mut orders = coordinator.poll_orders(now);
-        if let Some(Renewal { without, stalls }) = coordinator.poll_renewal(now) {
-            stalls.into_iter().for_each(|stall| self.node_state.tell_host(ToHost::Failed(stall)));
+        let now = self.started.elapsed();
+        let (orders, renewal) = match &mut self.state {
+            State::Loading(vigil, _) | State::Recovering(vigil, _) => {
+                vigil.handle_report(report, now)
+            }
+            State::Leading(leading) => {
+                leading.decide(report, &mut self.usage, &self.node_state, now)
+            }
+            State::Changing => unreachable!("a change of state was left unfinished"),
+        };
+        if let Some(Renewal { without }) = renewal {
             self.node_state.tell_host(ToHost::Renew { epoch: self.epoch, without });
         }
-        let effect = coordinator.poll_effect();
-        if let Some(tasks) = effect.as_ref().and_then(|effect| coordinator.tasks_saved_by(effect)) {
-            orders.commands.push(Command::Count(tasks));
-            self.counting = effect.map(|effect| (effect, orders.sequence));
-        } else if let Some(effect) = effect.or(counted.map(|(effect, _)| effect))
-            && let Some(mut committer) = self.committer.take()
-        {
-            let (node_state, usage, (done, back)) =
-                (self.node_state.clone(), mem::take(&mut self.usage), mpsc::channel());
-            self.back = Some(back);
-            let watched = node_state.monitor.watch(Work::Commit);
-            drop(blocking(move || {
-                let _watched = watched;
-                // Without an outcome the epoch is over, and the committer has told the host why.
-                if let Some(outcome) = committer.carry_out(effect, usage) {
-                    let _ = done.send((committer, outcome));
-                    node_state.news.notify_one();
-                }
-            }));
-        }
-        self.tell_host(false);
         orders
     }
 
-    fn take_outcome(&mut self) {
-        if let Some((committer, outcome)) = self.back.as_ref().and_then(|back| back.try_recv().ok())
-            && let Some(coordinator) = &mut self.coordinator
+    fn advance(&mut self) {
+        self.state = match mem::replace(&mut self.state, State::Changing) {
+            State::Loading(vigil, writer) => self.recover(vigil, writer),
+            State::Recovering(vigil, result) => match result.try_recv() {
+                Ok((committer, ledger)) => self.lead(vigil, committer, ledger),
+                Err(_) => State::Recovering(vigil, result),
+            },
+            State::Leading(mut leading) => {
+                leading.take_outcome(&self.node_state, self.started.elapsed());
+                State::Leading(leading)
+            }
+            State::Changing => unreachable!("a change of state was left unfinished"),
+        };
+    }
+
+    /// Starts to read the log once the plan is here, or halts the launch if that will never be.
+    fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
+        let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
+        let stopped = node_state.is_stopping().then_some(Halt::Stopped);
+        match (self.runtime.get().cloned(), node_state.failure().map(Halt::Failed).or(stopped)) {
+            (Some(runtime), _) => drop(blocking(move || {
+                if let Some(recovered) = Committer::recover(writer, runtime) {
+                    let _ = done.send(recovered);
+                }
+                node_state.news.notify_one();
+            })),
+            (None, Some(halt)) => drop(blocking(move || writer.halt(halt))),
+            (None, None) => return State::Loading(vigil, writer),
+        }
+        State::Recovering(vigil, result)
+    }
+
+    fn lead(&mut self, vigil: Vigil, committer: Committer, ledger: Ledger) -> State {
+        let spec = &self.node_state.spec;
+        let task_bytes = self.runtime.get().map_or(0, |runtime| runtime.plan.task_bytes);
+        let (save_every, keep_going) = (spec.options.save_every, spec.options.keep_going);
+        self.started = Instant::now();
+        State::Leading(Box::new(Leading {
+            coordinator: Coordinator::new(
+                vigil,
+                ledger,
+                Settings { save_every, keep_going, task_bytes },
+            ),
+            log_len: committer.log_len(),
+            committer: Whereabouts::Here(Box::new(committer)),
+            latency_probe: (task_bytes > 0).then(|| LatencyProbe::start(spec.state.join("log"))),
+            told_host: None,
+        }))
+    }
+}
+
+impl Leading {
+    fn decide(
+        &mut self,
+        report: Report,
+        usage: &mut Usage,
+        node_state: &Arc<NodeState>,
+        now: Duration,
+    ) -> (Orders, Option<Renewal>) {
+        if self.told_host.is_none() {
+            tracing::info!("the nodes have reported, and work goes on");
+        }
+        if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
+            self.coordinator.handle_storage_delay(delay, now);
+        }
+        self.coordinator.handle_report(report, now);
+        let orders = self.coordinator.poll_orders(now);
+        for failure in self.coordinator.poll_findings() {
+            node_state.tell_host(ToHost::Failed(failure));
+        }
+        self.start_effect(usage, node_state);
+        let admission = self.coordinator.admission(now);
+        if self
+            .told_host
+            .is_none_or(|(when, was)| was != admission || when.elapsed() >= LONGEST_TICK)
         {
-            coordinator.handle_outcome(outcome);
+            self.tell_host(node_state, now);
+        }
+        (orders, self.coordinator.poll_renewal(now))
+    }
+
+    fn start_effect(&mut self, usage: &mut Usage, node_state: &Arc<NodeState>) {
+        let Some(effect) = self.coordinator.poll_effect() else { return };
+        let (node_state, usage, (done, back)) =
+            (node_state.clone(), mem::take(usage), mpsc::channel());
+        let Whereabouts::Here(mut committer) =
+            mem::replace(&mut self.committer, Whereabouts::Away(back))
+        else {
+            unreachable!("the coordinator asked for two effects at once");
+        };
+        let watched = node_state.monitor.watch(Work::Commit);
+        drop(blocking(move || {
+            let _watched = watched;
+            if let Some(outcome) = committer.carry_out(effect, usage) {
+                let _ = done.send((committer, outcome));
+                node_state.news.notify_one();
+            }
+        }));
+    }
+
+    fn take_outcome(&mut self, node_state: &NodeState, now: Duration) {
+        if let Whereabouts::Away(back) = &self.committer
+            && let Ok((committer, outcome)) = back.try_recv()
+        {
+            self.coordinator.handle_outcome(outcome);
             self.log_len = committer.log_len();
-            self.committer = Some(committer);
-            self.tell_host(true);
+            self.committer = Whereabouts::Here(committer);
+            self.tell_host(node_state, now);
         }
     }
 
-    fn tell_host(&mut self, at_once: bool) {
-        let Some(coordinator) = &self.coordinator else { return };
-        let busy = coordinator.is_busy();
-        let told = self
-            .told_host
-            .is_some_and(|(when, was)| was == busy && when.elapsed() < PROGRESS_EVERY);
-        if at_once || !told {
-            self.told_host = Some((Instant::now(), busy));
-            self.node_state.tell_host(ToHost::Progress {
-                progress: coordinator.progress(),
-                log_len: self.log_len,
-                busy,
-            });
-        }
+    fn tell_host(&mut self, node_state: &NodeState, now: Duration) {
+        let (progress, admission) = (self.coordinator.progress(), self.coordinator.admission(now));
+        self.told_host = Some((Instant::now(), admission));
+        node_state.tell_host(ToHost::Progress { progress, log_len: self.log_len, admission });
     }
 }
 
 impl Drop for Leader {
-    /// Hands unrecorded usage back to the node, which reports it to the next epoch's leader.
+    /// Hands back to the node what the next epoch's leader is to know.
     fn drop(&mut self) {
         self.node_state.usage().add(mem::take(&mut self.usage));
+        let memory = &mut *self.node_state.memory.lock();
+        match mem::replace(&mut self.state, State::Changing) {
+            State::Loading(vigil, _) | State::Recovering(vigil, _) => vigil.retire(memory),
+            State::Leading(leading) => leading.coordinator.retire(memory),
+            State::Changing => {}
+        }
     }
 }

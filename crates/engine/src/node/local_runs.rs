@@ -28,8 +28,12 @@ pub(super) fn save(
     if !memory.is_empty() {
         let pack = runtime.pack(epoch, write_id);
         let slices = runtime.slices(&memory, &KeyRange::ALL)?;
-        let run = StoredRun::write(&slices, &KeyRange::ALL, &pack)?;
-        pack.sync()?;
+        let bytes = memory.iter().map(|piece| piece.run.bytes()).sum();
+        let write = || {
+            StoredRun::write(&slices, &KeyRange::ALL, &pack)
+                .and_then(|run| pack.sync().map(|()| run))
+        };
+        let run = node_state.meter.time_write(bytes, write)?;
         let units = memory.iter().map(|piece| &piece.units).collect();
         let saved = SavedPiece { run, units, writer: node_state.id };
         node_state.map_output.keep_copy(stage, &saved, memory);

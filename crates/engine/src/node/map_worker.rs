@@ -6,12 +6,12 @@ use anyhow::Result;
 use logstep_api::{Context, Counters, Pairs, Stage, TaskId};
 use logstep_io::{thread, time::Instant};
 use logstep_protocol::{
-    coordinator::task_queue::{BATCH_TIME, Batch},
     message::{
         health::{Mode, Work},
         usage::add_counters,
     },
     shape,
+    task_queue::{BATCH_TIME, Batch},
 };
 use logstep_store::{
     ranges::RangeSet,

@@ -7,7 +7,7 @@ use logstep_io::{
     sync::{Condvar, Mutex},
     time::{Instant, timeout},
 };
-use logstep_protocol::coordinator::task_queue::{Batch, TaskQueue};
+use logstep_protocol::task_queue::{Batch, TaskQueue};
 use logstep_store::ranges::RangeSet;
 use tokio::sync::Notify;
 

@@ -2,21 +2,23 @@
 
 use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
 
+use anyhow::anyhow;
 use logstep_api::{Counters, Stage};
 use logstep_collective::view::{Epoch, Rank, View};
 use logstep_io::{
     process, task,
     time::{Instant, sleep, sleep_until},
 };
-use logstep_net::{Endpoint, Received, Tree};
+use logstep_net::{Endpoint, LinkError, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     message::{
+        answer::{Answer, Answers, SaveAnswers},
         health::{HealthOrders, Work},
         local::ToHost,
         orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
-        report::{Answer, Report},
+        report::Report,
         usage::{Usage, add_counters},
     },
 };
@@ -32,7 +34,7 @@ use super::{
     map_output::LocalRuns,
     node_state::NodeState,
     runtime::RuntimeSlot,
-    steps::{self, Order, Steps},
+    steps::{Order, Steps},
 };
 
 /// How long to wait before reporting a closed link. A link closes when its peer dies or moves on to
@@ -56,8 +58,7 @@ pub async fn take_part(
 ) {
     let view = &opening.view;
     let Some(me) = view.rank_of(node_state.id) else { return pending().await };
-    node_state.losses.lock().handle_epoch(view);
-    node_state.enter(view.epoch);
+    node_state.enter(view);
     // Wait a little longer than a host does, so that a paused node is reported first by its own
     // host.
     let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
@@ -85,17 +86,16 @@ pub async fn take_part(
             .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
         seen: 0,
-        is_drained: false,
         not_before: Duration::ZERO,
         orders,
         steps: Awaited::on(answered),
-        save: (WriteId::default(), Awaited::new().1),
+        save: Awaited::new().1,
         counters: Counters::new(),
     };
     let stepping = async {
         let Some(communicator) = &mut communicator else { return Ok(()) };
         communicator.connect().await?;
-        let steps = Steps::new(runtime.wait().await.clone(), opening.clone());
+        let steps = Steps::new(runtime.wait().await.clone(), view.epoch);
         steps.serve(communicator, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
@@ -111,6 +111,12 @@ pub async fn take_part(
 
 async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }: Break) {
     tracing::debug!(%epoch, error = %link, "a link broke");
+    if let LinkError::TooLarge { .. } = link.error {
+        node_state.fail_for_good(&anyhow!(
+            "{}: please report this, with the job's counts of hosts, threads and samples",
+            link.error
+        ));
+    }
     let timed_out = link.error.timed_out();
     if !timed_out {
         sleep(GRACE).await;
@@ -134,32 +140,29 @@ struct Member<'a> {
     /// Keeps the ticks of an idle cluster from spinning.
     not_before: Duration,
     orders: UnboundedSender<Order>,
-    steps: Awaited,
+    steps: Awaited<Answer>,
     /// The latest save. The leader has given up on any before it.
-    save: (WriteId, Awaited),
+    save: Awaited<SaveAnswers>,
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
     /// the record that saves those tasks, so that each task counts once.
     counters: Counters,
-    /// Whether it is to ask for no tasks, since they keep failing on its host.
-    is_drained: bool,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
-struct Awaited {
-    answers: UnboundedReceiver<Answer>,
+struct Awaited<T> {
+    answers: UnboundedReceiver<T>,
     under_way: bool,
 }
 
 impl Member<'_> {
     /// Sends reports up and passes orders down. Returns only if this node's host has died.
     async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<Break>) {
-        if let Some(leader) = &mut self.leader {
-            leader.get_ready().await;
-        }
         loop {
             let is_ready = self.has_nothing_to_wait_for();
-            let deadline =
-                self.aggregator.poll_deadline(is_ready).map(|at| at.max(self.not_before));
+            let earliest = self
+                .not_before
+                .max(self.leader.as_ref().map_or(Duration::ZERO, Leader::first_tick));
+            let deadline = self.aggregator.poll_deadline(is_ready).map(|at| at.max(earliest));
             tokio::select! {
                 biased;
                 received = tree.receive() => match received {
@@ -219,10 +222,8 @@ impl Member<'_> {
 
     /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
-        let commands = [&self.steps, &self.save.1];
-        let answered = commands.iter().any(|awaited| !awaited.answers.is_empty());
-        let at_work =
-            commands.iter().any(|awaited| awaited.under_way && awaited.answers.is_empty());
+        let answered = self.steps.is_answered() || self.save.is_answered();
+        let at_work = self.steps.is_at_work() || self.save.is_at_work();
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
         let idle = || {
             self.runtime.initialized()
@@ -234,32 +235,33 @@ impl Member<'_> {
     fn report(&mut self) -> Report {
         let node_state = self.node_state;
         let (fullest, loaded) = (node_state.map_output.fullness(), self.runtime.initialized());
+        let mut evidence = node_state.meter.report(self.me);
+        if !loaded {
+            evidence.loading = u64::from(self.me.0).into();
+        }
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
             if task_queue.is_wedged(now) {
                 node_state.tell_host(ToHost::Stuck);
             }
-            let hungry =
-                loaded && !self.is_drained && !(fullest >= FULL && task_queue.pace().relief_due);
-            task_queue.poll_claims(self.me, hungry, now)
+            let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
+            evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
+            task_queue.poll_claims(hungry, now)
         });
         if !claims.finished.is_empty() {
             node_state.measure_memory();
         }
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
-        let save = self.save.1.take();
-        let step = self.steps.take();
         Report {
             claims,
             seen: self.seen,
             silent: RangeSet::default(),
-            save,
-            save_id: self.save.0,
-            saving: self.save.1.under_way.into(),
-            step,
+            save: self.save.take(),
+            saving: self.save.under_way.into(),
+            step: self.steps.take().map(Answers::one),
             listed: self.lister.take_results(),
             fullest,
-            loading: u32::from(!loaded),
+            evidence,
             stop: node_state.is_stopping(),
             failure: node_state.failure(),
             // Taken last, so that the leader never hears of a returned task or a failed step before
@@ -318,17 +320,11 @@ impl Member<'_> {
         self.steps.under_way = self.orders.send(Order { step, tasks, unsaved }).is_ok();
     }
 
-    fn obey_health(&mut self, HealthOrders { retries, examine, standing }: HealthOrders) {
-        if examine.contains(self.me.0.into()) {
-            self.node_state.tell_host(ToHost::Straggling);
-        }
+    fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {
         self.node_state.monitor.handle_milestone(standing.milestone);
-        self.is_drained = standing.drained.contains(self.me.0.into());
+        let retries = retries.into_iter().map(|(_, retry)| retry);
         self.node_state.mapper.with_task_queue(|task_queue, _| {
-            task_queue.handle_retries(retries.into_iter().map(|(_, it)| it), &standing.watched);
-            if self.is_drained {
-                task_queue.drain();
-            }
+            task_queue.handle_health(self.me.0.into(), retries, &standing);
         });
     }
 
@@ -338,24 +334,22 @@ impl Member<'_> {
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let tasks = node_state.mapper.held();
         let local_runs = node_state.map_output.select(&tasks);
-        self.save = (write_id, Awaited { under_way: true, ..awaited });
+        self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
             // A node without the plan has run no task.
             let saved = runtime.get().map(|runtime| {
                 local_runs::save(local_runs, Stage::FIRST, epoch, write_id, runtime)
             });
-            let answer = match saved.transpose() {
-                Ok(saved_runs) => {
-                    Answer { saved_runs: saved_runs.unwrap_or_default(), ..Answer::using(tasks) }
-                }
-                Err(error) => steps::failed(&node_state, [error.into()]),
+            let saved = match saved.transpose() {
+                Ok(saved_runs) => Ok((tasks.into(), saved_runs.unwrap_or_default())),
+                Err(error) => Err(node_state.describe(&error.into())),
             };
-            match answer.failure.clone() {
-                Some(message) => watched.fail(message),
-                None => drop(watched),
+            match &saved {
+                Err(message) => watched.fail(message.clone()),
+                Ok(_) => drop(watched),
             }
-            let _ = answers.send(answer);
+            let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, saved });
             node_state.news.notify_one();
         }));
     }
@@ -371,17 +365,25 @@ async fn wait_until(deadline: Option<Instant>) {
     }
 }
 
-impl Awaited {
-    fn new() -> (UnboundedSender<Answer>, Self) {
+impl<T> Awaited<T> {
+    fn new() -> (UnboundedSender<T>, Self) {
         let (sender, answers) = unbounded_channel();
         (sender, Self::on(answers))
     }
 
-    fn on(answers: UnboundedReceiver<Answer>) -> Self {
+    fn on(answers: UnboundedReceiver<T>) -> Self {
         Self { answers, under_way: false }
     }
 
-    fn take(&mut self) -> Answer {
-        self.answers.try_recv().inspect(|_| self.under_way = false).unwrap_or_default()
+    fn is_answered(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    fn is_at_work(&self) -> bool {
+        self.under_way && !self.is_answered()
+    }
+
+    fn take(&mut self) -> Option<T> {
+        self.answers.try_recv().inspect(|_| self.under_way = false).ok()
     }
 }

@@ -17,18 +17,16 @@ use logstep_io::{
     time::{Instant, sleep},
 };
 use logstep_protocol::{
-    coordinator::task_queue::BATCH_TIME,
     message::{
         health::{Attempt, Cause, Delays, Failure, HealthReport, Milestone, Running, Work},
         local::{NodeConfig, ToHost},
     },
+    task_queue::BATCH_TIME,
 };
 use logstep_store::run::KeyRange;
+use logstep_timing::ROUND;
 
 use crate::host::HostLine;
-
-/// Work that has run for less than this is not reported as a delay.
-const NOTABLE: Duration = Duration::from_secs(1);
 
 /// A longer gap between two reports means that the node was paused or out of touch.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -153,14 +151,6 @@ impl Monitor {
         HealthReport { delays: self.delays(state, me), ..report }
     }
 
-    /// Tells the host again and again that a shuffle is taking long.
-    pub async fn complain_of_shuffle(&self) -> std::convert::Infallible {
-        loop {
-            sleep(NOTABLE).await;
-            self.host.tell(ToHost::ShuffleDelayed);
-        }
-    }
-
     /// Enforces `--task-timeout`, for ever.
     pub async fn enforce_timeout(&self) -> std::convert::Infallible {
         let Some(timeout) = self.timeout else { return std::future::pending().await };
@@ -221,7 +211,7 @@ impl Monitor {
         let is_reducing =
             state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
         // While a reducer runs, report that and not the step around it, which says less.
-        let notable = state.running.values().take_while(|it| it.since.elapsed() >= NOTABLE);
+        let notable = state.running.values().take_while(|it| it.since.elapsed() >= ROUND);
         let notable = notable.filter(|it| !(is_reducing && it.attempt.work == Work::Store));
         let of_kind =
             |wanted: fn(&Work) -> bool| notable.clone().filter(move |it| wanted(&it.attempt.work));

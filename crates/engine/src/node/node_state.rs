@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use logstep_api::NodeContext;
-use logstep_collective::view::{Epoch, NodeId};
+use logstep_collective::view::{Epoch, NodeId, View};
 use logstep_io::{
     process,
     sync::{Mutex, MutexGuard},
@@ -14,9 +14,11 @@ use logstep_io::{
 use logstep_net::Endpoint;
 use logstep_protocol::{
     budget::Budget,
+    coordinator::Memory,
     file_names::{Own, own_name},
     message::{
-        local::{NodeConfig, ToHost},
+        local::{Ending, NodeConfig, ToHost},
+        record::Halt,
         usage::Usage,
     },
 };
@@ -24,7 +26,7 @@ use logstep_store::{anchor::Anchor, run::Traffic};
 use tokio::sync::Notify;
 
 use super::{
-    handover::HandoverService, losses::LossHistory, map_output::MapOutputStore, mapper::Mapper,
+    handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, meter::Meter,
     monitor::Monitor, pending_writes::PendingWrites, saved_pieces::OwnPieces,
 };
 use crate::{
@@ -49,7 +51,9 @@ pub struct NodeState {
     pub handovers: HandoverService,
     pub map_output: MapOutputStore,
     pub own_pieces: OwnPieces,
-    pub losses: Mutex<LossHistory>,
+    pub meter: Meter,
+    /// What it needs to know of earlier epochs if it leads.
+    pub memory: Mutex<Memory>,
     pub items: Arc<ItemTable>,
     /// Tells the event loop that it may have something to report.
     pub news: Notify,
@@ -91,7 +95,8 @@ impl NodeState {
             ),
             map_output: MapOutputStore::new(budget.map_output),
             own_pieces: OwnPieces::default(),
-            losses: Mutex::new(LossHistory::new()),
+            meter: Meter::default(),
+            memory: Mutex::default(),
             items: Arc::new(ItemTable::new(files::listings(&anchor))),
             anchor,
             news: Notify::new(),
@@ -112,9 +117,12 @@ impl NodeState {
         self.to_host.tell(message);
     }
 
-    pub fn enter(&self, epoch: Epoch) {
+    pub fn enter(&self, view: &View) {
+        let epoch = view.epoch;
         self.epoch.store(epoch.0, Relaxed);
         self.mapper.handle_epoch();
+        self.meter.handle_epoch();
+        self.memory.lock().handle_epoch(view, self.mapper.started.elapsed());
         self.monitor.handle_epoch(epoch);
     }
 
@@ -137,6 +145,16 @@ impl NodeState {
     pub fn fail(&self, error: &anyhow::Error) {
         self.failure.lock().get_or_insert(self.describe(error));
         self.news.notify_one();
+    }
+
+    /// Takes an error that has ended this epoch, and is bound to end every later one at the same
+    /// point. The next leader is told, so that it saves what it can and halts. If the error keeps even
+    /// that from happening, the hosts end the launch without it.
+    pub fn fail_for_good(&self, error: &anyhow::Error) {
+        match self.failure() {
+            Some(first) => self.tell_host(ToHost::Ended(Ending::Halted(Halt::Failed(first)))),
+            None => self.fail(error),
+        }
     }
 
     pub fn failure(&self) -> Option<String> {

@@ -7,7 +7,7 @@ use logstep_api::{Stage, parallel};
 use logstep_collective::view::Rank;
 use logstep_io::thread;
 use logstep_net::Block;
-use logstep_protocol::message::{orders::Scope, report::add_sketches, splitters::Splitters};
+use logstep_protocol::message::{answer::add_sketches, orders::Scope, splitters::Splitters};
 use logstep_store::run::{
     BLOCK_BYTES, BlockPacker, Error, KeyRange, Merge, Piece, Resolution, Run, Sketch,
 };

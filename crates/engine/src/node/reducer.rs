@@ -6,11 +6,10 @@ use logstep_collective::view::Epoch;
 use logstep_io::time::Instant;
 use logstep_protocol::{
     file_names::Own,
-    message::{health::Work, orders::WriteId, report::Answer, usage::Usage},
+    message::{answer::Answer, health::Work, orders::WriteId, usage::Usage},
     saved::files::{Body, Content, SavedPart},
 };
 use logstep_store::{
-    ranges::RangeSet,
     run::{Appender, Extent, KeyRange, MergeLimits, Piece, Run, Sorter, Ties},
     sum::Summer,
 };
@@ -85,20 +84,19 @@ impl Delivery {
 impl Reduction<'_> {
     pub fn run(&self, mut delivery: Delivery) -> Result<Answer> {
         let Self { runtime, epoch, write_id, .. } = *self;
-        let mut answer = Answer::using(RangeSet::default());
+        let (mut saved_runs, mut parts) = Default::default();
         if delivery.ranges.is_empty() || delivery.pieces.is_empty() && !self.even_if_empty {
-            return Ok(answer);
-        }
-        if !runtime.plan.shape.is_last(delivery.stage) {
+            // This node has nothing to reduce.
+        } else if runtime.plan.shape.is_last(delivery.stage) {
+            delivery.bound_fan_in(runtime)?;
+            parts = Vec::from_iter(self.reduce_all(&delivery)?);
+            runtime.node_state.measure_memory();
+        } else {
             let next = delivery.stage.next();
-            let chained = self.chain_all(delivery)?;
-            answer.saved_runs = local_runs::save(chained, next, epoch, write_id, runtime)?;
-            return Ok(answer);
+            saved_runs =
+                local_runs::save(self.chain_all(delivery)?, next, epoch, write_id, runtime)?;
         }
-        delivery.bound_fan_in(runtime)?;
-        answer.parts.extend(self.reduce_all(&delivery)?);
-        runtime.node_state.measure_memory();
-        Ok(answer)
+        Ok(Answer::Reduced { saved_runs, parts })
     }
 
     /// Calls `Job::chain` on a delivery of a stage that is not the last, and returns the next

@@ -1,24 +1,23 @@
 //! A node's part in waves and in assembling the output, one step after another.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Error, Result, anyhow, ensure};
 use logstep_api::{Context, Stage, parallel};
-use logstep_collective::view::{NodeId, Rank};
+use logstep_collective::view::{Epoch, NodeId, Rank};
 use logstep_net::BrokenLink;
 use logstep_protocol::{
     message::{
+        answer::{Answer, Damage, Opinions, Shuffled, Survey},
         health::Work,
-        orders::{AssemblyOp, PublishOp, Step, WriteId},
-        record::EpochRecord,
-        report::{Answer, Damage},
+        orders::{AssemblyOp, Step, WriteId},
         splitters::Splitters,
     },
     saved::manifest::{Manifest, Scan},
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{self, KeyRange, Resolution},
+    run::{self, KeyRange, Resolution, Sketch},
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -31,7 +30,6 @@ use super::{
     outbox::{Outbox, Routes},
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
-    saved_pieces::Share,
 };
 use crate::{
     output::{assembly, delegation},
@@ -48,25 +46,34 @@ pub struct Order {
 /// Takes the steps of one epoch.
 pub struct Steps {
     runtime: Arc<JobRuntime>,
-    opening: Arc<EpochRecord>,
+    epoch: Epoch,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
-    outbox: Option<Outbox>,
-    delivery: Option<Delivery>,
-    /// Its share of the last wave's giant keys.
+    wave: WaveState,
+    /// Its share of the last wave's giant keys, which other nodes read as they reduce.
     parked: Vec<run::Piece>,
 }
 
+/// What a node holds between two steps.
+#[derive(Default)]
+enum WaveState {
+    #[default]
+    Idle,
+    Surveyed(Outbox),
+    Sampled(Outbox),
+    Shuffled(Delivery),
+}
+
+/// Why a step has no result.
+enum Trouble {
+    /// Every error that it met, so that one repair can cover all damage.
+    Errors(Vec<Error>),
+    Link(BrokenLink),
+}
+
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, opening: Arc<EpochRecord>) -> Self {
-        Self {
-            cx: runtime.context(),
-            runtime,
-            opening,
-            outbox: None,
-            delivery: None,
-            parked: Vec::new(),
-        }
+    pub fn new(runtime: Arc<JobRuntime>, epoch: Epoch) -> Self {
+        Self { cx: runtime.context(), runtime, epoch, wave: WaveState::Idle, parked: Vec::new() }
     }
 
     /// Answers each order, until a link fails.
@@ -76,124 +83,109 @@ impl Steps {
         mut orders: UnboundedReceiver<Order>,
         answers: UnboundedSender<Answer>,
     ) -> Result<(), Break> {
-        let runtime = self.runtime.clone();
+        let node_state = self.runtime.node_state.clone();
         loop {
             let order = tokio::select! {
                 order = orders.recv() => order,
                 broken = peers.watch() => return Err(broken),
             };
-            let Some(Order { step, tasks, unsaved }) = order else { return Ok(()) };
-            let watched = runtime.node_state.monitor.watch(work_of(&step));
-            let is_reduce = work_of(&step) == Work::Store;
-            let answer = match step {
-                Step::Survey { stage, keys, manifests, scans, .. } => {
-                    (self.outbox, self.delivery) = (None, None);
-                    match self.saved_share(manifests, scans, peers.nodes.clone()).await {
-                        Ok(saved) => self.survey(stage, keys, tasks, unsaved, saved).await,
-                        Err(errors) => {
-                            Ok(failed(&runtime.node_state, errors.into_iter().map(Into::into)))
+            let Some(order) = order else { return Ok(()) };
+            node_state.meter.end_shuffle();
+            let work = work_of(&order.step);
+            let watched = node_state.monitor.watch(work.clone());
+            let answer = match self.take(order, peers).await {
+                Ok(answer) => {
+                    drop(watched);
+                    answer
+                }
+                Err(Trouble::Link(link)) => return Err(peers.blame(link)),
+                Err(Trouble::Errors(errors)) => match all_damage(errors, &node_state) {
+                    Ok(damage) => Answer::Damaged(damage),
+                    Err(error) => {
+                        let message = node_state.describe(&error);
+                        // A step is cancelled when one of its reducers times out. That timeout has
+                        // been reported already, so do not report the step too.
+                        match work {
+                            _ if self.cx.is_cancelled() => {}
+                            Work::Store if !is_storage_error(&error) => {
+                                watched.fail_reducer(message.clone())
+                            }
+                            _ => watched.fail(message.clone()),
                         }
+                        Answer::Failed(message)
                     }
-                }
-                Step::Sample(scope, resolution) => {
-                    self.outbox
-                        .iter_mut()
-                        .for_each(|outbox| outbox.narrow(scope.clone(), &runtime));
-                    self.sketch(tasks, Some(resolution)).await
-                }
-                Step::Shuffle { splitters, bytes_per_pair, giants } => {
-                    let shuffled = self.shuffle(peers, splitters, giants, bytes_per_pair).await;
-                    shuffled.map_err(|link| peers.blame(link))?
-                }
-                Step::Reduce { write_id, even_if_empty } => {
-                    self.reduce(write_id, even_if_empty).await
-                }
-                Step::Assemble { write_id, assembly } => self.assemble(write_id, assembly).await,
-                Step::Publish(ops) => Ok(self.publish(ops).await),
-                Step::Verify(damage) => Ok(self.verify(damage).await),
+                },
             };
-            let is_job_error = is_reduce && answer.as_ref().is_err_and(|it| !is_storage_error(it));
-            let answer = answer.unwrap_or_else(|error| failed(&runtime.node_state, [error]));
-            // A step is cancelled when one of its reducers times out. That timeout has been
-            // reported already, so do not report the step too.
-            match answer.failure.clone().filter(|_| !self.cx.is_cancelled()) {
-                Some(message) if is_job_error => watched.fail_reducer(message),
-                Some(message) => watched.fail(message),
-                None => drop(watched),
-            }
             let _ = answers.send(answer);
-            runtime.node_state.news.notify_one();
+            node_state.news.notify_one();
         }
     }
 
-    async fn saved_share(
-        &mut self,
-        manifests: Vec<Manifest>,
-        scans: Vec<(Rank, Scan)>,
-        members: Arc<[NodeId]>,
-    ) -> Result<Share, Vec<run::Error>> {
-        let runtime = self.runtime.clone();
-        let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
-        blocking(move || {
-            let (own, members) = (&runtime.node_state.own_pieces, members.iter().copied());
-            own.share(&manifests, &scans, members, &runtime.folders)
-        })
-        .await
-    }
-
-    async fn survey(
-        &mut self,
-        stage: Stage,
-        keys: KeyRange,
-        tasks: RangeSet,
-        unsaved: LocalRuns,
-        saved: Share,
-    ) -> Result<Answer> {
-        let recall = |piece| self.runtime.node_state.map_output.recall(piece);
-        let pieces = saved.pieces.into_iter().flat_map(recall).chain(unsaved.pieces).collect();
-        let outbox = self.outbox.insert(Outbox::new(pieces, stage, keys, &self.runtime));
-        let (groups, piece_count) = (outbox.scope().groups.clone(), saved.count);
-        self.sketch(tasks, None).await.map(|answer| Answer { groups, piece_count, ..answer })
-    }
-
-    async fn sketch(&mut self, tasks: RangeSet, resolution: Option<Resolution>) -> Result<Answer> {
-        let (mut outbox, runtime) =
-            (self.outbox.take().context(OUT_OF_ORDER)?, self.runtime.clone());
-        let sketched = blocking(move || {
-            let damage = outbox.load_indexes(&runtime);
-            let answer = match damage.is_empty() {
-                true => outbox.sketch(resolution, &runtime).map(|sketch| Answer {
-                    sketch,
-                    resolution,
-                    ..Answer::using(tasks)
-                }),
-                false => Ok(failed(&runtime.node_state, damage.into_iter().map(Into::into))),
-            };
-            (outbox, answer)
-        });
-        let (outbox, answer) = sketched.await;
-        self.outbox = Some(outbox);
-        Ok(answer?)
+    async fn take(&mut self, order: Order, peers: &mut Communicator) -> Result<Answer, Trouble> {
+        let Order { step, tasks, unsaved } = order;
+        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
+        let (answer, next) = match (step, mem::take(&mut self.wave)) {
+            (Step::Survey { stage, keys, manifests, scans, .. }, abandoned) => {
+                drop(abandoned);
+                let (saved, members) = ((manifests, scans), peers.nodes.clone());
+                let survey =
+                    move || survey(stage, keys, (tasks, unsaved), saved, &members, &runtime);
+                let (survey, outbox) = blocking(survey).await?;
+                (Answer::Surveyed(survey), WaveState::Surveyed(outbox))
+            }
+            (Step::Sample(scope, resolution), WaveState::Surveyed(mut outbox)) => {
+                outbox.narrow(scope, &runtime);
+                let sample =
+                    move || sketch(&mut outbox, Some(resolution), &runtime).map(|it| (it, outbox));
+                let (sketch, outbox) = blocking(sample).await?;
+                (Answer::Sampled(sketch, resolution), WaveState::Sampled(outbox))
+            }
+            (Step::Shuffle { splitters, bytes_per_pair, giants }, WaveState::Sampled(outbox)) => {
+                let (shuffled, delivery) =
+                    self.shuffle(outbox, peers, splitters, giants, bytes_per_pair).await?;
+                (Answer::Shuffled(shuffled), WaveState::Shuffled(delivery))
+            }
+            (Step::Reduce { write_id, even_if_empty }, WaveState::Shuffled(delivery)) => {
+                let reduce = move || {
+                    Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }
+                        .run(delivery)
+                };
+                (blocking(reduce).await?, WaveState::Idle)
+            }
+            (Step::Assemble { write_id, assembly }, _) => {
+                let assemble = move || assemble(epoch, write_id, &assembly, &cx, &runtime);
+                (blocking(assemble).await?, WaveState::Idle)
+            }
+            (Step::Publish(ops), _) => {
+                let publish = move || {
+                    ops.iter().try_for_each(|(_, op)| delegation::run(op, &runtime.folders))
+                };
+                (Answer::Published { is_done: blocking(publish).await.is_ok() }, WaveState::Idle)
+            }
+            (Step::Verify(reported), _) => {
+                (blocking(move || verify(&reported, &runtime)).await?, WaveState::Idle)
+            }
+            _ => return Err(anyhow!("the leader's steps came out of order").into()),
+        };
+        self.wave = next;
+        Ok(answer)
     }
 
     /// Sends this node's pairs and receives its own. If its sending or receiving fails, it still
     /// relays for the others, and reports the error afterwards.
     async fn shuffle(
         &mut self,
-        Communicator { mesh, me, .. }: &mut Communicator,
+        outbox: Outbox,
+        Communicator { mesh, me, nodes }: &mut Communicator,
         splitters: Splitters,
         giants: Vec<Vec<u8>>,
         bytes_per_pair: u64,
-    ) -> Result<Result<Answer>, BrokenLink> {
-        if splitters.first_from(Rank(mesh.topology().node_count() as u32)).is_some() {
-            return Ok(Err(anyhow::anyhow!("the leader gave keys to a node that does not exist")));
-        }
-        let Some(outbox) = self.outbox.take() else {
-            return Ok(Err(anyhow::anyhow!(OUT_OF_ORDER)));
-        };
+    ) -> Result<(Shuffled, Delivery), Trouble> {
+        check_ranks(&splitters, nodes.len())?;
         let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
         let (me, scope) = (*me, outbox.scope().clone());
         let (runtime, ranges) = (self.runtime.clone(), splitters.ranges_of(me, &scope.keys));
+        runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let inbox = Arc::new(Inbox::new(runtime.clone()));
         let (for_sender, for_receiver) = (inbox.clone(), inbox.clone());
@@ -204,78 +196,16 @@ impl Steps {
             outbox.send(&giants, routes, &runtime)
         });
         let received = blocking(move || for_receiver.receive(from_router));
-        let tally = tokio::select! {
-            biased;
-            tally = mesh.exchange(bytes_per_pair, source, sink) => tally?,
-            never = self.runtime.node_state.monitor.complain_of_shuffle() => match never {},
-        };
 
-        let sent = sent.await.map(|parked| self.parked = parked);
-        Ok(sent.and(received.await.map_err(Into::into)).map(|()| {
-            let pieces = inbox.take();
-            let loads =
-                vec![self.delivery.insert(Delivery { stage: scope.stage, ranges, pieces }).bytes()];
-            let (sent, received) = (tally.sent, tally.received);
-            Answer { sent, received, loads, ..Answer::using(RangeSet::default()) }
-        }))
-    }
-
-    async fn reduce(&mut self, write_id: WriteId, even_if_empty: bool) -> Result<Answer> {
-        let delivery = self.delivery.take().context(OUT_OF_ORDER)?;
-        let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.opening.view.epoch);
-        blocking(move || {
-            Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }.run(delivery)
-        })
-        .await
-    }
-
-    async fn assemble(
-        &mut self,
-        write_id: WriteId,
-        assembly: Vec<(Rank, AssemblyOp)>,
-    ) -> Result<Answer> {
-        let folders = self.runtime.folders.clone();
-        let staging = folders.out.child(&files::staging_name(self.opening.view.epoch, write_id));
-        let threads = self.runtime.node_state.budget.threads;
-        let cx = self.cx.clone();
-        let run = move |(_, op): &(_, AssemblyOp)| {
-            cx.check_wanted()?;
-            anyhow::Ok(assembly::run(op.clone(), &folders, &staging)?)
-        };
-        let (mut assembled, mut errors) = (Vec::new(), Vec::new());
-        for done in blocking(move || parallel::map_on(threads, &assembly, run)).await {
-            match done {
-                Ok(content) => assembled.push(content),
-                Err(error) => errors.push(error),
-            }
-        }
-        Ok(Answer { assembled, ..failed(&self.runtime.node_state, errors) })
-    }
-
-    async fn publish(&mut self, ops: Vec<(Rank, PublishOp)>) -> Answer {
-        let folders = self.runtime.folders.clone();
-        let run = move || ops.iter().try_for_each(|(_, op)| delegation::run(op, &folders));
-        let has_left_work = blocking(run).await.is_err();
-        Answer { has_left_work, ..Answer::using(RangeSet::default()) }
-    }
-
-    async fn verify(&mut self, reported: Vec<(Rank, Damage)>) -> Answer {
-        let (node_state, folders) = (self.runtime.node_state.clone(), self.runtime.folders.clone());
-        blocking(move || {
-            let look = |(_, damage): &(_, Damage)| {
-                let folder = folders.of(&damage.file);
-                folder.look_for(&damage.file, damage.flaw).map(|()| damage.file.clone())
-            };
-            let (mut sound, mut errors) = (Vec::new(), Vec::new());
-            for found in parallel::map(&reported, look) {
-                match found {
-                    Ok(file) => sound.push((node_state.id.host, file)),
-                    Err(error) => errors.push(error.into()),
-                }
-            }
-            Answer { sound, ..failed(&node_state, errors) }
-        })
-        .await
+        let tally = mesh.exchange(bytes_per_pair, source, sink).await.map_err(Trouble::Link)?;
+        let (sent, received) = (sent.await, received.await);
+        self.parked = sent?;
+        received.map_err(Error::from)?;
+        let delivery = Delivery { stage: scope.stage, ranges, pieces: inbox.take() };
+        Ok((
+            Shuffled { sent: tally.sent, received: tally.received, loads: vec![delivery.bytes()] },
+            delivery,
+        ))
     }
 }
 
@@ -285,8 +215,109 @@ impl Drop for Steps {
     }
 }
 
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        Self::Errors(vec![error])
+    }
+}
+
+impl From<Vec<run::Error>> for Trouble {
+    fn from(errors: Vec<run::Error>) -> Self {
+        Self::Errors(errors.into_iter().map(Error::from).collect())
+    }
+}
+
+/// Gathers the pairs that this node brings to a wave: its unsaved ones, and its share of the saved.
+fn survey(
+    stage: Stage,
+    keys: KeyRange,
+    (tasks, unsaved): (RangeSet, LocalRuns),
+    (manifests, scans): (Vec<Manifest>, Vec<(Rank, Scan)>),
+    members: &[NodeId],
+    runtime: &JobRuntime,
+) -> Result<(Survey, Outbox), Trouble> {
+    let NodeState { own_pieces, map_output, .. } = &*runtime.node_state;
+    let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
+    let saved = own_pieces.share(&manifests, &scans, members.iter().copied(), &runtime.folders)?;
+    let recalled = saved.pieces.into_iter().flat_map(|piece| map_output.recall(piece));
+    let mut outbox = Outbox::new(recalled.chain(unsaved.pieces).collect(), stage, keys, runtime);
+    let (groups, sketch) = (outbox.scope().groups.clone(), sketch(&mut outbox, None, runtime)?);
+    Ok((Survey { tasks: tasks.into(), pieces: saved.count, groups, sketch }, outbox))
+}
+
+fn sketch(
+    outbox: &mut Outbox,
+    resolution: Option<Resolution>,
+    runtime: &JobRuntime,
+) -> Result<Sketch, Trouble> {
+    match outbox.load_indexes(runtime) {
+        errors if errors.is_empty() => {
+            Ok(outbox.sketch(resolution, runtime).map_err(Error::from)?)
+        }
+        errors => Err(errors.into()),
+    }
+}
+
+fn check_ranks(splitters: &Splitters, nodes: usize) -> Result<()> {
+    let beyond = splitters.first_from(Rank(nodes as u32));
+    ensure!(beyond.is_none(), "the leader gave keys to a node that does not exist");
+    Ok(())
+}
+
+fn assemble(
+    epoch: Epoch,
+    write_id: WriteId,
+    assembly: &[(Rank, AssemblyOp)],
+    cx: &Context,
+    runtime: &JobRuntime,
+) -> Result<Answer, Trouble> {
+    let staging = runtime.folders.out.child(&files::staging_name(epoch, write_id));
+    let run = |(_, op): &(_, AssemblyOp)| {
+        cx.check_wanted()?;
+        anyhow::Ok(assembly::run(op.clone(), &runtime.folders, &staging)?)
+    };
+    let (mut assembled, mut errors) = (Vec::new(), Vec::new());
+    for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
+        match done {
+            Ok(content) => assembled.push(content),
+            Err(error) => errors.push(error),
+        }
+    }
+    if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(Trouble::Errors(errors)) }
+}
+
+/// Gives this host's opinion of files that have been reported as damaged.
+fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, Trouble> {
+    let look = |(_, Damage { file, flaw, .. }): &(_, Damage)| {
+        runtime.folders.of(file).look_for(file, *flaw).map(|()| file.clone())
+    };
+    let mut opinions = Opinions::default();
+    for found in parallel::map(reported, look) {
+        match found {
+            Ok(file) => opinions.sound.push((runtime.node_state.id.host, file)),
+            Err(error) => opinions.damaged.push(damage_in(error.into(), &runtime.node_state)?),
+        }
+    }
+    Ok(Answer::Verified(opinions))
+}
+
+/// The damaged file that an error is about, which the leader can repair, or else the error.
+pub fn damage_in(error: Error, node_state: &NodeState) -> Result<Damage> {
+    let Some(run::Error::Damaged { path, flaw }) = error.downcast_ref() else { return Err(error) };
+    Ok(Damage {
+        file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        folder: path.parent().unwrap_or(path).to_owned(),
+        flaw: *flaw,
+        seen_by: node_state.id.host,
+    })
+}
+
+fn all_damage(errors: Vec<Error>, node_state: &NodeState) -> Result<Vec<Damage>> {
+    errors.into_iter().map(|error| damage_in(error, node_state)).collect()
+}
+
 /// Whether it was the engine's own reading or writing that failed, however the job passed that on.
-fn is_storage_error(error: &anyhow::Error) -> bool {
+fn is_storage_error(error: &Error) -> bool {
     error.chain().any(|cause| {
         let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
         cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
@@ -295,29 +326,9 @@ fn is_storage_error(error: &anyhow::Error) -> bool {
 
 fn work_of(step: &Step) -> Work {
     match step {
+        Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
         Step::Shuffle { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
         Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
-        _ => Work::Plan,
     }
-}
-
-const OUT_OF_ORDER: &str = "the leader's steps came out of order";
-
-/// The answer of a node whose command failed. It separates damaged files, which the leader can
-/// repair, from other errors.
-pub fn failed(node_state: &NodeState, errors: impl IntoIterator<Item = anyhow::Error>) -> Answer {
-    let mut answer = Answer::using(RangeSet::default());
-    for error in errors {
-        match error.downcast_ref() {
-            Some(run::Error::Damaged { path, flaw }) => answer.damaged.push(Damage {
-                file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
-                folder: path.parent().unwrap_or(path).to_owned(),
-                flaw: *flaw,
-                seen_by: node_state.id.host,
-            }),
-            _ => answer.failure = Some(node_state.describe(&error)),
-        }
-    }
-    answer
 }

@@ -11,25 +11,15 @@ use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::Linux;
+use super::{Linux, tcp_info};
 use crate::traits::{
-    BoxFuture, Connection, Listener, ReadHalf, SocketOptions, Transport, WriteHalf,
+    BoxFuture, Connection, Delivery, Listener, ReadHalf, SocketOptions, Transport, WriteHalf,
 };
 
 /// A busy node's callers wait here. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 
 impl Transport for Linux {
-    fn interface_bytes(&self) -> (u64, u64) {
-        let table = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
-        let counts = |line: &str| {
-            let (_, counts) = line.split_once(':').filter(|(name, _)| name.trim() != "lo")?;
-            let mut counts = counts.split_whitespace().map(|count| count.parse::<u64>().ok());
-            Some((counts.next()??, counts.nth(7)??))
-        };
-        table.lines().filter_map(counts).fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
-    }
-
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>> {
         let socket = open(address)?;
         socket.bind(address)?;
@@ -82,6 +72,10 @@ impl Connection for TcpStream {
 
     fn take_error(&self) -> io::Result<Option<io::Error>> {
         TcpStream::take_error(self)
+    }
+
+    fn delivery(&self) -> Option<Delivery> {
+        tcp_info::delivery(self)
     }
 
     fn move_here(self: Box<Self>) -> io::Result<Box<dyn Connection>> {

@@ -31,11 +31,6 @@ pub trait Transport: Sync {
         target: SocketAddr,
         patience: Duration,
     ) -> Calling<'static, Box<dyn Connection>>;
-
-    /// The bytes that this machine has received from others, and sent to them. Zero if unknown.
-    fn interface_bytes(&self) -> (u64, u64) {
-        (0, 0)
-    }
 }
 
 /// An open port, until it is dropped.
@@ -57,6 +52,11 @@ pub trait Connection: AsyncRead + AsyncWrite + Debug + Send + Sync + Unpin {
 
     /// Why the connection has broken, if it has and no call has said so yet.
     fn take_error(&self) -> io::Result<Option<io::Error>>;
+
+    /// What the kernel has counted of the bytes that this end has sent, if it keeps count.
+    fn delivery(&self) -> Option<Delivery> {
+        None
+    }
 
     /// Hands it to the calling event loop, so that the one which opened it is no longer woken.
     fn move_here(self: Box<Self>) -> io::Result<Box<dyn Connection>>;
@@ -87,4 +87,30 @@ pub struct SocketOptions {
     pub unsent_bytes: Option<u32>,
     /// Whether closing it resets it, and drops whatever is still on its way.
     pub reset_on_close: bool,
+}
+
+/// What one end of a connection has sent so far, and how that went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delivery {
+    /// The bytes that the peer's machine has acknowledged.
+    pub bytes: u64,
+    /// The time in which bytes were on their way, less that in which the peer had no room for more.
+    pub busy: Duration,
+    /// The segments with data. The count wraps round.
+    pub segments: u32,
+    /// Those of them that repeated an earlier one. The count wraps round.
+    pub retransmitted: u32,
+}
+
+impl Delivery {
+    /// What has been added since `earlier`.
+    #[must_use]
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(earlier.bytes),
+            busy: self.busy.saturating_sub(earlier.busy),
+            segments: self.segments.wrapping_sub(earlier.segments),
+            retransmitted: self.retransmitted.wrapping_sub(earlier.retransmitted),
+        }
+    }
 }

@@ -13,7 +13,7 @@ use logstep_collective::{
     view::Rank,
 };
 use logstep_io::{
-    net::Stream,
+    net::{Delivery, Stream},
     sync::{Mutex, MutexGuard},
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -32,14 +32,33 @@ pub(super) struct Sockets {
     /// The buffer for every read. Sharing it keeps it in the processor's cache, and an idle link
     /// holds no memory.
     scratch: Vec<u8>,
+    pub deliveries: Deliveries,
+}
+
+/// What has been sent to each peer so far, as of the mesh's last check of its links.
+#[derive(Clone, Debug, Default)]
+pub struct Deliveries(Arc<Mutex<BTreeMap<Rank, Delivery>>>);
+
+impl Deliveries {
+    /// A copy of the counts.
+    pub fn read(&self) -> BTreeMap<Rank, Delivery> {
+        self.0.lock().clone()
+    }
 }
 
 impl Sockets {
     pub fn insert(&mut self, peer: Rank, link: Link) {
         let waker = Arc::new(SocketWaker { peer, ready: Arc::clone(&self.ready) }).into();
         let Link { stream, sending, receiving, .. } = link;
-        let socket =
-            Socket { stream, sending, receiving, waker, unsent: Vec::new(), torn: Vec::new() };
+        let socket = Socket {
+            stream,
+            sending,
+            receiving,
+            waker,
+            unsent: Vec::new(),
+            torn: Vec::new(),
+            is_sending: false,
+        };
         self.sockets.insert(peer, socket);
         self.scratch.resize(HEADER_BYTES + MAX_FRAME_BYTES, 0);
     }
@@ -59,8 +78,14 @@ impl Sockets {
         Ok(())
     }
 
-    /// Fails if any link has broken, even one that nothing is expected from.
-    pub fn check(&self) -> Result<(), BrokenLink> {
+    /// Brings the deliveries up to date. Fails if any link has broken, even one that nothing is
+    /// expected from.
+    pub fn check(&mut self) -> Result<(), BrokenLink> {
+        let mut deliveries = self.deliveries.0.lock();
+        for (&peer, socket) in self.sockets.iter_mut().filter(|(_, socket)| socket.is_sending) {
+            let delivery = socket.stream.delivery();
+            socket.is_sending = delivery.is_some_and(|it| deliveries.insert(peer, it) != Some(it));
+        }
         self.sockets.iter().try_for_each(|(&peer, socket)| match socket.stream.take_error() {
             Ok(None) => Ok(()),
             Ok(Some(error)) | Err(error) => Err(BrokenLink { peer, error: error.into() }),
@@ -104,10 +129,13 @@ struct Socket {
     unsent: Vec<u8>,
     /// The start of a frame whose end has not been read.
     torn: Vec<u8>,
+    /// Whether its delivery may have changed since the last check.
+    is_sending: bool,
 }
 
 impl Socket {
     fn send(&mut self, payload: &mut [u8]) -> Result<(), LinkError> {
+        self.is_sending = true;
         let parts = [&self.sending.seal(payload)[..], payload];
         let mut written = 0;
         if self.unsent.is_empty() {

@@ -6,6 +6,7 @@ use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use crate::message::{
+    answer::{Answer, Answers},
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
     report::{Claims, Demand, Report},
@@ -96,7 +97,9 @@ impl Branch {
 
     fn note(&mut self, report: Report) -> Report {
         let Report { claims, step, .. } = &report;
-        self.groups.add(&step.groups);
+        if let Some(Answers { sum: Answer::Surveyed(survey), .. }) = step {
+            self.groups.add(&survey.groups);
+        }
         self.turn = Turn::Summed { finished: claims.finished.clone(), demand: claims.demand };
         self.levels = report.levels();
         self.tasks.add(&claims.inherited);

@@ -4,8 +4,9 @@ use proptest::{collection::vec, prelude::*};
 
 use super::*;
 use crate::message::{
+    answer::{Answer, Answers, Survey},
     orders::{AssemblyOp, Command, Scope, Step, WriteId},
-    report::{Answer, Claims, Demand},
+    report::{Claims, Demand},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(8);
@@ -119,7 +120,10 @@ fn only_those_with_an_attempt_at_a_task_hear_that_it_is_decided() {
 fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered() {
     let (mut aggregator, stage, keys) = (aggregator(2), Stage::FIRST, KeyRange::ALL);
     let having = |groups: Range<u64>| Report {
-        step: Answer { groups: groups.into(), ..Answer::using(RangeSet::default()) },
+        step: Some(Answers::one(Answer::Surveyed(Survey {
+            groups: groups.into(),
+            ..Survey::default()
+        }))),
         ..Report::default()
     };
     combine(&mut aggregator, [having(0..9), having(0..9)], NOW);

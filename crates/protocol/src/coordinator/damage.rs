@@ -1,26 +1,72 @@
-//! Second opinions on damaged files.
+//! Second opinions on damaged files, and the repairs that follow.
 //!
 //! A host reports only damage that it has found on the shared storage, and never a wrong mount. But
 //! its cache or its client may be at fault. So before saved work is discarded, other hosts look for
-//! the same flaw. If they do not find it, the host that reported it is excluded instead.
+//! the same flaw. If they do not find it, that counts against the host that reported it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use logstep_collective::view::{Exclusion, HostId, Rank};
+use logstep_collective::view::{HostId, Rank, Trial};
 
-use super::Members;
-use crate::message::report::{Answer, Damage};
+use super::Levels;
+use crate::{
+    judge::Fault,
+    members::Members,
+    message::{
+        answer::{Damage, Opinions},
+        record::Halt,
+    },
+};
 
 /// How many hosts look at a file, beside its reporter and its writer.
 const WITNESSES: usize = 3;
+
+/// The job fails once damaged files have been reported more often than this in one epoch.
+const MAX_REPAIRS: u32 = 20;
+
+/// An epoch's repairs.
+#[derive(Default)]
+pub struct Repairs {
+    reports: u32,
+    /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
+    /// once every node has obeyed them, and so has reported the tasks that it lost.
+    unseen_forget: Option<u64>,
+}
 
 /// What the second opinions add up to.
 #[derive(Default)]
 pub struct Findings {
     /// Files that are to be made again.
-    pub confirmed: Vec<Damage>,
+    pub confirmed: Vec<String>,
     /// Hosts whose view of storage differs from the others'.
-    pub unfit: Vec<Exclusion>,
+    pub faults: BTreeMap<HostId, Fault>,
+}
+
+impl Repairs {
+    /// Counts a report of damage, and fails if there have been too many.
+    pub fn count(&mut self, problem: &str) -> Result<(), Halt> {
+        self.reports += 1;
+        match self.reports {
+            ..=MAX_REPAIRS => Ok(()),
+            _ => Err(Halt::Failed(format!(
+                "{problem}; storage keeps damaging files, so have it checked, then run the same command again"
+            ))),
+        }
+    }
+
+    /// The orders with this sequence number tell the nodes to forget some files.
+    pub fn start(&mut self, sequence: u64) {
+        self.unseen_forget = Some(sequence);
+    }
+
+    pub fn handle_levels(&mut self, levels: Levels) {
+        self.unseen_forget.take_if(|sequence| levels.silent == 0 && levels.seen >= *sequence);
+    }
+
+    /// Whether nodes may still hold tasks whose pairs are lost.
+    pub fn is_under_way(&self) -> bool {
+        self.unseen_forget.is_some()
+    }
 }
 
 /// Chooses the nodes that check each reported file: one on each of a few other hosts, on the
@@ -41,29 +87,26 @@ pub fn witnesses(reported: &[Damage], members: &Members) -> Vec<(Rank, Damage)> 
 }
 
 /// Weighs the witnesses' answers.
-pub fn weigh(answers: &Answer, members: &Members) -> Findings {
-    let (mut findings, mut reasons) = (Findings::default(), BTreeMap::new());
-    for (file, reports) in by_file(&answers.damaged) {
-        let readers = answers.sound.iter().filter(|(_, sound)| sound == file);
+pub fn weigh(opinions: &Opinions, members: &Members) -> Findings {
+    let mut findings = Findings::default();
+    for (file, reports) in by_file(&opinions.damaged) {
+        let readers = opinions.sound.iter().filter(|(_, sound)| sound == file);
         let readers: Vec<_> = readers.map(|&(host, _)| host).collect();
-        let (flaw, path) = (reports[0].flaw, reports[0].folder.join(file));
         // The writer may be reading from its own cache. If two other hosts cannot read the file,
         // believe them.
         let only_writer_reads = readers.iter().all(|&host| wrote(host, file));
         if readers.is_empty() || only_writer_reads && reports.len() > 1 {
-            findings.confirmed.push(reports[0].clone());
+            findings.confirmed.push(file.clone());
         } else {
+            let (flaw, path) = (reports[0].flaw, reports[0].folder.join(file));
             let reason = format!("it cannot read {} ({flaw}), and other hosts can", path.display());
-            reasons.extend(reports.iter().map(|report| (report.seen_by, reason.clone())));
+            let fault = Fault { reason, trial: Trial::Write { within: None } };
+            findings.faults.extend(reports.iter().map(|report| (report.seen_by, fault.clone())));
         }
     }
-    for host in members.hosts() {
-        let exclusion = |reason| Exclusion { address: host.address, reason, is_slow: false };
-        findings.unfit.extend(reasons.remove(&host.id).map(exclusion));
-    }
-    // If every host is found at fault, keep the first, so that the job can go on.
-    if findings.unfit.len() == members.hosts().len() {
-        findings.unfit.remove(0);
+    // If every host is found at fault, spare the first, so that the job can go on.
+    if findings.faults.len() == members.hosts().len() {
+        findings.faults.remove(&members.hosts()[0].id);
     }
     findings
 }

@@ -2,9 +2,9 @@
 
 use crate::{
     message::{
+        answer::Damage,
         orders::{AssemblyOp, PublishOp, WriteId},
         record::Halt,
-        report::Damage,
     },
     saved::{
         files::{Change, Content},
@@ -50,6 +50,13 @@ pub enum Effect {
 pub enum Outcome {
     /// The phase is durable, and this is the ledger with it applied.
     Committed(Box<Ledger>),
+    /// The output has come a step further.
+    Output(OutputOutcome),
+}
+
+/// What came of a step towards the output.
+#[derive(Debug)]
+pub enum OutputOutcome {
     /// The output cannot be prepared, since a manifest of its parts seems damaged.
     Damaged(Vec<Damage>),
     /// The folder is ready for these operations.

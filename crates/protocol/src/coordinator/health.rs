@@ -1,68 +1,154 @@
-//! Telling a bad task from a bad host, and a stall from long work.
+//! What the leader does about failures and delays.
 //!
 //! One failure is never enough to blame anything. The work is done again elsewhere, and the outcome
-//! shows whether the work or the host was at fault. [`tasks`] retries map tasks, [`suspects`]
-//! judges the hosts on which they fail, and [`steps`] does both for waves, saves and commits.
+//! shows whether the work or the host was at fault. [`tasks`] retries map tasks, with the help of
+//! [`orphans`], and [`steps`] has waves, saves and commits done again in a new epoch. What that
+//! shows about hosts is for the [`Judge`] alone. This module decides when to act on its verdict.
 
+mod orphans;
 mod steps;
-mod suspects;
 mod tasks;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::HashSet, mem, time::Duration};
 
-use logstep_collective::view::{Exclusion, NodeId};
+use logstep_collective::view::{Exclusion, HostId, NodeId};
 use logstep_store::ranges::RangeSet;
+use logstep_timing::ROUND;
+pub use orphans::Orphans;
 use steps::FailedSteps;
-use suspects::Suspects;
 use tasks::FailedTasks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Members, scheduler::Scheduler};
+use super::{Memory, scheduler::Scheduler};
 use crate::{
-    message::health::{Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
+    judge::{Fault, Holdup, Judge, Speeds},
+    members::Members,
+    message::{
+        evidence::Evidence,
+        health::{Delays, Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
+    },
     saved::{ledger::Ledger, progress::LongestRunning},
 };
 
 /// The leader's view of what is going wrong, for one epoch.
-#[derive(Default)]
 pub struct Health {
     pub keep_going: bool,
-    seen: HashSet<(NodeId, u64)>,
+    judge: Judge,
     tasks: FailedTasks,
-    suspects: Suspects,
+    orphans: Orphans,
     steps: FailedSteps,
+    failures: Failures,
     longest: Option<Running>,
-    milestone: Milestone,
     /// For the next orders.
     orders: HealthOrders,
     /// The standing orders that were last sent.
     standing: StandingOrders,
-    /// When to ask for a new epoch, if one is needed.
-    renewal: Option<Duration>,
-    has_asked: bool,
-    exclusions: Vec<Exclusion>,
-    stalls: Vec<Failure>,
+    epoch: Epoch,
+}
+
+#[derive(Default)]
+struct Failures {
+    seen: HashSet<(NodeId, u64)>,
+    /// Those that were reported before there was a coordinator.
+    early: Vec<Failure>,
+    /// Those that the leader has found itself, and has yet to tell its host.
+    found: Vec<Failure>,
+}
+
+/// Whether this epoch is to end.
+enum Epoch {
+    /// Not so far, and a new one would lose nothing.
+    Idle,
+    /// Not so far. The work that a new one would lose began at `since`, when slow hosts had
+    /// `held_up` the job for so long.
+    Busy {
+        since: Duration,
+        held_up: Duration,
+    },
+    Ending {
+        at: Duration,
+        cause: Cause,
+    },
+    /// The next has been asked for.
+    Over,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    Failure,
+    Stall,
+    Verdict,
 }
 
 /// A request for a new epoch.
 pub struct Renewal {
     /// The hosts to exclude from it.
     pub without: Vec<Exclusion>,
-    /// The stalls that are ending the current epoch. The leader's host keeps them with its own
-    /// failures, for later leaders.
-    pub stalls: Vec<Failure>,
 }
 
 impl Health {
+    pub fn new(speeds: Speeds, orphans: Orphans, members: &Members) -> Self {
+        Self {
+            keep_going: false,
+            judge: Judge::new(speeds, members),
+            tasks: FailedTasks::default(),
+            orphans,
+            steps: FailedSteps::default(),
+            failures: Failures::default(),
+            longest: None,
+            orders: HealthOrders::default(),
+            standing: StandingOrders::default(),
+            epoch: Epoch::Idle,
+        }
+    }
+
+    pub fn retire(self, memory: &mut Memory) {
+        (memory.speeds, memory.orphans) = (self.judge.into_speeds(), self.orphans);
+    }
+
     /// Takes what is durable now.
     pub fn handle_saved(&mut self, ledger: &Ledger) {
         let waves = ledger.shape().stages().fold(0, |hash, stage| {
             let key = ledger.open(stage).map_or(&[][..], |(_, key)| key);
             xxh3_64_with_seed(key, hash ^ ledger.reduced(stage).len())
         });
-        self.milestone = Milestone { waves, saves: ledger.saved_tasks().len() };
+        self.orders.standing.milestone = Milestone { waves, saves: ledger.saved_tasks().len() };
+    }
+
+    /// Passes on what the nodes have measured, and what the job waits for.
+    pub fn handle_evidence(
+        &mut self,
+        evidence: Evidence,
+        delays: &Delays,
+        silent: &RangeSet,
+        needs_everyone: bool,
+        members: &Members,
+        now: Duration,
+    ) {
+        let holdup =
+            Holdup { needs_everyone, at_step: &delays.ranks, at_save: &delays.saving, silent };
+        self.judge.handle_evidence(evidence, &holdup, members, now);
+    }
+
+    pub fn handle_shuffle_end(&mut self, took: Duration) {
+        self.judge.handle_shuffle_end(took);
+    }
+
+    pub fn handle_fault(&mut self, host: HostId, fault: Fault) {
+        self.judge.handle_fault(host, fault);
+    }
+
+    /// Keeps the failures in a report for when there is a scheduler, and acts on a verdict at once.
+    pub fn handle_early_report(
+        &mut self,
+        report: HealthReport,
+        members: &Members,
+    ) -> Option<Renewal> {
+        self.failures.early.extend(report.failures);
+        let without = self.judge.verdict(members, self.milestone(), || 0..1)?;
+        (!matches!(self.epoch, Epoch::Over)).then(|| self.end_epoch(without))
     }
 
     /// Takes the nodes' failures and delays. Call it after the scheduler has taken the same
@@ -74,98 +160,119 @@ impl Health {
         members: &mut Members,
         now: Duration,
     ) {
-        for failure in report.failures {
-            if !self.seen.insert(failure.id()) {
-                continue;
-            }
-            if failure.attempt.work.is_map() {
-                self.suspects.handle_failure(&failure, now);
-                self.steps.handle_map_failure(&failure);
-                self.tasks.handle_failure(failure, now);
-                continue;
-            }
-            if failure.epoch == members.epoch() && !failure.is_crash() {
-                // Wait a moment before ending the epoch. If other hosts fail too, this host is not
-                // the cause.
-                self.renew(now + steps::GATHERING);
-            }
-            self.steps.handle_failure(failure);
+        let crashes = self.orphans.review(scheduler.pending(), members);
+        self.failures.found.extend(crashes.iter().cloned());
+        for failure in
+            mem::take(&mut self.failures.early).into_iter().chain(report.failures).chain(crashes)
+        {
+            self.handle_failure(failure, members, now);
         }
-        self.suspects.handle_recovered(&report.recovered, members);
-        self.longest = report.delays.longest.clone();
-
-        if self.renewal.is_none() {
-            self.stalls = self.steps.find_stalls(
-                &report.delays,
-                self.milestone,
-                scheduler.task_time(),
-                members,
-            );
-            if !self.stalls.is_empty() {
-                self.stalls.iter().for_each(|stall| self.steps.handle_failure(stall.clone()));
-                self.renew(now);
+        self.judge.failing.handle_recovered(&report.recovered, members);
+        if !self.is_renewing() {
+            let task_time = scheduler.task_time();
+            for stall in
+                self.steps.find_stalls(&report.delays, self.milestone(), task_time, members)
+            {
+                self.renew(now, Cause::Stall);
+                self.failures.found.push(stall.clone());
+                self.handle_failure(stall, members, now);
             }
         }
-        self.orders.examine.add(&self.steps.poll_stragglers(&report.delays, members, now));
+        self.longest = report.delays.longest;
         self.tend_tasks(scheduler, members, now);
-        let mut avoided = self.steps.avoided(self.milestone, members);
-        avoided.add(&self.suspects.doubted(members));
-        members.set_avoided(avoided);
-        self.exclude(self.steps.unfit(self.milestone, members), now);
+
+        let failed = self.steps.avoided(self.milestone(), members);
+        members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
+        members.set_slow(self.judge.slow(members));
+        self.orders.standing.slow = members.slow().clone();
     }
 
-    /// Asks for a new epoch without these hosts.
-    pub fn exclude(&mut self, hosts: Vec<Exclusion>, now: Duration) {
-        if !hosts.is_empty() && self.exclusions.is_empty() && !self.has_asked {
-            self.exclusions = hosts;
-            self.renewal = Some(now);
+    /// Ends the epoch if the judge has a verdict: between waves, or else once the hosts in question
+    /// have held up the work under way for as long as it would take to do that again.
+    pub fn consult_judge(
+        &mut self,
+        is_busy: bool,
+        scheduler: &Scheduler,
+        members: &Members,
+        now: Duration,
+    ) {
+        let so_far = self.judge.held_up();
+        let may_interrupt = match (&self.epoch, is_busy) {
+            (Epoch::Ending { .. } | Epoch::Over, _) => false,
+            (Epoch::Busy { since, held_up }, true) => 2 * (so_far - *held_up) > now - *since,
+            (Epoch::Idle, true) => {
+                self.epoch = Epoch::Busy { since: now, held_up: so_far };
+                false
+            }
+            (_, false) => {
+                self.epoch = Epoch::Idle;
+                true
+            }
+        };
+        if may_interrupt && self.verdict(scheduler, members).is_some() {
+            self.renew(now, Cause::Verdict);
         }
     }
 
     /// Gives the next orders, if there is news.
     pub fn poll_orders(&mut self) -> Option<HealthOrders> {
-        self.orders.standing.milestone = self.milestone;
-        let standing = self.orders.standing.clone();
-        let no_news = HealthOrders { standing: self.standing.clone(), ..HealthOrders::default() };
-        self.standing = standing.clone();
-        let next = HealthOrders { standing, ..HealthOrders::default() };
-        Some(mem::replace(&mut self.orders, next)).filter(|orders| *orders != no_news)
+        let has_news = !self.orders.retries.is_empty() || self.orders.standing != self.standing;
+        has_news.then(|| {
+            self.standing = self.orders.standing.clone();
+            HealthOrders {
+                retries: mem::take(&mut self.orders.retries),
+                standing: self.standing.clone(),
+            }
+        })
     }
 
     /// Gives the request for a new epoch, once it is due.
-    pub fn poll_renewal(&mut self, now: Duration) -> Option<Renewal> {
-        (self.renewal.is_some_and(|due| now >= due) && !mem::replace(&mut self.has_asked, true))
-            .then(|| Renewal {
-                without: mem::take(&mut self.exclusions),
-                stalls: mem::take(&mut self.stalls),
-            })
+    pub fn poll_renewal(
+        &mut self,
+        scheduler: &Scheduler,
+        members: &Members,
+        now: Duration,
+    ) -> Option<Renewal> {
+        matches!(self.epoch, Epoch::Ending { at, .. } if now >= at)
+            .then(|| self.end_epoch(self.verdict(scheduler, members).unwrap_or_default()))
     }
 
-    /// Cancels the request for a new epoch, so that stalls are looked for again.
-    pub fn withdraw_renewal(&mut self) {
-        (self.renewal, self.has_asked) = (None, false);
+    pub fn poll_findings(&mut self) -> Vec<Failure> {
+        mem::take(&mut self.failures.found)
+    }
+
+    /// A job that is stopping needs no new epoch, unless its last save has stalled.
+    pub fn withdraw_renewal_unless_stalled(&mut self) {
+        if matches!(self.epoch, Epoch::Ending { cause, .. } if cause != Cause::Stall) {
+            self.epoch = Epoch::Idle;
+        }
     }
 
     /// Whether the epoch is about to end, so that nothing is worth starting.
     pub fn is_renewing(&self) -> bool {
-        self.renewal.is_some()
+        matches!(self.epoch, Epoch::Ending { .. } | Epoch::Over)
     }
 
     /// Whether a verdict on a host is pending, which a new wave should wait for.
     pub fn is_judging(&self, now: Duration) -> bool {
-        self.suspects.is_judging(now)
+        self.judge.failing.is_judging(now)
     }
 
     /// Whether work that has crashed nodes is about to run again, so that unsaved tasks are at
     /// risk.
     pub fn expects_crash(&self, now: Duration) -> bool {
-        self.tasks.expects_crash(now) || self.steps.expects_crash(self.milestone)
+        self.tasks.expects_crash(now) || self.steps.expects_crash(self.milestone())
+    }
+
+    /// Whether the held tasks should be saved before their time.
+    pub fn wants_a_save(&self, now: Duration) -> bool {
+        self.expects_crash(now) || self.judge.wants_a_save()
     }
 
     /// Whether so many failed tasks await a retry that no new tasks should be dealt.
-    pub fn is_swamped(&self, threads: u64) -> bool {
+    pub fn is_swamped(&self, members: &Members) -> bool {
         let limit = if self.keep_going { 1024 } else { 16 };
-        self.tasks.unsettled() >= limit + 2 * threads
+        self.tasks.unsettled() >= limit + 2 * members.threads()
     }
 
     /// Tasks that have failed for good.
@@ -179,7 +286,7 @@ impl Health {
             true => is_idle.then(|| self.tasks.error_message(usize::MAX))?,
             false => self.tasks.error_message(1),
         };
-        self.steps.fatal(self.milestone, members).or_else(bad_tasks)
+        self.steps.fatal(self.milestone(), members).or_else(bad_tasks)
     }
 
     pub fn longest_running(&self) -> Option<LongestRunning> {
@@ -190,22 +297,54 @@ impl Health {
         })
     }
 
-    fn tend_tasks(&mut self, scheduler: &mut Scheduler, members: &Members, now: Duration) {
-        let done = scheduler.done();
-        self.tasks.settle(&done, &self.suspects, members, now);
-        scheduler.withhold(&self.tasks.failed());
-        let is_doubted = |host| self.suspects.is_doubted(host);
-        self.orders.retries.extend(self.tasks.poll_retries(scheduler, members, is_doubted, now));
-
-        let is_explained = |task, host| self.tasks.has_failed_elsewhere(task, host);
-        let findings = self.suspects.review(&done, scheduler.held(), is_explained, members, now);
-        self.orders.retries.extend(findings.trials);
-        self.orders.standing.drained = findings.drained;
-        self.orders.standing.watched = self.tasks.watched().clone();
-        self.exclude(findings.unfit, now);
+    fn milestone(&self) -> Milestone {
+        self.orders.standing.milestone
     }
 
-    fn renew(&mut self, due: Duration) {
-        self.renewal.get_or_insert(due);
+    fn handle_failure(&mut self, failure: Failure, members: &Members, now: Duration) {
+        if !self.failures.seen.insert(failure.id()) {
+            return;
+        }
+        self.judge.handle_failure(&failure, now);
+        if failure.attempt.work.is_map() {
+            return self.tasks.handle_failure(failure, now);
+        }
+        if failure.epoch == members.epoch() && !failure.is_crash() {
+            // Wait a moment before ending the epoch. If other hosts fail too, this host is not the
+            // cause.
+            self.renew(now + ROUND, Cause::Failure);
+        }
+        self.steps.handle_failure(failure);
+    }
+
+    fn tend_tasks(&mut self, scheduler: &mut Scheduler, members: &Members, now: Duration) {
+        let (done, failing) = (scheduler.done(), &mut self.judge.failing);
+        self.orphans.handle_done(&done);
+        self.tasks.settle(&done, self.orphans.suspects(), failing, members, now);
+        scheduler.withhold(&self.tasks.failed());
+        let retries = self.tasks.poll_retries(scheduler, &mut self.orphans, failing, members, now);
+
+        let is_explained = |task, host| self.tasks.has_failed_elsewhere(task, host);
+        let findings = failing.review(&done, scheduler.held(), is_explained, members, now);
+        self.orders.retries.extend(retries.into_iter().chain(findings.trials));
+        self.orders.standing.drained = findings.drained;
+        self.orders.standing.watched = self.tasks.watched().clone();
+        findings.faults.into_iter().for_each(|(host, fault)| self.judge.handle_fault(host, fault));
+    }
+
+    fn verdict(&self, scheduler: &Scheduler, members: &Members) -> Option<Vec<Exclusion>> {
+        self.judge.verdict(members, self.milestone(), || scheduler.some_done())
+    }
+
+    fn renew(&mut self, at: Duration, cause: Cause) {
+        if !self.is_renewing() {
+            self.epoch = Epoch::Ending { at, cause };
+        }
+    }
+
+    fn end_epoch(&mut self, without: Vec<Exclusion>) -> Renewal {
+        self.judge.close_cases();
+        self.epoch = Epoch::Over;
+        Renewal { without }
     }
 }

@@ -27,12 +27,17 @@ const FIRST_SHARE: u64 = 8;
 #[derive(Clone, Debug, Default)]
 pub struct Losses(VecDeque<Duration>);
 
+/// The number of intervals between recent losses, and how long before this epoch the first of those
+/// losses was.
+#[derive(Clone, Copy, Debug)]
+pub struct RecentLosses(u32, Duration);
+
 /// Decides when waves are due and how large they may be, for one epoch.
 pub struct Pacing {
     save_every: Duration,
-    /// The number of intervals between recent losses, and how long before this epoch the first of
-    /// those losses was.
-    losses: Option<(u32, Duration)>,
+    losses: Option<RecentLosses>,
+    /// When this epoch's last wave started.
+    last_wave: Option<Duration>,
     /// The stage of the last wave, and the bytes that it reduced in a second.
     rate: Option<(Stage, f64)>,
 }
@@ -53,27 +58,39 @@ impl Losses {
             self.0.pop_front();
         }
     }
+
+    /// How they look from an epoch that starts `now`, if there have been several.
+    pub fn recent(&self, now: Duration) -> Option<RecentLosses> {
+        let first = self.0.front().filter(|_| self.0.len() > 1)?;
+        Some(RecentLosses(self.0.len() as u32 - 1, now.saturating_sub(*first)))
+    }
 }
 
 impl Pacing {
-    pub fn new(save_every: Duration) -> Self {
-        Self { save_every, losses: None, rate: None }
+    pub fn new(save_every: Duration, losses: Option<RecentLosses>) -> Self {
+        Self { save_every, losses, last_wave: None, rate: None }
     }
 
-    /// Takes the losses before this epoch. `now` is the epoch's start, on the same clock.
-    pub fn handle_losses(&mut self, Losses(times): &Losses, now: Duration) {
-        let first = times.front().filter(|_| times.len() > 1);
-        self.losses = first.map(|&first| (times.len() as u32 - 1, now.saturating_sub(first)));
+    pub fn handle_wave_start(&mut self, now: Duration) {
+        self.last_wave = Some(now);
     }
 
-    /// Takes what a wave has reduced, and how long it took in all.
-    pub fn handle_wave(&mut self, stage: Stage, bytes: u64, took: Duration) {
+    pub fn has_just_started_a_wave(&self, now: Duration) -> bool {
+        self.last_wave.is_some_and(|start| now - start < self.save_every / 2)
+    }
+
+    /// Takes what a wave has reduced.
+    pub fn handle_wave_end(&mut self, stage: Stage, bytes: u64, now: Duration) {
+        let took = now - self.last_wave.unwrap_or_default();
         self.rate = Some((stage, bytes as f64 / took.as_secs_f64().max(1e-3)));
     }
 
     /// Whether complete groups are to be reduced now. Waves come more often than saves, since map
-    /// output that is reduced in time never has to be saved.
-    pub fn is_wave_due(&self, since_the_last: Duration, fullest: u8, now: Duration) -> bool {
+    /// output that is reduced in time never has to be saved. The oldest unsaved task has `waited` so
+    /// long, perhaps since an earlier epoch.
+    pub fn is_wave_due(&self, waited: Option<Duration>, fullest: u8, now: Duration) -> bool {
+        let since_the_last =
+            self.last_wave.map_or(now.max(waited.unwrap_or_default()), |start| now - start);
         let period = (self.save_every / 4).min(self.wave_time(now).unwrap_or(Duration::MAX));
         fullest >= CROWDED || since_the_last >= period
     }
@@ -91,7 +108,7 @@ impl Pacing {
     }
 
     fn wave_time(&self, now: Duration) -> Option<Duration> {
-        let (gaps, before) = self.losses?;
+        let RecentLosses(gaps, before) = self.losses?;
         Some(((before + now) / gaps / WAVES_A_LOSS).max(SHORTEST))
     }
 }
@@ -115,15 +132,16 @@ mod tests {
     #[test]
     fn waves_are_short_only_while_hosts_are_lost_often() {
         let (seconds, stage) = (Duration::from_secs, Stage::FIRST.next());
-        let (mut pacing, mut losses) = (Pacing::new(seconds(60)), Losses::default());
+        let (mut pacing, mut losses) = (Pacing::new(seconds(60), None), Losses::default());
         for (at, limit) in [(100, None), (130, Some(Limit::OneIn(8)))] {
             losses.add(seconds(at));
-            pacing.handle_losses(&losses, seconds(at));
+            pacing = Pacing::new(seconds(60), losses.recent(seconds(at)));
             assert_eq!(pacing.limit(stage, Duration::ZERO), limit);
-            assert_eq!(pacing.is_wave_due(seconds(3), 0, Duration::ZERO), limit.is_some());
+            assert_eq!(pacing.is_wave_due(Some(seconds(3)), 0, Duration::ZERO), limit.is_some());
         }
-        pacing.handle_wave(stage, 1000, seconds(2));
+        pacing.handle_wave_end(stage, 1000, seconds(2));
         assert_eq!(pacing.limit(stage, Duration::ZERO), Some(Limit::Bytes(3000)));
-        assert!(!pacing.is_wave_due(seconds(14), 0, seconds(3600)));
+        pacing.handle_wave_start(seconds(3600 - 14));
+        assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
     }
 }

@@ -12,8 +12,8 @@ use logstep_api::Source;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
-use super::Members;
 use crate::{
+    members::Members,
     saved::{
         ledger::Ledger,
         listing::{Batch, BatchId, BatchResult, Listing},

@@ -8,8 +8,12 @@ use std::{mem, ops::Range, time::Duration};
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
-use super::{Members, ages::Ages, sequences::Sequences};
+use logstep_timing::{LONGEST_TICK, SHORTEST_TICK};
+
+use super::sequences::Sequences;
 use crate::{
+    ages::Ages,
+    members::Members,
     message::{
         orders::{Assignment, Pace, Supply},
         report::{Claims, Demand},
@@ -69,6 +73,17 @@ impl Scheduler {
     /// Tasks with an attempt that counts.
     pub fn done(&self) -> RangeSet {
         self.saved.plus(&self.held)
+    }
+
+    /// A run of tasks that have succeeded.
+    pub fn some_done(&self) -> Range<u64> {
+        let done = self.done().within(&self.tasks);
+        done.ranges().iter().max_by_key(|run| run.end - run.start).cloned().unwrap_or(0..1)
+    }
+
+    /// Tasks that are still to be dealt.
+    pub fn pending(&self) -> &RangeSet {
+        &self.pending
     }
 
     pub fn held(&self) -> &RangeSet {
@@ -185,7 +200,7 @@ impl Scheduler {
     fn pause(&self) -> Duration {
         let cost = Duration::from_micros(25) * self.nodes;
         let wanted = self.task_time().unwrap_or_default() / 16;
-        wanted.max(cost).clamp(Duration::from_millis(10), Duration::from_millis(200))
+        wanted.max(cost).clamp(SHORTEST_TICK, LONGEST_TICK)
     }
 
     /// Deals overdue tasks a second time, as speculative attempts. If those hang too they are dealt

@@ -5,16 +5,19 @@ use logstep_collective::{
     view::{Epoch, Host, HostId, Node, NodeId, Rank, View},
 };
 
+use logstep_store::run::{Resolution, Sketch};
+
 use super::*;
 use crate::{
     file_names::{Own, own_name},
     message::{
-        health::{Attempt, Cause, Failure, HealthReport, Milestone, Work},
+        answer::{Answer, Answers, Damage, SaveAnswers, Shuffled, Survey},
+        health::{Attempt, Cause, HealthReport, Milestone, Work},
         orders::{AssemblyOp, Supply},
-        report::{Claims, Damage, Demand},
+        report::{Claims, Demand},
     },
     saved::{
-        files::Content,
+        files::{Content, SavedRuns},
         ledger::fixtures::{entry_for, saved_runs, shape},
     },
 };
@@ -46,13 +49,15 @@ impl Bench {
                 nodes,
             }
         };
-        let members = Members::of(&View::new(Epoch(1), (1..=hosts).map(host).collect()));
-        let coordinator = Coordinator::new(members, Ledger::new(1, shape(stages)), SAVE_EVERY);
+        let view = View::new(Epoch(1), (1..=hosts).map(host).collect());
+        let settings = Settings { save_every: SAVE_EVERY, keep_going: false, task_bytes: 0 };
+        let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
+        let coordinator = Coordinator::new(vigil, Ledger::new(1, shape(stages)), settings);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
     }
 
     fn tick(&mut self, report: Report) -> Orders {
-        let report = Report { seen: self.coordinator.sequence, save_id: self.last_save, ..report };
+        let report = Report { seen: self.coordinator.next.sequence - 1, ..report };
         let orders = self.tick_as_it_is(report);
         for command in &orders.commands {
             if let Command::Save(write_id) = command {
@@ -75,13 +80,26 @@ impl Bench {
         self.claim(Claims { finished: tasks.into(), ..Claims::default() })
     }
 
-    fn answer_step(&mut self, step: Answer) -> Orders {
-        self.tick(Report { step, ..Report::default() })
+    fn answer_step(&mut self, answer: Answer) -> Orders {
+        self.tick(Report { step: Some(Answers::one(answer)), ..Report::default() })
+    }
+
+    /// Answers a wave's steps after its survey.
+    fn finish_wave(&mut self) {
+        self.answer_step(sampled());
+        self.answer_step(Answer::Shuffled(Shuffled::default()));
+        self.answer_step(Answer::Reduced { saved_runs: SavedRuns::default(), parts: Vec::new() });
+    }
+
+    /// The next effect. One that saves tasks waits a tick for their counters.
+    fn effect(&mut self) -> Option<Effect> {
+        self.coordinator.start_effect();
+        self.coordinator.levels.seen = u64::MAX;
+        self.coordinator.poll_effect()
     }
 
     fn answer_save(&mut self, file: &str, tasks: Range<u64>) -> Orders {
-        let save =
-            Answer { saved_runs: saved_runs(file, tasks.clone()), ..Answer::using(tasks.into()) };
+        let save = saved(self.last_save, saved_runs(file, tasks.clone()), tasks);
         self.tick(Report { save, ..Report::default() })
     }
 
@@ -92,7 +110,7 @@ impl Bench {
 
     /// Makes the next change durable, if there is one.
     fn commit(&mut self) -> Option<Change> {
-        let Effect::Commit { change, .. } = self.coordinator.poll_effect()? else { return None };
+        let Effect::Commit { change, .. } = self.effect()? else { return None };
         self.confirm(&change);
         Some(change)
     }
@@ -125,8 +143,16 @@ fn missing(file: &str) -> Damage {
     Damage { file: file.into(), folder: "runs".into(), flaw, seen_by: HostId(1) }
 }
 
-fn nothing() -> Answer {
-    Answer::using(RangeSet::default())
+fn surveyed(sketch: Sketch) -> Answer {
+    Answer::Surveyed(Survey { tasks: RangeSet::from(0..30).into(), sketch, ..Survey::default() })
+}
+
+fn sampled() -> Answer {
+    Answer::Sampled(Sketch::default(), Resolution { stride: 1, max_bytes: 1000 })
+}
+
+fn saved(id: WriteId, runs: SavedRuns, tasks: Range<u64>) -> Option<SaveAnswers> {
+    Some(SaveAnswers { id, nodes: 1, saved: Ok((RangeSet::from(tasks).into(), runs)) })
 }
 
 #[test]
@@ -188,7 +214,7 @@ fn a_save_is_announced_only_once_it_is_durable() {
     bench.finish(0..5);
     bench.await_save();
     bench.answer_save("pack", 0..5);
-    let Some(Effect::Commit { change, .. }) = bench.coordinator.poll_effect() else { panic!() };
+    let Some(Effect::Commit { change, .. }) = bench.effect() else { panic!() };
     assert!(bench.tick(Report::default()).commands.is_empty());
     assert_eq!(bench.coordinator.progress().saved_tasks, 0);
     bench.confirm(&change);
@@ -230,9 +256,10 @@ fn a_save_of_other_tasks_than_were_accepted_halts_the_job() {
 fn a_shuffle_that_lost_a_block_halts_the_job() {
     let mut bench = Bench::new(1);
     bench.finish(0..30);
-    bench.answer_step(Answer::using((0..30).into()));
-    bench.answer_step(nothing());
-    bench.answer_step(Answer { sent: Audit { blocks: 1, bytes: 1, checksum: 1 }, ..nothing() });
+    bench.answer_step(surveyed(Sketch::default()));
+    bench.answer_step(sampled());
+    let sent = Audit { blocks: 1, bytes: 1, checksum: 1 };
+    bench.answer_step(Answer::Shuffled(Shuffled { sent, ..Shuffled::default() }));
     assert!(bench.failure().contains("a shuffle"));
 }
 
@@ -254,8 +281,8 @@ fn part_of_a_group_is_committed_only_after_the_tasks_that_it_read() {
     let mut bench = Bench::new(1);
     bench.finish(0..30);
     let sketch = (0..100u8).map(|key| ([key], 10_000)).collect();
-    assert!(orders_a_save(&bench.answer_step(Answer { sketch, ..Answer::using((0..30).into()) })));
-    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    assert!(orders_a_save(&bench.answer_step(surveyed(sketch))));
+    bench.finish_wave();
     assert_eq!(bench.commit(), None);
     bench.answer_save("pack", 0..30);
     assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
@@ -269,7 +296,7 @@ fn a_save_that_was_under_way_when_damage_was_found_is_not_committed() {
     let mut bench = Bench::new(1);
     bench.finish(0..30);
     bench.await_save();
-    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
+    bench.answer_step(Answer::Damaged(vec![missing("spill")]));
     assert!(matches!(bench.commit(), Some(Change::Discarded(_))));
     assert_eq!(
         bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).assignment.now,
@@ -290,7 +317,7 @@ fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
     bench.finish(0..30);
     bench.await_save();
     bench.answer_save("spill", 0..30);
-    bench.answer_step(Answer { damaged: vec![missing("spill")], ..nothing() });
+    bench.answer_step(Answer::Damaged(vec![missing("spill")]));
     assert!(bench.claim(Claims { lost: (0..3).into(), ..asking(3) }).assignment.now.is_empty());
     while bench.commit().is_some() {}
     assert_eq!(bench.claim(asking(3)).assignment.now, (0..3).into());
@@ -326,16 +353,16 @@ fn the_seal_counts_a_save_that_ended_together_with_the_output() {
     let mut bench = Bench::new(1);
     bench.finish(0..30);
     bench.await_save();
-    bench.answer_step(Answer::using((0..30).into()));
-    (0..3).for_each(|_| drop(bench.answer_step(nothing())));
+    bench.answer_step(surveyed(Sketch::default()));
+    bench.finish_wave();
     assert!(matches!(bench.commit(), Some(Change::Reduced(_))));
     bench.tick(Report::default());
     assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::PrepareOutput { .. })));
-    bench.coordinator.handle_outcome(Outcome::Staged(Vec::new()));
+    bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())));
     bench.answer_save("pack", 0..30);
-    bench.answer_step(nothing());
+    bench.answer_step(Answer::Assembled(Vec::new()));
     assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
-    let seal = bench.coordinator.poll_effect();
+    let seal = bench.effect();
     assert!(matches!(seal, Some(Effect::Seal { progress, .. }) if progress.saved_phases == 2));
 }
 
@@ -358,13 +385,13 @@ fn a_save_goes_on_without_silent_nodes_and_drops_their_late_answers() {
     bench.answer_save("pack", 0..3);
     bench.tick(Report { saving: 1, ..silent() });
     assert_eq!(bench.commit(), None);
-    bench.tick(Report { save: Answer::using((3..6).into()), ..silent() });
+    bench.tick(Report { save: saved(first, SavedRuns::default(), 3..6), ..silent() });
     assert!(matches!(bench.commit(), Some(Change::Mapped { tasks, .. }) if tasks == (0..6).into()));
     assert!(!orders_a_save(&bench.tick(silent())));
 
     assert!(orders_a_save(&bench.tick(Report::default())));
-    let late = Answer::using((6..9).into());
-    bench.tick_as_it_is(Report { save: late, save_id: first, ..Report::default() });
+    let late = saved(first, SavedRuns::default(), 6..9);
+    bench.tick_as_it_is(Report { save: late, ..Report::default() });
     for tasks in [0..0, 0..0, 6..9] {
         assert_eq!(bench.commit(), None);
         bench.answer_save("later", tasks);

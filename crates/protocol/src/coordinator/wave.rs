@@ -5,11 +5,12 @@ use std::{iter, mem, time::Duration};
 use logstep_api::Stage;
 use logstep_store::{ranges::RangeSet, run::Resolution};
 
-use super::{Members, pacing::Limit, splitters};
+use super::{pacing::Limit, splitters};
 use crate::{
+    members::Members,
     message::{
+        answer::{Answer, Answers, Survey},
         orders::{Scope, Step, WriteId},
-        report::Answer,
         splitters::Splitters,
     },
     saved::{
@@ -34,7 +35,7 @@ const LOADS: usize = 129;
 
 pub struct Wave {
     /// The answers so far to the step under way.
-    pub answers: Answer,
+    pub answers: Option<Answers>,
     step: Kind,
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
@@ -45,8 +46,6 @@ pub struct Wave {
     unsaved: RangeSet,
     /// The number of pieces in the manifests that it reads.
     pieces: u64,
-    /// Names the files that its reduce step writes.
-    write_id: WriteId,
     since: Duration,
     measures: WaveMeasures,
 }
@@ -63,7 +62,8 @@ enum Kind {
     Survey,
     Sample,
     Shuffle,
-    Reduce,
+    /// Holds the id that names its files.
+    Reduce(WriteId),
 }
 
 impl Wave {
@@ -99,10 +99,9 @@ impl Wave {
         let (keys, scans) = (scope.keys.clone(), scans.collect());
         let step = Step::Survey { stage, keys, unsaved: unsaved.clone(), manifests, scans };
         let measures = WaveMeasures { nodes: members.nodes(), ..WaveMeasures::default() };
-        let answers = Answer::default();
         (
             Self {
-                answers,
+                answers: None,
                 step: Kind::Survey,
                 scope,
                 partial: false,
@@ -110,7 +109,6 @@ impl Wave {
                 until: None,
                 unsaved,
                 pieces,
-                write_id: WriteId::default(),
                 since: now,
                 measures,
             },
@@ -139,80 +137,91 @@ impl Wave {
         !self.unsaved.is_empty()
     }
 
-    pub fn activity(&self, nodes: u32) -> String {
+    /// Whether every node waits for the slowest, with nothing else to do for the wave.
+    pub fn needs_everyone(&self) -> bool {
+        !matches!(self.step, Kind::Reduce(_))
+    }
+
+    pub fn measures(&self) -> &WaveMeasures {
+        &self.measures
+    }
+
+    pub fn describe(&self, nodes: u32) -> String {
         let doing = match self.step {
             Kind::Survey | Kind::Sample => "planning",
             Kind::Shuffle => "shuffling",
-            Kind::Reduce => "reducing",
+            Kind::Reduce(_) => "reducing",
         };
-        let (stage, waiting) =
-            (self.scope.stage.next().0, nodes.saturating_sub(self.answers.nodes));
+        let (stage, waiting) = (
+            self.scope.stage.next().0,
+            nodes.saturating_sub(self.answers.as_ref().map_or(0, |it| it.nodes)),
+        );
         format!("{doing} stage {stage} on {waiting} of {nodes} nodes")
     }
 
     pub fn advance(
         &mut self,
-        answers: Answer,
+        answer: Answer,
         ledger: &Ledger,
         members: &Members,
         write_id: &mut WriteId,
         now: Duration,
     ) -> Next {
         let took = now - mem::replace(&mut self.since, now);
-        match self.step {
-            Kind::Survey if !answers.used_exactly(&self.unsaved) => {
+        match (self.step, answer) {
+            (Kind::Survey, Answer::Surveyed(survey))
+                if !survey.tasks.are_exactly(&self.unsaved) =>
+            {
                 Next::AuditFailed("the tasks of a wave")
             }
-            Kind::Survey if answers.piece_count != self.pieces => {
+            (Kind::Survey, Answer::Surveyed(survey)) if survey.pieces != self.pieces => {
                 Next::AuditFailed("the saved pairs of a wave")
             }
-            Kind::Survey => {
+            (Kind::Survey, Answer::Surveyed(survey)) => {
                 (self.step, self.measures.planning) = (Kind::Sample, took);
-                Next::Step(self.narrow(&answers, ledger, members))
+                Next::Step(self.narrow(&survey, ledger, members))
             }
-            Kind::Sample => {
+            (Kind::Sample, Answer::Sampled(sketch, _)) => {
                 self.step = Kind::Shuffle;
                 self.measures.planning += took;
-                let starts =
-                    splitters::ranges(&answers.sketch, &self.scope.keys.from, &members.reducers());
+                let starts = splitters::ranges(&sketch, &self.scope.keys.from, &members.reducers());
                 let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
-                let bytes_per_pair = answers.sketch.weight() / u64::from(members.nodes()).pow(2);
+                let bytes_per_pair = sketch.weight() / u64::from(members.nodes()).pow(2);
                 let giant = members.inbox_bytes().max(PARKED_BYTES * u64::from(members.nodes()));
-                let giants = splitters::heavier_than(&answers.sketch, giant);
+                let giants = splitters::heavier_than(&sketch, giant);
                 Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
             }
-            Kind::Shuffle if answers.sent != answers.received => Next::AuditFailed("a shuffle"),
-            Kind::Shuffle => {
-                (self.step, self.measures.shuffling) = (Kind::Reduce, took);
-                self.measure(answers.loads);
+            (Kind::Shuffle, Answer::Shuffled(it)) if it.sent != it.received => {
+                Next::AuditFailed("a shuffle")
+            }
+            (Kind::Shuffle, Answer::Shuffled(shuffled)) => {
+                let write_id = write_id.advance();
+                (self.step, self.measures.shuffling) = (Kind::Reduce(write_id), took);
+                self.measure(shuffled.loads);
                 // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
-                self.write_id = write_id.advance();
-                Next::Step(Step::Reduce { write_id: self.write_id, even_if_empty })
+                Next::Step(Step::Reduce { write_id, even_if_empty })
             }
-            Kind::Reduce => {
-                let Answer { saved_runs, mut parts, .. } = answers;
+            (Kind::Reduce(write_id), Answer::Reduced { saved_runs, mut parts }) => {
                 parts.sort_by_key(|part| part.place);
-                let measures = WaveMeasures { reducing: took, ..mem::take(&mut self.measures) };
-                let (stage, groups, until) =
-                    (self.scope.stage, self.scope.groups.clone(), self.until.take());
                 Next::Commit(Box::new(Reduced {
-                    write_id: self.write_id,
-                    stage,
-                    groups,
-                    until,
+                    write_id,
+                    stage: self.scope.stage,
+                    groups: self.scope.groups.clone(),
+                    until: self.until.take(),
                     saved_runs,
                     parts,
-                    measures,
+                    measures: WaveMeasures { reducing: took, ..mem::take(&mut self.measures) },
                 }))
             }
+            _ => Next::AuditFailed("the nodes' answers"),
         }
     }
 
     /// Narrows the wave to the keys that fit in memory: whole groups if at least one fits, and
     /// otherwise part of the first. Returns the next step.
-    fn narrow(&mut self, survey: &Answer, ledger: &Ledger, members: &Members) -> Step {
+    fn narrow(&mut self, survey: &Survey, ledger: &Ledger, members: &Members) -> Step {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let reducers = members.reducers().len() as u64;
         let share = members.bytes_a_reducer();

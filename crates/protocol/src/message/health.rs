@@ -1,8 +1,8 @@
 //! What goes wrong on nodes, and what the leader does about it.
 
-use std::{cmp::Reverse, fmt, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, fmt, time::Duration};
 
-use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +95,7 @@ pub enum Cause {
     Error,
     /// It ran past `--task-timeout`.
     Timeout,
-    /// Its node died. Unless it ran alone, other work may be to blame.
+    /// Its node died, or its whole host. Unless it ran alone, other work may be to blame.
     Crash {
         /// Whether the node ran nothing else.
         alone: bool,
@@ -148,8 +148,6 @@ pub struct Delays {
 pub struct HealthOrders {
     /// Tasks for chosen nodes, ahead of their queues.
     pub retries: Vec<(Rank, Retry)>,
-    /// Ranks whose hosts are to check their links and their storage.
-    pub examine: RangeSet,
     /// In force until the next health orders.
     pub standing: StandingOrders,
 }
@@ -161,6 +159,8 @@ pub struct StandingOrders {
     pub watched: RangeSet,
     /// Ranks that are to ask for no tasks, since theirs keep failing.
     pub drained: RangeSet,
+    /// Ranks that are to leave the last tasks to the others, since theirs are slow.
+    pub slow: RangeSet,
     /// How far the job has come.
     pub milestone: Milestone,
 }
@@ -243,6 +243,17 @@ impl Failure {
         self.message.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(600).collect()
     }
 
+    /// Whether its work has yet to succeed, now that the job has come as far as `now`. This is not for
+    /// map tasks.
+    pub fn is_open(&self, now: Milestone) -> bool {
+        let then = self.attempt.milestone;
+        match self.attempt.work {
+            Work::Save => then.saves == now.saves,
+            Work::Commit => then == now,
+            _ => then.waves == now.waves,
+        }
+    }
+
     /// Whether its node died.
     pub fn is_crash(&self) -> bool {
         matches!(self.cause, Cause::Crash { .. })
@@ -270,4 +281,14 @@ impl Delays {
             self.shuffle.take().into_iter().chain(other.shuffle).min_by_key(|it| it.silence);
         self.harmless_silence = self.harmless_silence.max(other.harmless_silence);
     }
+}
+
+/// In how many epochs these failures were.
+pub(crate) fn epochs_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> usize {
+    failures.into_iter().map(|failure| failure.epoch).collect::<BTreeSet<_>>().len()
+}
+
+/// The hosts that they were on.
+pub(crate) fn hosts_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> BTreeSet<HostId> {
+    failures.into_iter().map(|failure| failure.node.host).collect()
 }

@@ -1,8 +1,11 @@
 //! What a host's command and its node processes tell each other, over a pair of pipes.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
-use logstep_collective::view::{Epoch, Exclusion, NodeId};
+use logstep_collective::{
+    membership::Admission,
+    view::{Epoch, Exclusion, NodeId},
+};
 use logstep_net::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +54,14 @@ pub enum ToNode {
         /// Whether a task has succeeded here since the last of them.
         has_recovered: bool,
     },
-    /// Run this task, as a test of a host that has been excluded. The output is dropped.
-    Trial(u64),
+    /// Run some of these tasks and drop their pairs, as the trial of a host that has been excluded.
+    /// Answer with [`ToHost::Tried`].
+    Trial {
+        /// The tasks.
+        tasks: Range<u64>,
+        /// Whether their time matters. Then every thread runs them, as it would in the job.
+        is_timed: bool,
+    },
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].
@@ -103,10 +112,8 @@ pub enum ToHost {
         /// Whether a map task was finished.
         has_mapped: bool,
     },
-    /// A shuffle is taking long, which this host's link may be the cause of.
-    ShuffleDelayed,
-    /// The leader says that this node is one of a few that hold up the rest.
-    Straggling,
+    /// How long each task of a trial took, unless one failed.
+    Tried(Option<Duration>),
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
     /// The node has met something else in the place of the shared storage, which this describes.
@@ -146,8 +153,8 @@ pub enum ToHost {
         progress: Progress,
         /// The number of records in the log.
         log_len: u64,
-        /// Whether a new epoch would now throw away a shuffle, so that joining hosts should wait.
-        busy: bool,
+        /// Whether hosts may join now.
+        admission: Admission,
     },
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has
     /// written the record.

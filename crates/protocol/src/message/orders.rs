@@ -16,7 +16,7 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{health::HealthOrders, report::Damage, splitters::Splitters};
+use super::{answer::Damage, health::HealthOrders, splitters::Splitters};
 pub use crate::file_names::WriteId;
 use crate::saved::{
     files::{Body, Content},
@@ -75,8 +75,6 @@ pub struct Pace {
     /// Whether a wave is under way that will free memory, so that a full node had better wait for
     /// it than spill.
     pub relief_due: bool,
-    /// Whether slow nodes are few enough to leave the last tasks to the others.
-    pub slow_excused: bool,
     /// Whether threads are kept idle to spare storage.
     pub throttled: bool,
 }
@@ -84,6 +82,8 @@ pub struct Pace {
 /// How many tasks are left to deal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Supply {
+    /// The leader cannot tell yet, and has not looked at the claims. They are to be made again.
+    Unknown,
     /// More than enough.
     #[default]
     Plenty,

@@ -1,25 +1,17 @@
 //! The first half of a tick: reports, added up on their way to the leader.
 
-use std::{cmp::Ordering, fmt, path::PathBuf, time::Duration};
+use std::time::Duration;
 
-use logstep_collective::{
-    router::Audit,
-    view::{HostId, Rank},
-};
-use logstep_store::{
-    ranges::RangeSet,
-    run::{Flaw, Resolution, Sketch},
-};
+use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{health::HealthReport, usage::Usage};
-use crate::{
-    file_names::WriteId,
-    saved::{
-        files::{Content, SavedPart, SavedRuns},
-        listing::BatchResult,
-    },
+use super::{
+    answer::{Answers, SaveAnswers},
+    evidence::Evidence,
+    health::HealthReport,
+    usage::Usage,
 };
+use crate::saved::listing::BatchResult;
 
 /// What some nodes have to say since their last report.
 ///
@@ -35,25 +27,23 @@ pub struct Report {
     /// The ranks that have not been heard from for some time.
     pub silent: RangeSet,
     /// From nodes that have finished a save.
-    pub save: Answer,
-    /// The save that `save` answers. Answers to an earlier save came too late, and are dropped.
-    pub save_id: WriteId,
+    pub save: Option<SaveAnswers>,
     /// Nodes that are still at work on a save.
     pub saving: u32,
     /// From nodes that have finished the current step of a wave or of the output.
-    pub step: Answer,
+    pub step: Option<Answers>,
     /// Batches of sources that they have listed.
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
     pub fullest: u8,
-    /// Nodes whose host is still loading the shared files.
-    pub loading: u32,
     /// Whether the user wants the job to stop.
     pub stop: bool,
     /// Why the job cannot go on.
     pub failure: Option<String>,
     /// What has failed, and what takes long.
     pub health: HealthReport,
+    /// How fast their work goes.
+    pub evidence: Evidence,
     /// Resources used, for the job's final report.
     pub usage: Usage,
 }
@@ -82,8 +72,6 @@ pub struct Claims {
     pub reserve: u64,
     /// Tasks run to their end, and the time that they took.
     pub timed: (u64, Duration),
-    /// Nodes that take far longer over a task than the others do.
-    pub slow: Vec<Rank>,
 }
 
 /// A number of tasks asked for.
@@ -95,78 +83,18 @@ pub struct Demand {
     pub ahead: u64,
 }
 
-/// The combined results of a step or a save on some nodes. Each kind of command fills only a few of
-/// the fields.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Answer {
-    /// How many nodes' results are combined here.
-    pub nodes: u32,
-    /// The unsaved tasks whose pairs they used.
-    pub tasks: RangeSet,
-    /// The sum of each node's count of those tasks. It exceeds the size of `tasks` if a task was
-    /// used twice.
-    pub task_count: u64,
-    /// How many pieces of a survey's manifests they took. The leader checks that none was missed.
-    pub piece_count: u64,
-    /// The groups that they have pairs of. Only the answer to a survey has any.
-    pub groups: RangeSet,
-    /// A weighted sample of their keys.
-    pub sketch: Sketch,
-    /// The resolution to keep the sketch at. Without one it keeps to about a thousand samples.
-    pub resolution: Option<Resolution>,
-    /// What they sent in a shuffle.
-    pub sent: Audit,
-    /// What they received.
-    pub received: Audit,
-    /// The bytes that each received.
-    pub loads: Vec<u64>,
-    /// The pairs that they made durable.
-    pub saved_runs: SavedRuns,
-    /// The parts that they made durable.
-    pub parts: Vec<SavedPart>,
-    /// What they put in the output folder.
-    pub assembled: Vec<Content>,
-    /// Whether any has left some of its share in publishing to the leader.
-    pub has_left_work: bool,
-    /// Files that they found damaged. If there are any, the other fields are not to be used.
-    pub damaged: Vec<Damage>,
-    /// Files that they were asked to verify and found sound, each with the host that did.
-    pub sound: Vec<(HostId, String)>,
-    /// Why one of them could not do it.
-    pub failure: Option<String>,
-}
-
-/// One host's report that a file is damaged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Damage {
-    /// The file, as records name it.
-    pub file: String,
-    /// The folder that this name is relative to.
-    pub folder: PathBuf,
-    /// What is wrong with it.
-    pub flaw: Flaw,
-    /// The host that says so.
-    pub seen_by: HostId,
-}
-
-impl fmt::Display for Damage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} is damaged: {}", self.folder.join(&self.file).display(), self.flaw)
-    }
-}
-
 impl Report {
     /// The fields that describe a state rather than an event. They are repeated in each sum while
     /// the next report is late.
     #[must_use]
     pub fn levels(&self) -> Self {
-        let Self { seen, saving, fullest, loading, .. } = *self;
+        let Self { seen, saving, fullest, .. } = *self;
         let Claims { outstanding, reserve, .. } = self.claims;
-        let slow = self.claims.slow.clone();
-        let claims = Claims { outstanding, reserve, slow, ..Claims::default() };
+        let claims = Claims { outstanding, reserve, ..Claims::default() };
         let silent = self.silent.clone();
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
-        Self { claims, health, seen, silent, saving, fullest, loading, ..Self::default() }
+        let evidence = self.evidence.levels();
+        Self { claims, health, evidence, seen, silent, saving, fullest, ..Self::default() }
     }
 
     /// Takes in the report of other nodes.
@@ -174,19 +102,15 @@ impl Report {
         self.claims.add(other.claims);
         self.seen = self.seen.min(other.seen);
         self.silent.add(&other.silent);
-        match other.save_id.cmp(&self.save_id) {
-            Ordering::Less => {}
-            Ordering::Equal => self.save.add(other.save, seed),
-            Ordering::Greater => (self.save, self.save_id) = (other.save, other.save_id),
-        }
         self.saving = self.saving.saturating_add(other.saving);
-        self.step.add(other.step, seed);
+        SaveAnswers::add(&mut self.save, other.save);
+        Answers::add(&mut self.step, other.step, seed);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
-        self.loading = self.loading.saturating_add(other.loading);
         self.stop |= other.stop;
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);
+        self.evidence.add(other.evidence);
         self.usage.add(other.usage);
     }
 }
@@ -211,49 +135,5 @@ impl Claims {
         self.reserve = self.reserve.saturating_add(other.reserve);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);
         self.timed.1 = self.timed.1.saturating_add(other.timed.1);
-        self.slow.extend(other.slow);
     }
-}
-
-impl Answer {
-    /// One node's answer, for a command in which it used the unsaved pairs of these tasks.
-    pub fn using(tasks: RangeSet) -> Self {
-        Self { nodes: 1, task_count: tasks.len(), tasks, ..Self::default() }
-    }
-
-    /// Whether the nodes used each of these tasks once, and no other.
-    pub fn used_exactly(&self, tasks: &RangeSet) -> bool {
-        self.tasks == *tasks && self.task_count == tasks.len()
-    }
-
-    /// Takes in the answer of other nodes.
-    pub fn add(&mut self, other: Self, seed: u64) {
-        if other.nodes == 0 {
-            return;
-        }
-        self.nodes = self.nodes.saturating_add(other.nodes);
-        self.tasks.add(&other.tasks);
-        self.task_count = self.task_count.saturating_add(other.task_count);
-        self.piece_count = self.piece_count.saturating_add(other.piece_count);
-        self.groups.add(&other.groups);
-        self.resolution = self.resolution.or(other.resolution);
-        self.sketch = add_sketches(&self.sketch, &other.sketch, self.resolution, seed);
-        self.sent += other.sent;
-        self.received += other.received;
-        self.loads.extend(other.loads);
-        self.saved_runs.append(other.saved_runs);
-        self.parts.extend(other.parts);
-        self.assembled.extend(other.assembled);
-        self.has_left_work |= other.has_left_work;
-        self.damaged.extend(other.damaged);
-        self.sound.extend(other.sound);
-        self.failure = self.failure.take().or(other.failure);
-    }
-}
-
-/// The sum of two sketches: at `resolution`, or else just fine enough to see where a wave may end.
-pub fn add_sketches(a: &Sketch, b: &Sketch, resolution: Option<Resolution>, seed: u64) -> Sketch {
-    let rough =
-        || Resolution { stride: a.weight().saturating_add(b.weight()) >> 10, max_bytes: 64 << 10 };
-    a.plus(b, resolution.unwrap_or_else(rough), seed)
 }

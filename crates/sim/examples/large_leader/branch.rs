@@ -8,11 +8,12 @@ use logstep_engine::internals::pack_name;
 use logstep_protocol::{
     file_names::WriteId,
     message::{
+        answer::{Answer, Answers, Shuffled, Survey},
         orders::{Command, Orders, Scope, Step},
-        report::{Answer, Demand, Report},
+        report::{Demand, Report},
     },
     saved::{
-        files::{Body, InPack, SavedPart, SavedPiece},
+        files::{Body, InPack, SavedPart, SavedPiece, SavedRuns},
         listing::{Batch, BatchResult, Listing},
     },
 };
@@ -73,7 +74,8 @@ impl Branch {
                     self.next.listed = batches.iter().map(|(_, batch)| self.list(batch)).collect();
                 }
                 Command::Step(step) => {
-                    self.next.step = Answer { nodes: self.ranks.len() as u32, ..self.take(step) };
+                    self.next.step =
+                        Some(Answers { nodes: self.ranks.len() as u32, sum: self.take(step) });
                 }
                 _ => {}
             }
@@ -98,27 +100,24 @@ impl Branch {
         match step {
             Step::Survey { stage, keys, unsaved, manifests, .. } => {
                 // Each node wrote one piece of each manifest, or stands in for a lost one that did.
-                let piece_count = (manifests.len() * self.ranks.len()) as u64;
+                let pieces = (manifests.len() * self.ranks.len()) as u64;
                 let sketch = self.sketch(&keys.from, 1);
                 let group = |task| task / Source::MAX_TASKS;
                 let first = unsaved.first().filter(|_| stage == Stage::FIRST).map_or(0, group);
-                Answer {
-                    groups: first.into(),
-                    sketch,
-                    piece_count,
-                    ..Answer::using(self.held.within(&unsaved))
-                }
+                let tasks = self.held.within(&unsaved).into();
+                Answer::Surveyed(Survey { groups: first.into(), sketch, pieces, tasks })
             }
             Step::Sample(scope, resolution) => {
                 let sketch = self.sketch(&scope.keys.from, NODE_SAMPLES);
                 self.scope = Some(scope);
-                Answer { sketch, resolution: Some(resolution), ..Answer::default() }
+                Answer::Sampled(sketch, resolution)
             }
-            Step::Shuffle { .. } => {
-                Answer { loads: vec![NODE_BYTES; self.ranks.len()], ..Answer::default() }
-            }
+            Step::Shuffle { .. } => Answer::Shuffled(Shuffled {
+                loads: vec![NODE_BYTES; self.ranks.len()],
+                ..Shuffled::default()
+            }),
             Step::Reduce { write_id, .. } => self.reduce(write_id),
-            _ => Answer::default(),
+            _ => Answer::Assembled(Vec::new()),
         }
     }
 
@@ -129,25 +128,21 @@ impl Branch {
     }
 
     fn reduce(&mut self, write_id: WriteId) -> Answer {
-        let Some(scope) = self.scope.take() else { return Answer::default() };
-        let mut answer = Answer::default();
+        let Some(scope) = self.scope.take() else { return Answer::Mismatched };
+        let (mut saved_runs, mut parts) = (SavedRuns::default(), Vec::new());
         for (place, &writer) in self.ranks.clone().zip(&self.nodes) {
             let file = pack_name(self.epoch, write_id, writer.host);
             if scope.stage == Stage::FIRST {
                 let run = StoredRun { file, index: extent(), bytes: 1 << 17 };
-                answer.saved_runs.pieces.push(SavedPiece {
-                    run,
-                    units: scope.groups.clone(),
-                    writer,
-                });
+                saved_runs.pieces.push(SavedPiece { run, units: scope.groups.clone(), writer });
             } else {
                 let table = InPack { pack: file, extent: extent() };
                 let (note, bodies) =
                     (Some(table.clone()), vec![Body::Packed { table, bytes: 30 << 20 }]);
-                answer.parts.push(SavedPart { place, bodies, note, named: Vec::new() });
+                parts.push(SavedPart { place, bodies, note, named: Vec::new() });
             }
         }
-        answer
+        Answer::Reduced { saved_runs, parts }
     }
 }
 

@@ -28,7 +28,7 @@ use logstep_collective::{
 use logstep_engine::internals::{CommitLog, Folders, cleanup, manifests};
 use logstep_protocol::{
     aggregator::Aggregator,
-    coordinator::{Coordinator, Effect, Members, Outcome},
+    coordinator::{Coordinator, Effect, Memory, Outcome, Settings, Vigil},
     message::{
         orders::ToChild,
         record::{EpochRecord, Launch, Record},
@@ -124,7 +124,10 @@ fn lead(options: &Options, epoch: Epoch) -> Result<Cost> {
     let ledger = log.ledger(opened_at + 1)?.unwrap_or(Ledger::new(LAUNCH, shape(options.waves)?));
     cleanup::sweep(&view, &ledger, &folders);
     let mut phases = PhaseWriter::new(ledger.clone());
-    let mut coordinator = Coordinator::new(Members::of(&view), ledger, Duration::from_secs(3600));
+    let settings =
+        Settings { save_every: Duration::from_secs(3600), keep_going: false, task_bytes: 0 };
+    let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
+    let mut coordinator = Coordinator::new(vigil, ledger, settings);
     let children = Place::of(Rank::LEADER, options.hosts).children;
     let mut aggregator = Aggregator::new(Rank::LEADER, &children, Duration::from_secs(15));
     let branch = |ranks| Branch::new(ranks, &view, options.tasks_a_wave);

@@ -7,14 +7,13 @@ use logstep_api::Plan;
 use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_protocol::{
     aggregator::Aggregator,
-    coordinator::{
-        Coordinator, Effect, Members, Outcome,
-        task_queue::{Batch, TaskQueue},
-    },
+    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Vigil},
+    members::Members,
     message::{
+        answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
         orders::{Command, Orders, Step, ToChild},
         record::Record,
-        report::{Answer, Report},
+        report::Report,
     },
     saved::ledger::{
         Ledger,
@@ -22,6 +21,7 @@ use logstep_protocol::{
     },
     shape::Shape,
     snapshot::{PhaseWriter, Recovery},
+    task_queue::{Batch, TaskQueue},
 };
 use logstep_store::log::{Log, LogError};
 
@@ -58,7 +58,7 @@ impl Sample {
         let mut leader = sample.leader(Ledger::new(1, sample.shape.clone()));
         let (mut task_queue, mut report) = (TaskQueue::new(2, SUSPECT_AFTER), Report::default());
         for now in (0..).map(|tick| TICK * tick) {
-            report.claims = task_queue.poll_claims(Rank(0), true, now);
+            report.claims = task_queue.poll_claims(true, now);
             let (orders, effect) = leader.decide(report.clone(), now);
             let next = obey(&orders, &mut task_queue, now);
             sample.ticks.push((now, std::mem::replace(&mut report, next), orders));
@@ -75,7 +75,9 @@ impl Sample {
     }
 
     fn leader(&self, ledger: Ledger) -> Leader {
-        let coordinator = Coordinator::new(Members::of(&self.view), ledger.clone(), SAVE_EVERY);
+        let settings = Settings { save_every: SAVE_EVERY, keep_going: false, task_bytes: 0 };
+        let vigil = Vigil::new(&self.view, &mut Memory::default(), Duration::ZERO);
+        let coordinator = Coordinator::new(vigil, ledger.clone(), settings);
         Leader { coordinator, phases: PhaseWriter::new(ledger), log: Vec::new() }
     }
 
@@ -108,7 +110,7 @@ impl Leader {
         let (orders, effect) = (coordinator.poll_orders(now), coordinator.poll_effect());
         match &effect {
             Some(Effect::PrepareOutput { .. }) => {
-                coordinator.handle_outcome(Outcome::Staged(Vec::new()))
+                coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())))
             }
             Some(Effect::Commit { change, progress }) => {
                 log.push(phases.record(entry_for(change), progress.clone(), <_>::default(), 0).0);
@@ -131,14 +133,31 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
             Command::Settle { saved, .. } => drop(task_queue.handle_saved(saved)),
             Command::Save(write_id) => {
                 let saved_runs = saved_runs("pack", held.ranges()[0].clone());
-                (report.save, report.save_id) =
-                    (Answer { saved_runs, ..Answer::using(held) }, *write_id);
+                report.save = Some(SaveAnswers {
+                    id: *write_id,
+                    nodes: 1,
+                    saved: Ok((held.into(), saved_runs)),
+                });
             }
-            Command::Step(Step::Survey { unsaved, manifests, .. }) => {
-                let piece_count = manifests.iter().map(|manifest| manifest.pieces).sum();
-                report.step = Answer { sketch, piece_count, ..Answer::using(held.within(unsaved)) };
+            Command::Step(step) => {
+                report.step = Some(Answers::one(match step {
+                    Step::Survey { unsaved, manifests, .. } => {
+                        let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
+                        Answer::Surveyed(Survey {
+                            sketch,
+                            pieces,
+                            tasks: held.within(unsaved).into(),
+                            ..Survey::default()
+                        })
+                    }
+                    Step::Sample(_, resolution) => Answer::Sampled(sketch, *resolution),
+                    Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
+                    Step::Reduce { .. } => {
+                        Answer::Reduced { saved_runs: <_>::default(), parts: Vec::new() }
+                    }
+                    _ => Answer::Assembled(Vec::new()),
+                }))
             }
-            Command::Step(_) => report.step = Answer { sketch, ..Answer::using(<_>::default()) },
             _ => {}
         }
     }
@@ -198,8 +217,9 @@ fn a_coordinator_outlives_garbled_reports() {
             match rng.u8(..60) {
                 0 => report = garble(&report, rng),
                 1 | 2 => report.claims = garble(&report.claims, rng),
-                3..9 if report.step.nodes > 0 => report.step = garble(&report.step, rng),
-                9..15 if report.save.nodes > 0 => report.save = garble(&report.save, rng),
+                3..9 if report.step.is_some() => report.step = garble(&report.step, rng),
+                9..15 if report.save.is_some() => report.save = garble(&report.save, rng),
+                15 | 16 => report.evidence = garble(&report.evidence, rng),
                 _ => {}
             }
             report
@@ -215,8 +235,7 @@ fn a_task_queue_outlives_garbled_orders() {
         for (now, report, orders) in &Sample::any(rng).ticks {
             // Slow enough for the task queue to trust its own timing.
             let now = *now * 10;
-            let own =
-                Report { claims: task_queue.poll_claims(Rank(0), true, now), ..Report::default() };
+            let own = Report { claims: task_queue.poll_claims(true, now), ..Report::default() };
             aggregator.handle_report(0, report.clone());
             aggregator.combine(own, now);
             let orders = if rng.u8(..4) == 0 { garble(orders, rng) } else { orders.clone() };

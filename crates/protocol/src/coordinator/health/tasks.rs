@@ -7,10 +7,13 @@ use std::{
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{RETRY, ROUND};
 
-use super::suspects::Suspects;
+use super::Orphans;
 use crate::{
-    coordinator::{Members, scheduler::Scheduler},
+    coordinator::scheduler::Scheduler,
+    judge::FailingHosts,
+    members::Members,
     message::health::{Cause, Failure, Mode, Retry, Work},
 };
 
@@ -24,13 +27,8 @@ const CRASHES: usize = 5;
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
 
-/// The pause after each successive failure, in milliseconds. The last two are reached only during
-/// an outage, when all tasks fail.
-const PAUSES: [u64; 5] = [20, 400, 1500, 5000, 15_000];
-
-/// The pause, in milliseconds, before a task that has crashed twice runs again. Other work is saved
-/// meanwhile.
-const TIME_TO_SAVE: u64 = 1000;
+/// During an outage, when all tasks fail, a task has this many errors or timeouts.
+const ERRORS_IN_OUTAGE: usize = 6;
 
 /// An error message gives the full error of this many bad tasks. For the rest it gives only their
 /// number and input.
@@ -76,13 +74,16 @@ impl FailedTasks {
         if !self.bad.contains(task) {
             let new_case = || Case { first_failure: now, ..Case::default() };
             let case = self.unsettled.entry(task).or_insert_with(new_case);
+            let earlier = case.failures.len() as u32;
             let pause = match failure.cause {
-                Cause::Error => PAUSES[case.failures.len().min(PAUSES.len() - 1)],
-                _ if case.failures.len() > CRASHES => PAUSES[PAUSES.len() - 1],
-                Cause::Crash { .. } if case.crashes().next().is_some() => TIME_TO_SAVE,
-                _ => PAUSES[0],
+                _ if failure.cause == Cause::Error || case.failures.len() > CRASHES => {
+                    RETRY.after(earlier)
+                }
+                // It has crashed twice. Let the other work be saved first.
+                Cause::Crash { .. } if case.crashes().next().is_some() => ROUND,
+                _ => RETRY.first,
             };
-            case.next_attempt = now + Duration::from_millis(pause).saturating_sub(failure.age);
+            case.next_attempt = now + pause.saturating_sub(failure.age);
             case.failures.push(failure);
             case.has_news = true;
             case.offered_to.clear();
@@ -90,16 +91,22 @@ impl FailedTasks {
     }
 
     /// Stops tracking tasks that are done, and marks as bad those that have failed too often.
+    /// The `orphans` are tracked as if they had failed.
     pub fn settle(
         &mut self,
         done: &RangeSet,
-        suspects: &Suspects,
+        orphans: &RangeSet,
+        failing: &FailingHosts,
         members: &Members,
         now: Duration,
     ) {
         if self.done_count.replace(done.len()).is_some_and(|before| before < done.len()) {
             self.last_success = Some(now);
         }
+        orphans
+            .minus(&self.bad)
+            .iter()
+            .for_each(|task| _ = self.unsettled.entry(task).or_default());
         self.unsettled.retain(|&task, _| !done.contains(task));
         self.verdicts.retain(|&task, _| !done.contains(task));
         self.bad = self.bad.minus(done);
@@ -109,14 +116,14 @@ impl FailedTasks {
         // file server's. Allow more attempts then.
         let all_fail = self.unsettled() >= members.threads().max(8);
         let is_outage = |case: &Case| {
-            let since = case.first_failure + Duration::from_secs(1);
+            let since = case.first_failure + ROUND;
             all_fail && self.last_success.is_some_and(|success| success < since)
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
-            let error_limit = if is_outage(case) { PAUSES.len() + 1 } else { ERRORS };
+            let error_limit = if is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
             std::mem::take(&mut case.has_news)
                 && case.is_exhausted(error_limit)
-                && case.is_at_fault(suspects, members)
+                && case.is_at_fault(failing, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
@@ -128,8 +135,9 @@ impl FailedTasks {
     pub fn poll_retries(
         &mut self,
         scheduler: &mut Scheduler,
+        orphans: &mut Orphans,
+        failing: &FailingHosts,
         members: &Members,
-        is_doubted: impl Fn(HostId) -> bool,
         now: Duration,
     ) -> Vec<(Rank, Retry)> {
         let (hosts, mut retries) = (members.hosts(), Vec::new());
@@ -143,11 +151,14 @@ impl FailedTasks {
                 case.offered_to.clear();
             }
             let untried = in_turn.filter(|it| !case.offered_to.contains(&it.id));
-            let Some(host) = untried.min_by_key(|it| (case.failures_on(it.id), is_doubted(it.id)))
-            else {
+            // Only the leader remembers where an orphan was sent, so it is the last to try one.
+            let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
+            let flaws = |id| (case.failures_on(id), risks_leader(id), failing.is_doubted(id));
+            let Some(host) = untried.min_by_key(|it| flaws(it.id)) else {
                 continue;
             };
             case.offered_to.push(host.id);
+            orphans.handle_retry(task, host);
             let rank = host.ranks.start + (self.turn / hosts.len() % host.ranks.len()) as u32;
             let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
             retries.push((Rank(rank), Retry { task, mode }));
@@ -172,7 +183,7 @@ impl FailedTasks {
     }
 
     pub fn unsettled(&self) -> u64 {
-        self.unsettled.len() as u64
+        self.unsettled.values().filter(|case| !case.failures.is_empty()).count() as u64
     }
 
     pub fn bad(&self) -> &RangeSet {
@@ -206,11 +217,11 @@ impl Case {
 
     /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and
     /// others are too busy to try it, then it waits for the others, however long that takes.
-    fn is_at_fault(&self, suspects: &Suspects, members: &Members) -> bool {
-        let fails_everything = |it: &Failure| suspects.fails_everything(it.node.host);
+    fn is_at_fault(&self, failing: &FailingHosts, members: &Members) -> bool {
+        let fails_everything = |it: &Failure| failing.fails_everything(it.node.host);
         self.host_names().len() >= members.hosts().len().min(HOSTS)
             && (!self.failures.iter().all(fails_everything)
-                || members.hosts().iter().all(|host| suspects.is_doubted(host.id)))
+                || members.hosts().iter().all(|host| failing.is_doubted(host.id)))
     }
 
     /// The task's name and its error message.

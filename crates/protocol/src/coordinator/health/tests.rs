@@ -28,9 +28,9 @@ impl Bench {
             nodes: vec![Node { serial: 0, port: 2 }],
         };
         let members = Members::of(&View::new(Epoch(9), (0..HOSTS).map(host).collect()));
+        let health = Health::new(Speeds::default(), Orphans::default(), &members);
         let scheduler = Scheduler::new(RangeSet::default(), &members);
-        let mut bench =
-            Self { health: Health::default(), scheduler, members, now: Duration::ZERO, serial: 0 };
+        let mut bench = Self { health, scheduler, members, now: Duration::ZERO, serial: 0 };
         bench.tick(
             Claims { finished: (900..1000).into(), ..Claims::default() },
             HealthReport::default(),
@@ -92,7 +92,10 @@ impl Bench {
     }
 
     fn excluded(&mut self) -> usize {
-        self.health.poll_renewal(self.now).map_or(0, |renewal| renewal.without.len())
+        self.health.consult_judge(false, &self.scheduler, &self.members, self.now);
+        self.health
+            .poll_renewal(&self.scheduler, &self.members, self.now)
+            .map_or(0, |renewal| renewal.without.len())
     }
 }
 

@@ -21,18 +21,30 @@ pub struct Members {
     bytes_a_reducer: u64,
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
-    slow: BTreeSet<Rank>,
+    /// Ranks whose tasks seem slow.
+    slow: RangeSet,
     /// Ranks on which work has failed.
     avoided: RangeSet,
     hosts: Vec<MemberHost>,
-    may_exclude_slow: bool,
+    /// The place of each in `hosts`.
+    places: HashMap<HostId, usize>,
+    all_threads: u64,
+    /// By rank.
+    nodes: Vec<NodeId>,
 }
 
 /// A host of the epoch.
-pub(super) struct MemberHost {
+pub(crate) struct MemberHost {
     pub id: HostId,
     pub address: SocketAddr,
     pub ranks: Range<u32>,
+}
+
+/// What is compared with its like: a host, or a node if all are on one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Party {
+    Host(HostId),
+    Node(NodeId),
 }
 
 impl MemberHost {
@@ -54,9 +66,11 @@ impl Members {
                 .min()
                 .unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
-            slow: BTreeSet::new(),
+            slow: RangeSet::default(),
             avoided: RangeSet::default(),
-            may_exclude_slow: view.room_for_slow_exclusions() > 0,
+            places: view.hosts.iter().map(|host| host.id).zip(0..).collect(),
+            all_threads: view.nodes().map(|(host, _)| u64::from(host.threads.max(1))).sum(),
+            nodes: view.node_ids().collect(),
             hosts: view
                 .host_ranks()
                 .map(|(host, ranks)| MemberHost { id: host.id, address: host.address, ranks })
@@ -65,83 +79,110 @@ impl Members {
     }
 
     /// In the order of their ranks.
-    pub(super) fn hosts(&self) -> &[MemberHost] {
+    pub(crate) fn hosts(&self) -> &[MemberHost] {
         &self.hosts
     }
 
-    pub(super) fn host(&self, id: HostId) -> Option<&MemberHost> {
-        self.hosts.iter().find(|host| host.id == id)
+    pub(crate) fn host(&self, id: HostId) -> Option<&MemberHost> {
+        self.places.get(&id).map(|&place| &self.hosts[place])
     }
 
     /// The hosts that have any of these ranks.
-    pub(super) fn hosts_of(&self, ranks: &RangeSet) -> impl Iterator<Item = &MemberHost> {
-        let hosts = if ranks.is_empty() { &[][..] } else { &self.hosts };
-        hosts.iter().filter(|host| ranks.meets(&host.rank_set()))
+    pub(crate) fn hosts_of(&self, ranks: &RangeSet) -> impl Iterator<Item = &MemberHost> {
+        let places = |ranks: &Range<u64>| {
+            let first = self.hosts.partition_point(|it| u64::from(it.ranks.end) <= ranks.start);
+            first..self.hosts.partition_point(|it| u64::from(it.ranks.start) < ranks.end)
+        };
+        let places: BTreeSet<_> = ranks.ranges().iter().flat_map(places).collect();
+        places.into_iter().map(|place| &self.hosts[place])
     }
 
-    pub(super) fn epoch(&self) -> Epoch {
+    /// How many parties there are to compare.
+    pub(crate) fn parties(&self) -> usize {
+        if self.hosts.len() > 1 { self.hosts.len() } else { self.nodes.len() }
+    }
+
+    pub(crate) fn party_at(&self, rank: Rank) -> Option<Party> {
+        let node = *self.nodes.get(rank.index())?;
+        Some(if self.hosts.len() > 1 { Party::Host(node.host) } else { Party::Node(node) })
+    }
+
+    /// The party of each of these ranks.
+    pub(crate) fn parties_at(&self, ranks: &RangeSet) -> impl Iterator<Item = Party> {
+        ranks.iter().map_while(|rank| self.party_at(Rank(rank.try_into().ok()?)))
+    }
+
+    /// The ranks of a party, if it is one of this epoch's.
+    pub(crate) fn ranks_of(&self, party: Party) -> Option<Range<u32>> {
+        match (party, self.hosts.len()) {
+            (Party::Host(id), 2..) => Some(self.host(id)?.ranks.clone()),
+            (Party::Node(id), 1) => self.rank_of(id).map(|Rank(rank)| rank..rank + 1),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn ranks_of_all(&self, parties: impl Iterator<Item = Party>) -> RangeSet {
+        let ranks = parties.filter_map(|party| self.ranks_of(party));
+        ranks.map(|ranks| u64::from(ranks.start)..u64::from(ranks.end)).collect()
+    }
+
+    /// A party's share of all threads.
+    pub(crate) fn share_of(&self, party: Party) -> f64 {
+        let threads =
+            |ranks: Range<u32>| ranks.len() * usize::from(self.threads[ranks.start as usize]);
+        self.ranks_of(party).map_or(0, threads) as f64 / self.all_threads as f64
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
         self.epoch
     }
 
-    /// Whether a host could be excluded for being slow.
-    pub(super) fn may_exclude_slow(&self) -> bool {
-        self.may_exclude_slow
-    }
-
-    pub(super) fn nodes(&self) -> u32 {
+    pub(crate) fn nodes(&self) -> u32 {
         self.threads.len() as u32
     }
 
-    pub(super) fn threads(&self) -> u64 {
-        self.threads.iter().copied().map(u64::from).sum()
+    pub(crate) fn threads(&self) -> u64 {
+        self.all_threads
     }
 
-    pub(super) fn bytes_a_reducer(&self) -> u64 {
+    pub(crate) fn bytes_a_reducer(&self) -> u64 {
         self.bytes_a_reducer
     }
 
     /// About how many bytes the smallest node can receive in a wave without spilling.
-    pub(super) fn inbox_bytes(&self) -> u64 {
+    pub(crate) fn inbox_bytes(&self) -> u64 {
         self.bytes_a_reducer * self.threads.iter().copied().min().map_or(1, u64::from)
     }
 
-    pub(super) fn plan_bytes(&self) -> usize {
+    pub(crate) fn plan_bytes(&self) -> usize {
         self.plan_bytes
     }
 
-    pub(super) fn rank_of(&self, node: NodeId) -> Option<Rank> {
+    pub(crate) fn rank_of(&self, node: NodeId) -> Option<Rank> {
         self.ranks.get(&node).copied()
     }
 
-    /// Notes the nodes that report being slow. If many do, the cause is uneven tasks, and none
-    /// counts as slow, unless they are all on one host.
-    pub(super) fn set_slow(&mut self, slow: &[Rank]) {
-        let share_a_host = || {
-            let holds_all =
-                |host: &MemberHost| slow.iter().all(|rank| host.ranks.contains(&rank.0));
-            self.hosts.len() > 1 && self.hosts.iter().any(holds_all)
-        };
-        let few = slow.len() * 8 <= self.threads.len() || share_a_host();
-        self.slow = slow.iter().copied().filter(|_| few).collect();
+    pub(crate) fn set_slow(&mut self, ranks: RangeSet) {
+        self.slow = ranks;
     }
 
-    pub(super) fn set_avoided(&mut self, ranks: RangeSet) {
+    pub(crate) fn set_avoided(&mut self, ranks: RangeSet) {
         self.avoided = ranks;
     }
 
-    pub(super) fn has_slow(&self) -> bool {
-        !self.slow.is_empty()
+    pub(crate) fn slow(&self) -> &RangeSet {
+        &self.slow
     }
 
     /// A rank for each thread that is to reduce, ascending.
-    pub(super) fn reducers(&self) -> Vec<Rank> {
+    pub(crate) fn reducers(&self) -> Vec<Rank> {
         let threads = |rank: Rank| std::iter::repeat_n(rank, self.threads[rank.index()].into());
         self.able().flat_map(threads).collect()
     }
 
     /// Gives each part of the output to the node that wrote it, which can check it from its page
     /// cache, and spreads the other operations evenly.
-    pub(super) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
+    pub(crate) fn assign(&self, assembly: Vec<AssemblyOp>) -> Vec<(Rank, AssemblyOp)> {
         let able: BTreeSet<_> = self.able().collect();
         let able = self.ranks.iter().filter(|(_, rank)| able.contains(rank));
         let ranks: HashMap<_, _> = able.map(|(node, &rank)| (node.to_string(), rank)).collect();
@@ -161,7 +202,7 @@ impl Members {
     }
 
     /// Gives out work evenly, in runs of consecutive items.
-    pub(super) fn spread<T>(&self, items: Vec<T>) -> Vec<(Rank, T)> {
+    pub(crate) fn spread<T>(&self, items: Vec<T>) -> Vec<(Rank, T)> {
         let (able, count): (Vec<_>, _) = (self.able().collect(), items.len());
         items
             .into_iter()
@@ -175,7 +216,8 @@ impl Members {
     /// leaves none.
     fn able(&self) -> impl Iterator<Item = Rank> {
         let all = || (0..self.nodes()).map(Rank);
-        let flaws = |rank: &Rank| (self.avoided.contains(rank.0.into()), self.slow.contains(rank));
+        let flaws =
+            |rank: &Rank| (self.avoided.contains(rank.0.into()), self.slow.contains(rank.0.into()));
         let fewest = all().map(|rank| flaws(&rank)).min();
         all().filter(move |rank| Some(flaws(rank)) == fewest)
     }

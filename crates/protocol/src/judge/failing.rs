@@ -9,11 +9,14 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Exclusion, HostId, Rank};
+use logstep_collective::view::{HostId, Rank, Trial};
 use logstep_store::ranges::RangeSet;
 
+use logstep_timing::{OVERDUE, QUARANTINE};
+
+use super::Fault;
 use crate::{
-    coordinator::Members,
+    members::Members,
     message::health::{Cause, Failure, Mode, Retry},
 };
 
@@ -24,16 +27,9 @@ const LONG_STREAK: usize = 3;
 /// random.
 const FALSE_POSITIVES: f64 = 1e-4;
 
-/// How long a wave waits for the outcome of a host's trials.
-const TRIAL_WAIT: Duration = Duration::from_secs(5);
-
-/// How long after its last failure a host gets no new tasks, while those that it failed run
-/// elsewhere. They may be hung there, with no other thread left to take them.
-const RETRY_WAIT: Duration = Duration::from_secs(60);
-
 /// The hosts whose latest attempts have all failed.
 #[derive(Default)]
-pub struct Suspects {
+pub struct FailingHosts {
     streaks: BTreeMap<HostId, Streak>,
     /// Failures on hosts that have since recovered. They show how often tasks fail by chance.
     chance_failures: usize,
@@ -50,15 +46,15 @@ struct Streak {
     is_long: bool,
 }
 
-/// What to do about the suspects.
+/// What to do about those hosts.
 #[derive(Default)]
 pub struct Findings {
     pub drained: RangeSet,
     pub trials: Vec<(Rank, Retry)>,
-    pub unfit: Vec<Exclusion>,
+    pub faults: Vec<(HostId, Fault)>,
 }
 
-impl Suspects {
+impl FailingHosts {
     pub fn handle_failure(&mut self, failure: &Failure, now: Duration) {
         if failure.has_recovered {
             self.chance_failures += usize::from(!failure.is_crash());
@@ -111,7 +107,9 @@ impl Suspects {
                 let (attempt, error) = (&trial.attempt, trial.summary());
                 let reason =
                     format!("tasks fail there, and succeed on other hosts: {attempt}: {error}");
-                findings.unfit.push(Exclusion { address: host.address, reason, is_slow: false });
+                let task = task_of(trial).unwrap_or_default();
+                let trial = Trial::Tasks { tasks: task..task.saturating_add(1), within: None };
+                findings.faults.push((id, Fault { reason, trial }));
             }
 
             // A saved task must never be dealt again, so a trial has to use a task that has
@@ -133,7 +131,7 @@ impl Suspects {
             // Deal the host no new tasks while a trial is under way or may yet be. Otherwise it
             // must get new tasks, since nothing else can show whether it has recovered.
             let is_pending = |it: &&Failure| task_of(it).is_some_and(|task| !done.contains(task));
-            let awaits_retry = now < streak.last_failure + RETRY_WAIT && own.iter().any(is_pending);
+            let awaits_retry = now < streak.last_failure + QUARANTINE && own.iter().any(is_pending);
             if streak.is_long && (streak.trials_due > 0 || awaits_retry) {
                 findings.drained.add(&host.rank_set());
             }
@@ -160,7 +158,7 @@ impl Suspects {
     }
 
     pub fn is_judging(&self, now: Duration) -> bool {
-        let is_prompt = |it: &Streak| it.first_trial.is_some_and(|first| now < first + TRIAL_WAIT);
+        let is_prompt = |it: &Streak| it.first_trial.is_some_and(|first| now < first + OVERDUE);
         self.streaks.values().any(|streak| streak.trials_due > 0 && is_prompt(streak))
     }
 

@@ -11,12 +11,13 @@ mod tests;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{ROUND, STALL};
 
-use super::ages::Ages;
+use crate::ages::Ages;
 use crate::message::{
-    health::{Mode, Retry},
+    evidence::Timed,
+    health::{Mode, Retry, StandingOrders},
     orders::{Assignment, Pace, Supply},
     report::{Claims, Demand},
 };
@@ -33,9 +34,6 @@ const PATIENCE: Duration = Duration::from_millis(500);
 
 /// The least time that a slow node leaves the last tasks to faster nodes.
 const DEFERENCE: Duration = Duration::from_secs(10);
-
-/// A batch that has been cancelled and has run this long is taken to be hung.
-const HUNG_AFTER: Duration = Duration::from_secs(20);
 
 /// The time from suspecting a leader to the next leader's first orders, with some to spare.
 const RECOVERY_TIME: Duration = Duration::from_secs(3);
@@ -69,6 +67,12 @@ pub struct TaskQueue {
     /// Moving sums of the tasks run and the seconds they took, which give this node's recent mean
     /// task time.
     timed: (f64, f64),
+    /// The tasks that are being timed for the judge.
+    sample: Sample,
+    /// Whether the judge finds its tasks slow.
+    is_slow: bool,
+    /// Whether it is to ask for no tasks, since they keep failing on its host.
+    is_drained: bool,
     /// When the latest batch began.
     last_start: Duration,
     /// Whether this node is slow, but has waited in vain for faster nodes to run the last tasks.
@@ -96,6 +100,15 @@ struct Running {
     since: Duration,
     /// Its tasks that can no longer count. If there are any, it is to be cancelled.
     revoked: RangeSet,
+}
+
+/// A measurement of the node's task time. Tasks that are dealt together are neighbours, and may all
+/// be large. So each sample has only tasks that were dealt after the last was taken.
+#[derive(Default)]
+struct Sample {
+    timed: Timed,
+    since: Duration,
+    dealt_before: RangeSet,
 }
 
 impl Running {
@@ -126,6 +139,9 @@ impl TaskQueue {
             ages: Ages::default(),
             news: Claims::default(),
             timed: (0.0, 0.0),
+            sample: Sample::default(),
+            is_slow: false,
+            is_drained: false,
             last_start: Duration::ZERO,
             has_waited_enough: false,
             pace: Pace::default(),
@@ -153,7 +169,7 @@ impl TaskQueue {
     /// elsewhere. A thread cannot be killed, so the node has to be replaced: the retry may need this
     /// very host, to tell a bad task from a sick host.
     pub fn is_wedged(&self, now: Duration) -> bool {
-        let is_hung = |it: &Running| !it.revoked.is_empty() && now - it.since > HUNG_AFTER;
+        let is_hung = |it: &Running| !it.revoked.is_empty() && now - it.since > STALL.first;
         let is_blocked = |retry: &Retry| match retry.mode {
             Mode::Alone => !self.running.is_empty(),
             Mode::Shared | Mode::Trial => self.free_threads() == 0,
@@ -177,10 +193,8 @@ impl TaskQueue {
     pub fn handle_epoch(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.retries.clear();
-        let counting = self.running.iter().filter(|running| running.counts());
-        let running = counting.map(|running| running.batch.tasks.minus(&running.revoked));
-        let inherited = running.fold(self.queue.clone(), |all, tasks| all.plus(&tasks));
-        self.news = Claims { inherited, ..Claims::default() };
+        (self.is_slow, self.is_drained) = (false, false);
+        self.news = Claims { inherited: self.unfinished(), ..Claims::default() };
     }
 
     /// Orders are overdue, so the reserve is to be used until the next come.
@@ -189,16 +203,14 @@ impl TaskQueue {
     }
 
     /// The claims for this node's next report. It asks for more tasks only if it is `hungry`.
-    pub fn poll_claims(&mut self, me: Rank, hungry: bool, now: Duration) -> Claims {
+    pub fn poll_claims(&mut self, hungry: bool, now: Duration) -> Claims {
         self.claimed = mem::take(&mut self.finished);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
         let usual = self.pace.task_time;
-        let slow = usual.zip(self.task_time()).is_some_and(|(usual, own)| own > 4 * usual);
-        let excused = slow && self.pace.slow_excused;
         let is_overdue = |running: &&Running| {
             let limit = |usual: Duration| {
-                if excused { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
+                if self.is_slow { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
             };
             running.counts() && now - running.since > usual.map_or(BLIND_PATIENCE, limit)
         };
@@ -216,11 +228,11 @@ impl TaskQueue {
         }
         // A slow node leaves the last tasks to faster ones, but not for ever: their threads may all
         // be hung.
-        let defers = excused && self.pace.supply != Supply::Plenty;
+        let defers = self.is_slow && self.pace.supply != Supply::Plenty;
         let deference = DEFERENCE.max(self.task_time().unwrap_or_default().saturating_mul(2));
         let waited = now.saturating_sub(self.last_start);
         self.has_waited_enough = defers && (self.has_waited_enough || waited > deference);
-        let wanted = hungry && (!defers || self.has_waited_enough);
+        let wanted = hungry && !self.is_drained && (!defers || self.has_waited_enough);
         Claims {
             finished: self.claimed.clone(),
             waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
@@ -228,13 +240,25 @@ impl TaskQueue {
             outstanding: self.outstanding(),
             demand: if wanted { self.demand() } else { Demand::default() },
             reserve: self.wanted_reserve(),
-            slow: slow.then_some(me).into_iter().collect(),
             ..mem::take(&mut self.news)
         }
     }
 
+    /// How long its tasks have taken lately, at most once a round.
+    pub fn poll_sample(&mut self, now: Duration) -> Option<Timed> {
+        (self.sample.timed.amount > 0 && now >= self.sample.since + ROUND).then(|| {
+            let next =
+                Sample { timed: Timed::default(), since: now, dealt_before: self.unfinished() };
+            mem::replace(&mut self.sample, next).timed
+        })
+    }
+
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_assignment(&mut self, assignment: &Assignment, now: Duration) -> RangeSet {
+        if assignment.pace.supply == Supply::Unknown {
+            self.handle_epoch();
+            return RangeSet::default();
+        }
         self.tick = (now - self.last_assignment).min(Duration::from_secs(1));
         (self.pace, self.last_assignment) = (assignment.pace.bounded(), now);
         let accepted = self.claimed.within(&assignment.accepted);
@@ -243,7 +267,7 @@ impl TaskQueue {
         self.news.lost.add(&assignment.accepted.minus(&accepted));
         self.revoke(&assignment.decided);
         match assignment.pace.supply {
-            Supply::Plenty | Supply::Short => {}
+            Supply::Unknown | Supply::Plenty | Supply::Short => {}
             Supply::Recall => {
                 // Keep the tasks that free threads are about to take, and return the rest.
                 let kept = self.queue.take(self.free_threads());
@@ -278,10 +302,21 @@ impl TaskQueue {
         self.finished.remove(tasks);
     }
 
-    /// Takes the tasks that this node is to try again, and those that it is not to batch.
-    pub fn handle_retries(&mut self, retries: impl IntoIterator<Item = Retry>, watched: &RangeSet) {
+    /// Takes the tasks that the node of this `rank` is to try again, and the orders that stand.
+    pub fn handle_health(
+        &mut self,
+        rank: u64,
+        retries: impl IntoIterator<Item = Retry>,
+        standing: &StandingOrders,
+    ) {
         self.retries.extend(retries);
-        self.watched = watched.clone();
+        self.watched = standing.watched.clone();
+        (self.is_slow, self.is_drained) =
+            (standing.slow.contains(rank), standing.drained.contains(rank));
+        if self.is_drained {
+            self.reserve = RangeSet::default();
+            self.news.returned.add(&mem::take(&mut self.queue));
+        }
     }
 
     /// Gives back the first task of a running batch, which has failed. The leader decides where it
@@ -294,12 +329,6 @@ impl TaskQueue {
             // in it.
             self.reserve = RangeSet::default();
         }
-    }
-
-    /// Gives back all that is queued.
-    pub fn drain(&mut self) {
-        self.reserve = RangeSet::default();
-        self.news.returned.add(&mem::take(&mut self.queue));
     }
 
     /// Work for a free thread.
@@ -352,6 +381,9 @@ impl TaskQueue {
         if !done.is_empty() {
             let (tasks, time) = (done.len(), now - since);
             self.news.timed = (self.news.timed.0 + tasks, self.news.timed.1 + time);
+            if !done.meets(&self.sample.dealt_before) {
+                self.sample.timed.add(Timed { amount: tasks, took: time });
+            }
             let kept = 1.0 / (1.0 + time.as_secs_f64() / 2.0);
             self.timed =
                 (self.timed.0 * kept + tasks as f64, self.timed.1 * kept + time.as_secs_f64());
@@ -405,6 +437,13 @@ impl TaskQueue {
         self.is_out_of_touch
             && !self.reserve.is_empty()
             && self.outstanding() < self.reserve_threads
+    }
+
+    /// The tasks that are queued, or running and still wanted.
+    fn unfinished(&self) -> RangeSet {
+        let counting = self.running.iter().filter(|running| running.counts());
+        let running = counting.map(|running| running.batch.tasks.minus(&running.revoked));
+        running.fold(self.queue.clone(), |all, tasks| all.plus(&tasks))
     }
 
     fn outstanding(&self) -> u64 {

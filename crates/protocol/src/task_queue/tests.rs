@@ -6,7 +6,7 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const NOW: Duration = Duration::ZERO;
 
 fn tick(task_queue: &mut TaskQueue, assignment: Assignment) -> (Claims, RangeSet) {
-    (task_queue.poll_claims(Rank(0), true, NOW), task_queue.handle_assignment(&assignment, NOW))
+    (task_queue.poll_claims(true, NOW), task_queue.handle_assignment(&assignment, NOW))
 }
 
 fn dealing(tasks: Range<u64>) -> Assignment {
@@ -35,10 +35,10 @@ fn a_new_epoch_hears_of_all_that_is_finished_running_or_queued() {
     run_one(&mut task_queue);
     tick(&mut task_queue, Assignment { accepted: 0.into(), ..Assignment::default() });
     run_one(&mut task_queue);
-    task_queue.poll_claims(Rank(0), true, NOW);
+    task_queue.poll_claims(true, NOW);
     task_queue.poll_batch(NOW);
     task_queue.handle_epoch();
-    let claims = task_queue.poll_claims(Rank(0), true, NOW);
+    let claims = task_queue.poll_claims(true, NOW);
     assert_eq!((claims.finished, claims.inherited), ((0..2).into(), (2..4).into()));
     assert!(task_queue.held().is_empty() && task_queue.has_queue());
 }
@@ -55,7 +55,7 @@ fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
     task_queue.handle_saved(&0.into());
     for now in [20, 40] {
         task_queue.handle_epoch();
-        assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(now)).waited, seconds(now - 5));
+        assert_eq!(task_queue.poll_claims(true, seconds(now)).waited, seconds(now - 5));
     }
 }
 
@@ -87,13 +87,13 @@ fn the_reserve_is_used_only_out_of_touch_and_the_leader_hears_of_it() {
     let assignment = |now| Assignment { reserve: (90..100).into(), ..dealing(now) };
     tick(&mut task_queue, assignment(0..1));
     run_one(&mut task_queue);
-    task_queue.poll_claims(Rank(0), true, NOW);
+    task_queue.poll_claims(true, NOW);
     assert!(task_queue.poll_batch(NOW).is_none());
     task_queue.handle_silence();
     assert_eq!(task_queue.poll_batch(NOW).unwrap().tasks, 90.into());
     task_queue.handle_assignment(&assignment(90..91), NOW);
     assert!(!task_queue.has_queue());
-    assert_eq!(task_queue.poll_claims(Rank(0), true, NOW).inherited, 90.into());
+    assert_eq!(task_queue.poll_claims(true, NOW).inherited, 90.into());
 }
 
 #[test]
@@ -110,26 +110,56 @@ fn a_task_whose_pairs_are_lost_while_it_is_being_accepted_is_reported_as_lost() 
     let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..1));
     run_one(&mut task_queue);
-    task_queue.poll_claims(Rank(0), true, NOW);
+    task_queue.poll_claims(true, NOW);
     task_queue.handle_lost(&0.into());
     task_queue.handle_assignment(&Assignment { accepted: 0.into(), ..Assignment::default() }, NOW);
     assert!(task_queue.held().is_empty());
-    assert_eq!(task_queue.poll_claims(Rank(0), true, NOW).lost, 0.into());
+    assert_eq!(task_queue.poll_claims(true, NOW).lost, 0.into());
 }
 
 #[test]
 fn a_slow_node_takes_the_last_tasks_if_faster_nodes_do_not() {
     let (mut task_queue, seconds) = (TaskQueue::new(1, SUSPECT_AFTER), Duration::from_secs);
     let task_time = Some(Duration::from_millis(10));
-    let pace = Pace { task_time, supply: Supply::Short, slow_excused: true, ..Pace::default() };
+    let pace = Pace { task_time, supply: Supply::Short, ..Pace::default() };
+    task_queue.handle_health(0, [], &StandingOrders { slow: 0.into(), ..Default::default() });
     tick(&mut task_queue, Assignment { pace, ..dealing(0..1) });
     run_one(&mut task_queue);
-    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(5)).demand.now, 0);
-    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(11)).demand.now, 1);
+    assert_eq!(task_queue.poll_claims(true, seconds(5)).demand.now, 0);
+    assert_eq!(task_queue.poll_claims(true, seconds(11)).demand.now, 1);
 
     // It does not wait again before each of the remaining tasks.
     task_queue.handle_assignment(&Assignment { pace, ..dealing(1..2) }, seconds(11));
     let batch = task_queue.poll_batch(seconds(11)).unwrap();
     task_queue.handle_batch_end(batch.id, &batch.tasks, seconds(12));
-    assert_eq!(task_queue.poll_claims(Rank(0), true, seconds(12)).demand.now, 1);
+    assert_eq!(task_queue.poll_claims(true, seconds(12)).demand.now, 1);
+}
+
+#[test]
+fn tasks_that_were_dealt_together_make_one_sample() {
+    let (mut task_queue, seconds) = (TaskQueue::new(1, SUSPECT_AFTER), Duration::from_secs);
+    let mut samples = Vec::new();
+    for second in 0..6 {
+        if second % 3 == 0 {
+            task_queue.handle_assignment(&dealing(second..second + 3), seconds(second));
+        }
+        let batch = task_queue.poll_batch(seconds(second)).unwrap();
+        task_queue.handle_batch_end(batch.id, &batch.tasks, seconds(second + 1));
+        samples.extend(task_queue.poll_sample(seconds(second + 1)).map(|_| second));
+    }
+    assert_eq!(samples, [0, 3]);
+}
+
+#[test]
+fn claims_that_the_leader_was_not_ready_for_are_made_again() {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
+    tick(&mut task_queue, dealing(0..2));
+    run_one(&mut task_queue);
+    let pace = Pace { supply: Supply::Unknown, ..Pace::default() };
+    task_queue.poll_claims(true, NOW);
+    assert!(
+        task_queue.handle_assignment(&Assignment { pace, ..Assignment::default() }, NOW).is_empty()
+    );
+    let claims = task_queue.poll_claims(true, NOW);
+    assert_eq!((claims.finished, claims.inherited), (0.into(), 1.into()));
 }

@@ -1,0 +1,161 @@
+//! What one host does for another that is in doubt about itself.
+//!
+//! An error of storage may come of a bad mount, or of a full disk. Only the first is the host's
+//! fault, so it asks a *witness* to try the same. A witness is also the other end of a trial.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use logstep_collective::view::{Epoch, HostId};
+use logstep_io::{
+    fs::{self, File},
+    task::{self, JoinSet},
+    time::{Instant, timeout},
+};
+use logstep_net::{Channel, Endpoint, Label, Link, LinkError, Receiver, Sender};
+use logstep_protocol::probation::TRIAL_BYTES;
+use logstep_store::{anchor::Anchor, storage::refresh};
+use logstep_timing::SECOND_OPINION;
+use serde::{Deserialize, Serialize};
+
+use super::detached::detached;
+use crate::state::files;
+
+/// A trial sends blocks of this size there and back. Many round trips show loss as well as a low rate.
+const BLOCK_BYTES: usize = 64 << 10;
+
+/// An error of storage counts only if it comes this many times in a row.
+const TRIES: usize = 16;
+
+/// Answers other hosts, and asks them.
+pub(super) struct Witness {
+    endpoint: Endpoint,
+    me: HostId,
+    state: Anchor,
+}
+
+/// What a host must be able to do on storage: read these files, and write one for this epoch.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Chore {
+    pub epoch: Epoch,
+    pub shared_files: Vec<PathBuf>,
+}
+
+/// The first frame on a link.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Send every further frame back.
+    Echo,
+    /// Try this, and answer whether it worked.
+    Try(Chore),
+}
+
+impl Witness {
+    pub fn start(endpoint: Endpoint, me: HostId, state: Anchor) -> Arc<Self> {
+        let witness = Arc::new(Self { endpoint, me, state });
+        let serving = Arc::clone(&witness);
+        task::spawn(async move {
+            loop {
+                let (_, link) = serving.endpoint.accept_any(Channel::Witness).await;
+                task::spawn(timeout(SECOND_OPINION, Arc::clone(&serving).answer(link)));
+            }
+        });
+        witness
+    }
+
+    /// Says what is wrong, if this host cannot do a chore that one of its `peers` can.
+    pub async fn check_mount(
+        self: Arc<Self>,
+        chore: Chore,
+        peers: Vec<SocketAddr>,
+    ) -> Option<String> {
+        self.try_chore(chore.clone()).await?.err()?;
+        let ask = |peer| {
+            let (witness, request) = (Arc::clone(&self), Request::Try(chore.clone()));
+            timeout(SECOND_OPINION, async move {
+                let (_sender, mut receiver) = witness.call(peer, &request).await.ok()?;
+                postcard::from_bytes::<bool>(&receiver.recv().await.ok()?).ok()
+            })
+        };
+        let mut answers: JoinSet<_> = peers.into_iter().map(ask).collect();
+        while !matches!(answers.join_next().await?, Ok(Ok(Some(true)))) {}
+        // The witness came later, and a full disk may have been emptied meanwhile.
+        let error = self.try_chore(chore).await?.err()?;
+        Some(format!("{error}, unlike other hosts"))
+    }
+
+    /// How long a chore takes, or why it fails. Gives nothing if storage does not answer in time.
+    pub async fn try_chore(&self, chore: Chore) -> Option<Result<Duration, String>> {
+        let path = files::probe_path(self.state.home(), chore.epoch, self.me, fastrand::u64(..));
+        let state = self.state.clone();
+        let attempt = move || {
+            files::check_state_mounts(&state).map_err(|wrong| wrong.to_string())?;
+            chore.shared_files.iter().try_for_each(|file| insist(|| read_a_byte(file)))?;
+            let took = insist(|| write_durably(&path));
+            // A file that is left behind is swept up by a later epoch.
+            let _ = fs::remove_file(&path);
+            took.map_err(|error| format!("it cannot write {}: {error}", path.display()))
+        };
+        timeout(SECOND_OPINION, detached(attempt)).await.ok()?.ok()
+    }
+
+    /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.
+    pub async fn exchange(&self, peer: SocketAddr) -> Option<Duration> {
+        let exchange = async {
+            let (mut sender, mut receiver) = self.call(peer, &Request::Echo).await?;
+            let (began, block) = (Instant::now(), vec![0; BLOCK_BYTES]);
+            for _ in 0..TRIAL_BYTES / BLOCK_BYTES {
+                sender.send(&block).await?;
+                receiver.recv().await?;
+            }
+            Ok::<_, LinkError>(began.elapsed())
+        };
+        timeout(SECOND_OPINION, exchange).await.ok()?.ok()
+    }
+
+    async fn call(
+        &self,
+        peer: SocketAddr,
+        request: &Request,
+    ) -> Result<(Sender, Receiver), LinkError> {
+        let label = Label { epoch: Epoch(0), channel: Channel::Witness, from: self.me.0 };
+        let link = self.endpoint.dial(peer, None, label, SECOND_OPINION).await?;
+        let (mut sender, receiver) = link.split(TRIAL_BYTES);
+        sender.send(&postcard::to_stdvec(request).map_err(io::Error::other)?).await?;
+        Ok((sender, receiver))
+    }
+
+    async fn answer(self: Arc<Self>, link: Link) -> Option<()> {
+        let (mut sender, mut receiver) = link.split(TRIAL_BYTES);
+        match postcard::from_bytes(&receiver.recv().await.ok()?).ok()? {
+            Request::Echo => loop {
+                sender.send(&receiver.recv().await.ok()?).await.ok()?;
+            },
+            Request::Try(chore) => {
+                let has_worked = self.try_chore(chore).await?.is_ok();
+                sender.send(&postcard::to_stdvec(&has_worked).ok()?).await.ok()
+            }
+        }
+    }
+}
+
+fn read_a_byte(path: &Path) -> Result<(), String> {
+    path.parent().into_iter().for_each(refresh);
+    let read = File::open(path).and_then(|file| file.read_at(&mut [0], 0));
+    read.map(drop).map_err(|error| format!("it cannot read {}: {error}", path.display()))
+}
+
+fn write_durably(path: &Path) -> io::Result<Duration> {
+    let (began, file) = (Instant::now(), File::create(path)?);
+    file.write_all_at(&vec![1; TRIAL_BYTES], 0)?;
+    file.sync_all().map(|()| began.elapsed())
+}
+
+fn insist<T, E>(call: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    (1..TRIES).fold(call(), |last, _| last.or_else(|_| call()))
+}

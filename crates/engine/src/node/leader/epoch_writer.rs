@@ -1,0 +1,79 @@
+//! Appending one epoch's records to the log, and telling the host when that is over.
+
+use std::sync::Arc;
+
+use anyhow::{Error, Result};
+use logstep_io::process;
+use logstep_protocol::message::{
+    local::{Ending, ToHost},
+    record::{EpochRecord, Halt, Record},
+};
+
+use crate::{node::node_state::NodeState, state::commit_log::CommitLog};
+
+/// The leader's end of the commit log.
+pub struct EpochWriter {
+    node_state: Arc<NodeState>,
+    pub opening: Arc<EpochRecord>,
+    /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
+    next: u64,
+}
+
+/// Why the leader can append no more.
+pub enum Stop {
+    /// A later epoch has opened.
+    Fenced,
+    /// The launch is over, and this is to be recorded.
+    Halt(Halt),
+    /// The seal is the last record, and this is how publishing went.
+    Sealed(Result<()>),
+    /// A call to storage or to the job has failed.
+    Error(Error),
+}
+
+impl EpochWriter {
+    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
+        Self { node_state, opening, next }
+    }
+
+    /// The number of records in the log.
+    pub fn log_len(&self) -> u64 {
+        self.next
+    }
+
+    pub fn log(&self) -> CommitLog {
+        let writer = format!("{}-{}", self.node_state.id, self.opening.view.epoch);
+        CommitLog::anchored(&self.node_state.anchor, &writer)
+    }
+
+    /// Succeeds only once the record is durable.
+    pub fn append(&mut self, record: &Record) -> Result<(), Stop> {
+        if !self.log().append(self.next, record)? {
+            return Err(Stop::Fenced);
+        }
+        self.next += 1;
+        Ok(())
+    }
+
+    /// Ends the launch, even if storage will not take the record.
+    pub fn halt(&self, halt: Halt) {
+        // If this node's host has been killed, the error probably comes from its shared files being
+        // gone. That must not fail the whole job.
+        if !process::shows_its_files(self.node_state.host_pid) {
+            return;
+        }
+        self.node_state.tell_host(
+            match self.log().append_last(self.next, &Record::Halt(halt.clone())) {
+                Ok(false) => ToHost::Fenced,
+                Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),
+                _ => ToHost::Ended(Ending::Halted(halt)),
+            },
+        );
+    }
+}
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Error(error.into())
+    }
+}

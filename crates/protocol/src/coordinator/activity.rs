@@ -1,0 +1,283 @@
+//! What the whole cluster does together, besides mapping and saving: waves, repairs and the output.
+//!
+//! ```text
+//!          +--> Wave --(part of a group)--> AwaitingSave --+
+//!   Idle --+      \--------------------> commit <----------+--> Idle
+//!          +--> Staging --> Assembling --> Sealing <--> Publishing
+//! ```
+//!
+//! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
+
+use std::{mem, time::Duration};
+
+use logstep_api::Stage;
+use logstep_store::ranges::RangeSet;
+
+use super::{
+    Coordinator, Effect, OutputOutcome, audit_failed,
+    damage::{self, Findings},
+    wave::{Next, Wave},
+};
+use crate::{
+    members::Members,
+    message::{
+        answer::{Answer, Answers, Damage},
+        orders::{Command, Step, WriteId},
+        record::Halt,
+    },
+    saved::{files::Change, progress::Progress},
+};
+
+pub enum Activity {
+    Idle,
+    Wave(Box<Wave>),
+    /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
+    /// output, even after a failure, so this change is committed only once these tasks are saved.
+    AwaitingSave(Change, RangeSet),
+    /// Other hosts are looking for reported damage.
+    Verifying(Option<Answers>),
+    /// A step has failed, and the next epoch will do it again.
+    AwaitingEpoch,
+    /// The committer makes the folder that will become the output.
+    Staging(WriteId),
+    /// The nodes fill it.
+    Assembling(Option<Answers>),
+    /// The committer appends the seal, and starts to publish.
+    Sealing,
+    /// The nodes do their share in publishing. This cannot wait for ever: a node that never answers
+    /// ends the epoch, and then any host can finish publishing.
+    Publishing(Option<Answers>),
+    /// The committer goes on publishing.
+    Concluding,
+    /// The committer records that the launch has ended.
+    Halted,
+}
+
+impl Activity {
+    /// Whether the log ends with a seal, so that nothing may be added to it.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self, Self::Publishing(_) | Self::Concluding)
+    }
+
+    /// Whether the last record of the launch has been decided.
+    pub fn is_final(&self) -> bool {
+        self.is_sealed() || matches!(self, Self::Sealing | Self::Halted)
+    }
+
+    /// Whether it goes only as fast as the slowest host.
+    pub fn needs_everyone(&self) -> bool {
+        matches!(self, Self::Wave(wave) if wave.needs_everyone())
+    }
+
+    /// Whether it cannot be committed before some of the `held` tasks are saved.
+    pub fn needs_saved(&self, held: &RangeSet) -> bool {
+        match self {
+            Self::Wave(wave) => wave.is_partial() && held.meets(wave.unsaved()),
+            Self::AwaitingSave(..) => true,
+            _ => false,
+        }
+    }
+
+    /// In a few words, unless it is only mapping and saving.
+    pub fn describe(&self, members: &Members) -> Option<String> {
+        Some(match self {
+            Self::Idle | Self::AwaitingSave(..) | Self::Halted => return None,
+            Self::Wave(wave) => wave.describe(members.nodes()),
+            Self::Verifying(_) => "checking files that seem damaged".to_owned(),
+            Self::AwaitingEpoch => "recovering from a failure".to_owned(),
+            _ => "writing the output".to_owned(),
+        })
+    }
+
+    /// The answers so far, if the nodes are at a step.
+    fn answers(&mut self) -> Option<&mut Option<Answers>> {
+        match self {
+            Self::Wave(wave) => Some(&mut wave.answers),
+            Self::Verifying(answers) | Self::Assembling(answers) | Self::Publishing(answers) => {
+                Some(answers)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Coordinator {
+    /// Starts whatever is due. The ledger must be up to date.
+    pub(super) fn start_activity(&mut self, now: Duration) {
+        assert!(self.commits.is_settled(), "an activity would start from an old ledger");
+        match mem::replace(&mut self.activity, Activity::Idle) {
+            Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
+                self.commits.push(change);
+            }
+            Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
+            Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
+                let write_id = self.next.write_id.advance();
+                self.commits.request(Effect::PrepareOutput { write_id });
+                self.activity = Activity::Staging(write_id);
+            }
+            Activity::Idle if !self.is_stopping() && self.levels.silent == 0 => {
+                self.start_wave(now)
+            }
+            unchanged => self.activity = unchanged,
+        }
+    }
+
+    /// Takes answers to the step under way, and goes on once every node has answered.
+    pub(super) fn handle_answers(&mut self, more: Answers, now: Duration) {
+        if matches!(more.sum, Answer::Failed(_)) && !self.activity.is_final() {
+            self.activity = Activity::AwaitingEpoch;
+        }
+        let Some(answers) = self.activity.answers() else { return };
+        Answers::add(answers, Some(more), now.as_nanos() as u64);
+        let Some(Answers { sum, .. }) = answers.take_if(|it| it.nodes >= self.members.nodes())
+        else {
+            return;
+        };
+        match (mem::replace(&mut self.activity, Activity::Idle), sum) {
+            (Activity::Publishing(_), answer) => {
+                let is_done = matches!(answer, Answer::Published { is_done: true });
+                self.commits.request(Effect::Publish { is_done });
+                self.activity = Activity::Concluding;
+            }
+            (_, Answer::Damaged(damage)) => self.handle_damage(&damage),
+            (Activity::Wave(wave), answer) => self.advance_wave(wave, answer, now),
+            (Activity::Verifying(_), Answer::Verified(opinions)) => {
+                let Findings { confirmed, faults } = damage::weigh(&opinions, &self.members);
+                faults.into_iter().for_each(|(host, fault)| self.health.handle_fault(host, fault));
+                self.discard(confirmed);
+            }
+            (Activity::Assembling(_), Answer::Assembled(files)) => {
+                self.commits.request(Effect::Seal { files, progress: Progress::default() });
+                self.activity = Activity::Sealing;
+            }
+            _ => self.halt(audit_failed("the nodes' answers")),
+        }
+    }
+
+    pub(super) fn handle_output(&mut self, outcome: OutputOutcome) {
+        match (outcome, &self.activity) {
+            (OutputOutcome::Damaged(damage), Activity::Staging(_)) => {
+                self.activity = Activity::Idle;
+                self.handle_damage(&damage);
+            }
+            (OutputOutcome::Staged(assembly), &Activity::Staging(write_id)) => {
+                let assembly = self.members.assign(assembly);
+                self.start_step(Step::Assemble { write_id, assembly }, Activity::Assembling(None));
+            }
+            // The launch has halted or failed meanwhile.
+            (OutputOutcome::Staged(_) | OutputOutcome::Damaged(_), _) => {}
+            (OutputOutcome::Delegated(ops), Activity::Sealing | Activity::Concluding) => {
+                self.start_step(
+                    Step::Publish(self.members.spread(ops)),
+                    Activity::Publishing(None),
+                );
+            }
+            (
+                OutputOutcome::Withdrawn(folder, problem),
+                Activity::Sealing | Activity::Concluding,
+            ) => {
+                self.activity = Activity::Idle;
+                match self.repairs.count(&problem) {
+                    Ok(()) => self.discard(vec![folder]),
+                    Err(halt) => self.halt(halt),
+                }
+            }
+            (outcome, _) => unreachable!("{outcome:?} without a seal"),
+        }
+    }
+
+    fn start_step(&mut self, step: Step, activity: Activity) {
+        self.next.commands.push(Command::Step(step));
+        self.activity = activity;
+    }
+
+    fn start_wave(&mut self, now: Duration) {
+        let is_map_over = self.map.is_over(self.health.bad_tasks());
+        let waited = self.map.scheduler.longest_wait(now);
+        let is_due = is_map_over || self.pacing.is_wave_due(waited, self.levels.fullest, now);
+        if let Some((stage, groups)) = self.ripe_groups(is_due) {
+            let held = self.map.scheduler.held();
+            let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
+            let wave = wave.limited_to(self.pacing.limit(stage, now), self.ledger.shape());
+            self.pacing.handle_wave_start(now);
+            self.start_step(step, Activity::Wave(Box::new(wave)));
+        } else if is_map_over && let Some(failure) = self.health.fatal(&self.members, true) {
+            self.stop(Halt::Failed(failure), now);
+        }
+    }
+
+    fn advance_wave(&mut self, mut wave: Box<Wave>, answer: Answer, now: Duration) {
+        match wave.advance(answer, &self.ledger, &self.members, &mut self.next.write_id, now) {
+            Next::Step(step) => {
+                if let Step::Reduce { .. } = step {
+                    self.health.handle_shuffle_end(wave.measures().shuffling);
+                }
+                self.start_step(step, Activity::Wave(wave));
+            }
+            Next::Commit(reduced) => {
+                self.pacing.handle_wave_end(reduced.stage, reduced.measures.bytes, now);
+                let change = Change::Reduced(reduced);
+                match wave.is_partial() {
+                    true => self.activity = Activity::AwaitingSave(change, wave.unsaved().clone()),
+                    false => self.commits.push(change),
+                }
+            }
+            Next::AuditFailed(what) => self.halt(audit_failed(what)),
+        }
+    }
+
+    /// Whether the remaining tasks must be saved before the next wave, whose reducer may crash a
+    /// node again.
+    fn must_save_first(&self, now: Duration) -> bool {
+        self.health.expects_crash(now)
+            && self.map.is_over(self.health.bad_tasks())
+            && !self.map.scheduler.held().is_empty()
+    }
+
+    /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those
+    /// whose pairs have all been made.
+    fn ripe_groups(&self, is_due: bool) -> Option<(Stage, RangeSet)> {
+        let shape = self.ledger.shape();
+        let complete = |stage| {
+            let made = match stage {
+                Stage::FIRST => shape.tasks().minus(&self.map.unfinished()),
+                _ => self.ledger.covered(stage),
+            };
+            shape.groups_within(stage, &made).minus(&self.ledger.reduced(stage))
+        };
+        shape.stages().find_map(|stage| match self.ledger.open(stage) {
+            Some((group, _)) => Some((stage, group.into())),
+            None => is_due.then(|| (stage, complete(stage))).filter(|(_, it)| !it.is_empty()),
+        })
+    }
+
+    /// Asks other hosts for a second opinion, if there are any.
+    fn handle_damage(&mut self, reported: &[Damage]) {
+        let Some(first) = reported.first() else {
+            return self.halt(audit_failed("a report of damage"));
+        };
+        match self.repairs.count(&first.to_string()) {
+            Err(halt) => self.halt(halt),
+            Ok(()) if self.members.hosts().len() == 1 => {
+                self.discard(reported.iter().map(|damage| damage.file.clone()).collect());
+            }
+            Ok(()) => {
+                let witnesses = damage::witnesses(reported, &self.members);
+                self.start_step(Step::Verify(witnesses), Activity::Verifying(None));
+            }
+        }
+    }
+
+    /// Gives up the work that lay in these damaged files, so that it is done again.
+    fn discard(&mut self, mut files: Vec<String>) {
+        if files.is_empty() {
+            return;
+        }
+        files.sort();
+        files.dedup();
+        self.saves.void();
+        self.repairs.start(self.next.sequence);
+        self.next.commands.push(Command::Forget(files.clone()));
+        self.commits.push(Change::Discarded(files));
+    }
+}

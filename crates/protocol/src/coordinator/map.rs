@@ -1,0 +1,110 @@
+//! The leader's side of the map: finding the tasks, and dealing them as fast as storage allows.
+
+use std::time::Duration;
+
+use logstep_collective::view::Rank;
+use logstep_store::ranges::RangeSet;
+
+use super::{planner::Planner, scheduler::Scheduler, throttle::Throttle};
+use crate::{
+    members::Members,
+    message::{
+        orders::Assignment,
+        report::{Claims, Demand},
+    },
+    saved::{
+        ledger::Ledger,
+        listing::{Batch, BatchResult, Listing},
+    },
+};
+
+pub struct Map {
+    planner: Planner,
+    pub scheduler: Scheduler,
+    pub throttle: Throttle,
+}
+
+impl Map {
+    pub fn new(ledger: &Ledger, members: &Members, task_bytes: u64) -> Self {
+        Self {
+            planner: Planner::new(ledger),
+            scheduler: Scheduler::new(ledger.saved_tasks(), members),
+            throttle: Throttle::new(task_bytes),
+        }
+    }
+
+    /// Takes what is durable, and gives this launch's listings that are new in it.
+    pub fn handle_ledger(&mut self, ledger: &Ledger, saved: &RangeSet) -> Vec<Listing> {
+        let listed = self.planner.handle_ledger(ledger);
+        self.scheduler.handle_saved(self.planner.tasks(), saved);
+        listed
+    }
+
+    pub fn handle_claims(&mut self, mut claims: Claims, may_deal: bool, now: Duration) {
+        let asked = if may_deal { claims.demand } else { Demand::default() };
+        claims.demand = self.throttle.allow(asked, claims.outstanding);
+        self.scheduler.handle_claims(claims, now);
+    }
+
+    /// Fails with a message for the user if a source cannot be listed on any host that has tried.
+    pub fn handle_listings(
+        &mut self,
+        results: Vec<BatchResult>,
+        now: Duration,
+    ) -> Result<(), String> {
+        results.into_iter().try_for_each(|result| self.planner.handle_result(result, now))
+    }
+
+    /// Gives batches for nodes to list, and listings to commit.
+    pub fn poll_listing(
+        &mut self,
+        ledger: &Ledger,
+        members: &Members,
+        now: Duration,
+    ) -> (Vec<(Rank, Batch)>, Option<Vec<Listing>>) {
+        (self.planner.poll_batches(ledger, members, now), self.planner.poll_commit(now))
+    }
+
+    pub fn poll_assignment(
+        &mut self,
+        ledger: &Ledger,
+        members: &Members,
+        closed: bool,
+    ) -> Assignment {
+        let sequences = self.planner.sequences();
+        let mut assignment = self.scheduler.poll_assignment(ledger.shape(), sequences, closed);
+        assignment.pace.throttled = self.throttle.is_below(members.threads());
+        assignment
+    }
+
+    /// Whether every source is listed.
+    pub fn is_listed(&self) -> bool {
+        self.planner.sources_left() == 0
+    }
+
+    /// Whether every task has been dealt.
+    pub fn is_nearly_done(&self) -> bool {
+        self.is_listed() && self.scheduler.pending().is_empty()
+    }
+
+    /// The task numbers that are not done, including those of sources that are still to be listed.
+    pub fn unfinished(&self) -> RangeSet {
+        self.planner.unfinished(&self.scheduler.done())
+    }
+
+    /// Whether every task is done, or is `bad`.
+    pub fn is_over(&self, bad: &RangeSet) -> bool {
+        self.is_listed() && self.scheduler.pending().is_empty() && bad.covers(&self.unfinished())
+    }
+
+    /// In a few words.
+    pub fn describe(&self, members: &Members) -> String {
+        match self.planner.sources_left() {
+            0 if self.throttle.is_below(members.threads()) => {
+                "mapping, as fast as storage reads".into()
+            }
+            0 => "mapping".into(),
+            left => format!("mapping, with {left} sources still to list"),
+        }
+    }
+}

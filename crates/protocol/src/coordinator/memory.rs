@@ -1,0 +1,37 @@
+//! What a node remembers from epoch to epoch, for when it leads.
+//!
+//! No answer depends on any of it. A leader that lacks it is only slower to find a sick host.
+
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+
+use logstep_collective::view::{HostId, View};
+
+use super::{health::Orphans, pacing::Losses};
+use crate::judge::Speeds;
+
+/// One node's memory of earlier epochs.
+#[derive(Default)]
+pub struct Memory {
+    /// The hosts of the latest epoch, by seniority.
+    hosts: Vec<(HostId, SocketAddr)>,
+    pub(super) losses: Losses,
+    pub(super) speeds: Speeds,
+    pub(super) orphans: Orphans,
+}
+
+impl Memory {
+    /// Takes each epoch that the node is in. `now` is by the node's own clock.
+    pub fn handle_epoch(&mut self, view: &View, now: Duration) {
+        let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
+        let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
+        let is_lost =
+            |(id, address): &&(_, _)| !members.contains(id) && !excluded.contains(address);
+        let lost: BTreeSet<_> = self.hosts.iter().filter(is_lost).map(|&(id, _)| id).collect();
+        if !lost.is_empty() {
+            self.losses.add(now);
+        }
+        let has_lost_leader = self.hosts.first().is_some_and(|(id, _)| lost.contains(id));
+        self.orphans.handle_epoch(lost, has_lost_leader);
+        self.hosts = view.hosts.iter().map(|host| (host.id, host.address)).collect();
+    }
+}

@@ -1,0 +1,128 @@
+//! Saves: every node writes the pairs of the tasks that it holds, and answers.
+
+use std::{mem, time::Duration};
+
+use logstep_store::ranges::RangeSet;
+
+use super::Levels;
+use crate::{
+    members::Members,
+    message::{answer::SaveAnswers, orders::WriteId},
+    saved::files::Change,
+};
+
+/// An epoch's saves, one at a time.
+pub struct Saves {
+    every: Duration,
+    state: State,
+}
+
+enum State {
+    Idle,
+    UnderWay(Save),
+    /// The last one ended at this time, without the silent nodes.
+    EndedShort(Duration),
+}
+
+struct Save {
+    id: WriteId,
+    /// The sequence number of the orders that asked for it.
+    sequence: u64,
+    /// The tasks that nodes held when it was ordered.
+    tasks: RangeSet,
+    answers: Option<SaveAnswers>,
+    is_void: bool,
+}
+
+/// How a save ended.
+pub enum Saved {
+    /// The pairs are on storage, and this phase is to record that.
+    Durable(Change),
+    /// There is nothing to record.
+    Nothing,
+    /// A node could not write.
+    Failed(String),
+    /// The tasks that the nodes saved differ from those that they were known to hold.
+    AuditFailed,
+}
+
+impl Saves {
+    pub fn new(every: Duration) -> Self {
+        Self { every, state: State::Idle }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        matches!(self.state, State::UnderWay(_))
+    }
+
+    /// Whether a save may start. Silent nodes cannot save, so their tasks stay overdue. A full
+    /// interval must follow a save without them, or they would set off one save after another.
+    pub fn is_free(&self, levels: Levels, now: Duration) -> bool {
+        match self.state {
+            State::Idle => true,
+            State::UnderWay(_) => false,
+            State::EndedShort(end) => levels.silent == 0 || now >= end + self.every,
+        }
+    }
+
+    /// Whether one is due, if the oldest unsaved task has `waited` so long.
+    pub fn is_due(&self, waited: Option<Duration>) -> bool {
+        waited.is_some_and(|waited| waited >= self.every)
+    }
+
+    pub fn start(&mut self, id: WriteId, sequence: u64, tasks: RangeSet) {
+        assert!(!self.is_under_way(), "two saves at once");
+        self.state = State::UnderWay(Save { id, sequence, tasks, answers: None, is_void: false });
+    }
+
+    /// Keeps the save under way from being committed, since damage has been found. Some of its
+    /// tasks may be run again, and a wave may read the new pairs, so the old pairs must never count.
+    pub fn void(&mut self) {
+        if let State::UnderWay(save) = &mut self.state {
+            save.is_void = true;
+        }
+    }
+
+    /// Takes the answers in a report, and how many nodes are still `saving`. Says how the save
+    /// ended, if it has.
+    pub fn handle_answers(
+        &mut self,
+        answers: Option<SaveAnswers>,
+        saving: u32,
+        levels: Levels,
+        members: &Members,
+        now: Duration,
+    ) -> Option<Saved> {
+        let State::UnderWay(save) = &mut self.state else { return None };
+        SaveAnswers::add(&mut save.answers, answers.filter(|answers| answers.id == save.id));
+        let is_whole = save.answers.as_ref().is_some_and(|it| it.nodes >= members.nodes());
+        let lacks_only_the_silent =
+            levels.silent > 0 && levels.seen >= save.sequence && saving == 0;
+        if !is_whole && !lacks_only_the_silent {
+            return None;
+        }
+        let saved = save.conclude(is_whole);
+        self.state = if is_whole { State::Idle } else { State::EndedShort(now) };
+        Some(saved)
+    }
+}
+
+impl Save {
+    fn conclude(&mut self, is_whole: bool) -> Saved {
+        let (used, saved_runs) = match self.answers.take().map(|answers| answers.saved) {
+            Some(Ok(saved)) => saved,
+            Some(Err(failure)) => return Saved::Failed(failure),
+            None => return Saved::Nothing,
+        };
+        let ordered = mem::take(&mut self.tasks);
+        let due = if is_whole { ordered.clone() } else { ordered.within(&used.set) };
+        if !used.are_exactly(&due) {
+            Saved::AuditFailed
+        } else if self.is_void || due.is_empty() {
+            Saved::Nothing
+        } else {
+            let left_out = ordered.minus(&due);
+            Saved::Durable(Change::Mapped { write_id: self.id, tasks: due, saved_runs, left_out })
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The leader before it has the plan and the ledger.
+//!
+//! It can deal nothing yet. But if its own host is slow to get the shared files, every other host
+//! waits for it. So it already judges hosts, and hands over if it finds its own at fault.
+
+use std::{mem, time::Duration};
+
+use logstep_collective::view::View;
+use logstep_timing::LONGEST_TICK;
+
+use super::{Memory, Renewal, health::Health, pacing::RecentLosses};
+use crate::{
+    members::Members,
+    message::{
+        orders::{Assignment, Orders, Pace, Supply},
+        report::Report,
+    },
+};
+
+/// Answers reports until a [`Coordinator`](super::Coordinator) takes over.
+pub struct Vigil {
+    pub(super) members: Members,
+    pub(super) health: Health,
+    pub(super) losses: Option<RecentLosses>,
+}
+
+impl Vigil {
+    /// For an epoch that `memory` has been told of, at the same `now`.
+    pub fn new(view: &View, memory: &mut Memory, now: Duration) -> Self {
+        let members = Members::of(view);
+        let health =
+            Health::new(mem::take(&mut memory.speeds), mem::take(&mut memory.orphans), &members);
+        Self { members, health, losses: memory.losses.recent(now) }
+    }
+
+    /// Ends the epoch, and leaves what the next leader on this node is to know.
+    pub fn retire(self, memory: &mut Memory) {
+        self.health.retire(memory);
+    }
+
+    /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
+    pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
+        let Report { evidence, health, silent, .. } = report;
+        self.health.handle_evidence(evidence, &health.delays, &silent, true, &self.members, now);
+        let renewal = self.health.handle_early_report(health, &self.members);
+        let pace = Pace { pause: LONGEST_TICK, supply: Supply::Unknown, ..Pace::default() };
+        let assignment = Assignment { pace, ..Assignment::default() };
+        (Orders { assignment, ..Orders::default() }, renewal)
+    }
+}

@@ -1,0 +1,180 @@
+//! The one judge of hosts. Evidence from real work goes in, and a verdict comes out. No I/O.
+//!
+//! It runs on the leader, whose own host is judged like any other. A host is always held against
+//! the others, so a cause that is everywhere is blamed on nobody. There are three ways to be found
+//! at fault:
+//!
+//! - [`speeds`]: its tasks, writes or links are slow, and it costs the job more than it gives.
+//! - [`failing`]: map tasks fail there that succeed elsewhere.
+//! - [`setbacks`]: so do reducers, or work stalls there again and again.
+//!
+//! A verdict names all such hosts at once, each with the [`Trial`] by which it can
+//! [return](crate::probation). Hosts that are dead or silent are not judged here: no evidence comes
+//! from them, and membership goes on without them.
+
+mod failing;
+mod gauges;
+mod setbacks;
+mod speeds;
+mod streaks;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+pub(crate) use failing::FailingHosts;
+use gauges::Gauge;
+use logstep_collective::view::{Exclusion, HostId, Trial};
+use logstep_store::ranges::RangeSet;
+use logstep_timing::{EPOCH_COST, HICCUP};
+use setbacks::Setbacks;
+use speeds::Case;
+pub use speeds::Speeds;
+
+use crate::{
+    members::{Members, Party},
+    message::{
+        evidence::Evidence,
+        health::{Failure, Milestone},
+    },
+    probation::TRIAL_BYTES,
+};
+
+/// The judge of one epoch.
+pub struct Judge {
+    speeds: Speeds,
+    pub(crate) failing: FailingHosts,
+    setbacks: Setbacks,
+    /// Faults that are proven already, by a trial or by a second opinion.
+    proven: BTreeMap<HostId, Fault>,
+    last_report: Duration,
+}
+
+/// What the job is waiting for at the moment.
+pub struct Holdup<'a> {
+    /// Whether it is at work that goes only as fast as its slowest host, such as a shuffle.
+    pub needs_everyone: bool,
+    /// The ranks that have been at a step for over a round.
+    pub at_step: &'a RangeSet,
+    /// The same for a save.
+    pub at_save: &'a RangeSet,
+    /// The ranks that do not answer. No wave starts without them.
+    pub silent: &'a RangeSet,
+}
+
+/// What is wrong with a host, and how it can show that it is mended.
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub reason: String,
+    pub trial: Trial,
+}
+
+impl Judge {
+    /// Goes on from what earlier epochs have shown. Times are counted from now.
+    pub fn new(mut speeds: Speeds, members: &Members) -> Self {
+        speeds.handle_epoch(members);
+        let (failing, setbacks, proven, last_report) = Default::default();
+        Self { speeds, failing, setbacks, proven, last_report }
+    }
+
+    /// Gives what the next epoch's judge goes on from.
+    pub fn into_speeds(self) -> Speeds {
+        self.speeds
+    }
+
+    /// Takes the measurements in a sum of reports.
+    pub fn handle_evidence(
+        &mut self,
+        evidence: Evidence,
+        holdup: &Holdup,
+        members: &Members,
+        now: Duration,
+    ) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_report, now));
+        self.speeds.handle_evidence(evidence, holdup, members, elapsed);
+    }
+
+    /// Takes the end of a shuffle, and how long it took.
+    pub fn handle_shuffle_end(&mut self, took: Duration) {
+        self.speeds.handle_shuffle_end(took);
+    }
+
+    /// Takes a failed attempt of this launch. Each must be given once.
+    pub fn handle_failure(&mut self, failure: &Failure, now: Duration) {
+        if failure.attempt.work.is_map() {
+            self.failing.handle_failure(failure, now);
+        }
+        self.setbacks.handle_failure(failure);
+    }
+
+    /// Takes a fault that needs no more evidence.
+    pub(crate) fn handle_fault(&mut self, host: HostId, fault: Fault) {
+        self.proven.insert(host, fault);
+    }
+
+    /// The ranks whose tasks seem slow. They are spared a share of waves, and the last tasks.
+    pub fn slow(&self, members: &Members) -> RangeSet {
+        self.speeds.slow_at_tasks(members)
+    }
+
+    /// For how long in all the job has waited for hosts that seem slow.
+    pub fn held_up(&self) -> Duration {
+        self.speeds.held_up()
+    }
+
+    /// Whether it needs to see the hosts write. Two hosts share their only link, so that cannot
+    /// tell them apart. But a slow link slows its host's writes too.
+    pub fn wants_a_save(&self) -> bool {
+        self.speeds.is_crawling()
+    }
+
+    /// Calls for a new epoch, if one is needed, and gives the hosts to exclude from it. There may be
+    /// none, if it is enough to do some work again. `sample` gives some tasks that have succeeded.
+    pub fn verdict(
+        &self,
+        members: &Members,
+        milestone: Milestone,
+        sample: impl Fn() -> Range<u64>,
+    ) -> Option<Vec<Exclusion>> {
+        // A host that is alone has nobody to be compared with, or to leave the job to.
+        if members.hosts().len() == 1 {
+            return None;
+        }
+        let mut faults = self.proven.clone();
+        faults.extend(self.setbacks.faults(milestone, members));
+        let slow = self.speeds.too_costly();
+        let is_needed = !faults.is_empty() || !slow.is_empty();
+        for (party, case) in slow {
+            if let Party::Host(host) = party
+                && !self.speeds.deserves_another_chance(party, case)
+            {
+                let (reason, trial) = (case.symptom.reason.clone(), trial_for(case, &sample));
+                faults.entry(host).or_insert(Fault { reason, trial });
+            }
+        }
+        let exclusion = |(host, Fault { reason, trial })| {
+            Some(Exclusion { address: members.host(host)?.address, reason, trial })
+        };
+        is_needed.then(|| faults.into_iter().filter_map(exclusion).collect())
+    }
+
+    /// Notes that the verdict has been acted on.
+    pub fn close_cases(&mut self) {
+        self.speeds.close_cases();
+    }
+}
+
+/// A host passes at half the median's speed. That is well clear of the quarter at which it was
+/// found slow, so that one on the borderline does not come and go.
+fn trial_for(Case { gauge, symptom, .. }: &Case, sample: impl Fn() -> Range<u64>) -> Trial {
+    let allowed = |amount: usize| {
+        let seconds = 2.0 * symptom.usual_pace * amount as f64;
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    };
+    match gauge {
+        Gauge::Tasks => Trial::Tasks { tasks: sample(), within: Some(allowed(1)) },
+        Gauge::Writes => Trial::Write { within: Some(allowed(TRIAL_BYTES).saturating_add(HICCUP)) },
+        Gauge::Links(_) => Trial::Send { within: allowed(2 * TRIAL_BYTES).saturating_add(HICCUP) },
+        Gauge::Loading | Gauge::Reports => Trial::Send { within: EPOCH_COST / 4 },
+    }
+}

@@ -1,0 +1,85 @@
+//! Hosts on which reducers fail, or on which work stalls.
+//!
+//! Such a failure ends the epoch, and the next does the work again elsewhere. If it then succeeds,
+//! the host was at fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use logstep_collective::view::{HostId, NodeId, Trial};
+use logstep_timing::{FORGIVEN, OVERDUE};
+
+use super::Fault;
+use crate::{
+    members::Members,
+    message::health::{Cause, Failure, Milestone, Work, epochs_of, hosts_of},
+};
+
+/// This launch's failures, other than those of map tasks.
+#[derive(Default)]
+pub struct Setbacks {
+    failures: Vec<Failure>,
+    /// Nodes that ran a map task when they crashed. That task may have been the cause.
+    crashed_mapping: BTreeSet<NodeId>,
+}
+
+impl Setbacks {
+    pub fn handle_failure(&mut self, failure: &Failure) {
+        if !failure.attempt.work.is_map() {
+            self.failures.push(failure.clone());
+        } else if failure.is_crash() {
+            self.crashed_mapping.insert(failure.node);
+        }
+    }
+
+    /// The hosts that have been shown to be at fault.
+    pub fn faults(&self, milestone: Milestone, members: &Members) -> Vec<(HostId, Fault)> {
+        let mut by_host = BTreeMap::<HostId, Vec<&Failure>>::new();
+        for failure in self.failures.iter().filter(|it| self.counts_against_host(it, members)) {
+            by_host.entry(failure.node.host).or_default().push(failure);
+        }
+        let fault = |(host, failures): (HostId, Vec<&Failure>)| {
+            let fault =
+                succeeded_elsewhere(&failures, milestone).or_else(|| keeps_stalling(&failures));
+            Some((members.host(host)?.id, fault?))
+        };
+        by_host.into_iter().filter_map(fault).collect()
+    }
+
+    /// A failure does not count if most hosts failed in the same epoch. Nor do errors of storage:
+    /// only the host itself can tell a bad mount from a full disk.
+    fn counts_against_host(&self, failure: &Failure, members: &Members) -> bool {
+        let is_telling = match (&failure.attempt.work, failure.cause) {
+            (Work::Shuffle, _) => false,
+            (work, Cause::Error) => work.is_call(),
+            (_, Cause::Crash { .. }) => !self.crashed_mapping.contains(&failure.node),
+            // Stalls are kept by the leader's host, so they outlast the stalled host's exclusion.
+            // Once that host has rejoined it has new nodes, and its old stalls no longer count.
+            (_, Cause::Stall) => members.rank_of(failure.node).is_some(),
+            (_, Cause::Timeout) => true,
+        };
+        let company = self.failures.iter().filter(|other| other.epoch == failure.epoch);
+        is_telling && failure.age < FORGIVEN && 2 * hosts_of(company).len() <= members.hosts().len()
+    }
+}
+
+/// One error is enough, since a reducer is tried several times before it reports one. A crash may
+/// have an outside cause, so it takes two.
+fn succeeded_elsewhere(failures: &[&Failure], milestone: Milestone) -> Option<Fault> {
+    let made_good = || failures.iter().copied().filter(|it| !it.is_open(milestone));
+    let is_proof = |it: &&Failure| {
+        let wave = it.attempt.milestone.waves;
+        let alike = made_good().filter(|other| other.attempt.milestone.waves == wave);
+        it.cause == Cause::Error || it.is_crash() && epochs_of(alike) > 1
+    };
+    let error = made_good().find(is_proof)?.summary();
+    let reason = format!("work fails there, and succeeds on other hosts: {error}");
+    Some(Fault { reason, trial: Trial::Write { within: None } })
+}
+
+fn keeps_stalling(failures: &[&Failure]) -> Option<Fault> {
+    let is_hang = |it: &&Failure| matches!(it.cause, Cause::Stall | Cause::Timeout);
+    let hangs = || failures.iter().copied().filter(is_hang);
+    let last = hangs().next_back().filter(|_| epochs_of(hangs()) > 1)?;
+    let reason = format!("work keeps stalling there: {}: {}", last.attempt, last.message);
+    Some(Fault { reason, trial: Trial::Write { within: Some(OVERDUE) } })
+}

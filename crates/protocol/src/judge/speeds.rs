@@ -1,0 +1,321 @@
+//! Hosts that are slow, and what they cost.
+//!
+//! Each round, new measurements are [marked](super::gauges) good or bad against the median, and
+//! the [streaks](super::streaks) of bad marks show who is slow. A slow host is still of use, so it
+//! runs up a *debt*: the time for which it holds the others up, less what its own work saves them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use logstep_collective::view::Rank;
+use logstep_store::ranges::RangeSet;
+use logstep_timing::{EPOCH_COST, FLAPPING, OVERDUE, ROUND};
+
+use super::{
+    Holdup,
+    gauges::{self, Gauge, Mark, Symptom},
+    streaks::{Finding, Streaks},
+};
+use crate::{
+    members::{Members, Party},
+    message::evidence::{Direction, Evidence, Links, Timed},
+};
+
+/// The rate in bytes a second below which the link between the only two hosts is looked into.
+const CRAWL: f32 = 2e6;
+
+/// What the hosts' work has shown of their speed. The leader's node keeps it from epoch to epoch.
+#[derive(Debug, Default)]
+pub struct Speeds {
+    /// How long it has been judging, over all epochs.
+    now: Duration,
+    next_round: Duration,
+    streaks: BTreeMap<Gauge, Streaks<Party>>,
+    tasks: Measurements,
+    writes: Measurements,
+    /// The ranks that are silent, and for some of them since when.
+    silent: RangeSet,
+    fell_silent: BTreeMap<Rank, Duration>,
+    /// When the epoch began, and when most of its nodes had the shared files.
+    loading: (Duration, Option<Duration>),
+    is_crawling: bool,
+    cases: BTreeMap<Party, Case>,
+    /// Those whose write has held the job up once, and was done again in a new epoch.
+    warned: BTreeSet<Party>,
+    held_up: Duration,
+    /// About what a new epoch costs a cluster of this size.
+    epoch_cost: Duration,
+}
+
+/// A party that seems slow.
+#[derive(Debug)]
+pub struct Case {
+    pub finding: Finding,
+    pub gauge: Gauge,
+    pub symptom: Symptom,
+    /// In seconds of the whole job's time.
+    debt: f64,
+}
+
+/// The measurements of one gauge.
+#[derive(Debug, Default)]
+struct Measurements {
+    /// Those that are not marked yet, added up, and how many they are.
+    fresh: BTreeMap<Party, (Timed, usize)>,
+    /// The last that was marked, and when.
+    latest: BTreeMap<Party, (Timed, Duration)>,
+}
+
+impl Speeds {
+    /// Forgets those who have left, and all that is known only by rank.
+    pub(super) fn handle_epoch(&mut self, members: &Members) {
+        let is_here = |party: &Party| members.ranks_of(*party).is_some();
+        self.streaks.values_mut().for_each(|streaks| streaks.retain(is_here));
+        // A write that was stuck is made again in this epoch, and only that one counts.
+        let stuck = self.streaks.entry(Gauge::Writes).or_default();
+        self.warned.extend(stuck.findings(members.parties()).map(|(party, ..)| party));
+        self.warned.retain(is_here);
+        stuck.retain(|_| false);
+        self.writes.fresh.clear();
+        self.streaks.remove(&Gauge::Loading);
+        self.cases.retain(|party, case| {
+            is_here(party) && !matches!(case.gauge, Gauge::Loading | Gauge::Writes)
+        });
+        for measurements in [&mut self.tasks, &mut self.writes] {
+            measurements.fresh.retain(|party, _| is_here(party));
+            measurements.latest.retain(|party, _| is_here(party));
+        }
+        // A roll call of thousands of hosts takes seconds.
+        self.epoch_cost = EPOCH_COST * (1 + members.hosts().len() as u32 / 4000);
+        // Nodes that have yet to report have not fallen silent.
+        self.silent = (0..members.nodes().into()).into();
+        (self.fell_silent, self.loading) = (BTreeMap::new(), (self.now, None));
+    }
+
+    /// Takes a sum of reports, which comes `elapsed` after the last.
+    pub(super) fn handle_evidence(
+        &mut self,
+        evidence: Evidence,
+        holdup: &Holdup,
+        members: &Members,
+        elapsed: Duration,
+    ) {
+        // A longer gap means that the leader itself was paused, which is no other host's fault.
+        let elapsed = elapsed.min(ROUND);
+        self.now += elapsed;
+        self.charge(holdup, members, elapsed);
+        self.tasks.add(&evidence.tasks, members);
+        self.writes.add(&evidence.writes, members);
+        self.watch_silences(holdup.silent, members);
+        if self.now >= self.next_round {
+            self.next_round = self.now + ROUND;
+            self.mark_tasks_and_writes(members);
+            self.mark_links(&evidence.links, members);
+            self.mark_loading(&evidence.loading, members);
+            self.review(members);
+        }
+    }
+
+    /// Those that are slow beyond chance and cost more than they give, if together they have cost
+    /// more than a new epoch does. While others are in doubt it is worth waiting for a few
+    /// epochs' cost, so that one epoch may do for all.
+    pub(super) fn too_costly(&self) -> Vec<(Party, &Case)> {
+        let sick = || self.cases.iter().filter(|(_, it)| it.finding == Finding::Sick);
+        let patience = self.epoch_cost * if sick().count() < self.cases.len() { 4 } else { 1 };
+        match sick().any(|(_, case)| case.debt > patience.as_secs_f64()) {
+            true => {
+                sick().filter(|(_, it)| it.debt > 0.0).map(|(&party, it)| (party, it)).collect()
+            }
+            false => Vec::new(),
+        }
+    }
+
+    /// Whether a case may be that of one stuck write, which can happen anywhere.
+    pub(super) fn deserves_another_chance(&self, party: Party, case: &Case) -> bool {
+        case.gauge == Gauge::Writes && !self.warned.contains(&party)
+    }
+
+    /// Closes the cases of [`Self::too_costly`], since a new epoch has been asked for.
+    pub(super) fn close_cases(&mut self) {
+        let closed: BTreeSet<_> = self.too_costly().into_iter().map(|(party, _)| party).collect();
+        self.cases.retain(|party, _| !closed.contains(party));
+        for (_, streaks) in self.streaks.iter_mut().filter(|(gauge, _)| **gauge != Gauge::Writes) {
+            streaks.retain(|party| !closed.contains(party));
+        }
+    }
+
+    /// The ranks whose tasks seem slow.
+    pub(super) fn slow_at_tasks(&self, members: &Members) -> RangeSet {
+        let cases = self.cases.iter().filter(|(_, case)| case.gauge == Gauge::Tasks);
+        members.ranks_of_all(cases.map(|(&party, _)| party))
+    }
+
+    /// For how long in all the job has waited for those that seem slow.
+    pub(super) fn held_up(&self) -> Duration {
+        self.held_up
+    }
+
+    /// Whether there are only two hosts, and their link crawls.
+    pub(super) fn is_crawling(&self) -> bool {
+        self.is_crawling
+    }
+
+    fn charge(&mut self, holdup: &Holdup, members: &Members, elapsed: Duration) {
+        if self.cases.is_empty() {
+            return;
+        }
+        let suspects = members.ranks_of_all(self.cases.keys().copied());
+        let are_last = |ranks: &RangeSet| !ranks.is_empty() && suspects.covers(ranks);
+        let waits = holdup.needs_everyone
+            || are_last(holdup.at_step)
+            || are_last(holdup.at_save)
+            || holdup.silent.meets(&suspects);
+        let cost = if waits { elapsed } else { Duration::ZERO };
+        self.held_up += cost;
+        for (&party, case) in &mut self.cases {
+            let slowdown = if case.gauge == Gauge::Tasks { case.symptom.slowdown } else { 1.0 };
+            let gives = elapsed.as_secs_f64() * members.share_of(party) / slowdown.max(1.0);
+            case.debt = (case.debt + cost.as_secs_f64() - gives).max(0.0);
+        }
+    }
+
+    fn mark(&mut self, gauge: Gauge, party: Party, mark: Mark) {
+        self.streaks.entry(gauge).or_default().handle_mark(party, mark, self.now);
+    }
+
+    fn mark_tasks_and_writes(&mut self, members: &Members) {
+        // A host's nodes are dealt neighbouring tasks, which are alike. So wait for as many
+        // measurements as it has nodes, and count them as one.
+        let nodes = |party| members.ranks_of(party).map_or(1, |ranks| ranks.len());
+        for (party, mark) in self.tasks.mark(nodes, gauges::mark_tasks, self.now) {
+            self.mark(Gauge::Tasks, party, mark);
+        }
+        // Storage is shared, and its speed changes. Old writes are no standard for new ones.
+        self.writes.latest.retain(|_, (_, then)| self.now < *then + FLAPPING);
+        for (party, mark) in self.writes.mark(|_| 1, gauges::mark_writes, self.now) {
+            // A write that is stuck may look good at first, but it is not measured before a round.
+            if mark == Mark::Good && self.writes.latest[&party].0.took < ROUND {
+                self.warned.remove(&party);
+            }
+            self.mark(Gauge::Writes, party, mark);
+        }
+    }
+
+    fn mark_links(&mut self, links: &BTreeMap<(Rank, Direction), Links>, members: &Members) {
+        let is_pair = members.hosts().len() == 2;
+        self.is_crawling =
+            is_pair && links.values().any(|it| it.total_rate < CRAWL && it.busy > ROUND);
+        for direction in [Direction::Out, Direction::In] {
+            let ends = links.iter().filter(|((_, it), _)| *it == direction && !is_pair);
+            let hosts = ends.filter_map(|(&(rank, _), &it)| Some((members.party_at(rank)?, it)));
+            for (party, mark) in gauges::mark_links(&hosts.collect()) {
+                self.mark(Gauge::Links(direction), party, mark);
+            }
+        }
+    }
+
+    /// Takes the end of a shuffle that began `took` ago. If it was too short to be measured, then
+    /// every link was quick enough.
+    pub(super) fn handle_shuffle_end(&mut self, took: Duration) {
+        for direction in [Direction::Out, Direction::In] {
+            let streaks = self.streaks.entry(Gauge::Links(direction)).or_default();
+            streaks.end_older_than(self.now.saturating_sub(took));
+        }
+    }
+
+    fn mark_loading(&mut self, loading: &RangeSet, members: &Members) {
+        let (began, most_loaded) = &mut self.loading;
+        if 2 * loading.plus(&self.silent).len() <= members.nodes().into() {
+            most_loaded.get_or_insert(self.now);
+        }
+        let Some(usual) = most_loaded.map(|then| then - *began) else { return };
+        let took = self.now - *began;
+        let late: BTreeSet<_> = match took > usual + usual / 2 + OVERDUE {
+            true => members.parties_at(loading).collect(),
+            false => BTreeSet::new(),
+        };
+        self.streaks.entry(Gauge::Loading).or_default().retain(|party| late.contains(party));
+        for party in late {
+            let (took, usual) = (took.as_secs(), usual.as_secs());
+            let reason = format!(
+                "its link is slow, or its processor: it lacks the shared files after {took} s, and \
+                 most hosts had them after {usual} s"
+            );
+            self.mark(Gauge::Loading, party, Mark::bad(reason));
+        }
+    }
+
+    /// Gives a bad mark for each silence that outlasts a round. Membership deals with one that goes
+    /// on, but a link that fails and mends every few seconds escapes it.
+    fn watch_silences(&mut self, silent: &RangeSet, members: &Members) {
+        let before = mem::replace(&mut self.silent, silent.clone());
+        // Reports pass through the tree, so a silent node hides the ranks after it. If most are
+        // hidden, the leader's own host is the one that is cut off.
+        let is_most = |ranks: &RangeSet| 2 * ranks.len() > members.nodes().into();
+        self.fell_silent.retain(|&rank, _| match rank {
+            Rank::LEADER => is_most(silent),
+            Rank(rank) => silent.contains(rank.into()) && !is_most(silent),
+        });
+        if !is_most(silent) {
+            let heads = silent.ranges().iter().map(|ranks| ranks.start);
+            let new = heads.filter(|&rank| !before.contains(rank));
+            self.fell_silent.extend(new.map(|rank| (Rank(rank as u32), self.now)));
+        } else if !is_most(&before) && members.hosts().len() > 2 {
+            self.fell_silent.insert(Rank::LEADER, self.now);
+        }
+        let long = self.fell_silent.extract_if(.., |_, since| self.now >= *since + ROUND);
+        let parties: BTreeSet<_> = long.filter_map(|(rank, _)| members.party_at(rank)).collect();
+        for party in parties {
+            let reason = "its link keeps failing, or it keeps being paused".to_owned();
+            self.mark(Gauge::Reports, party, Mark::bad(reason));
+        }
+    }
+
+    /// Opens and closes cases, by what the streaks show now.
+    fn review(&mut self, members: &Members) {
+        let reports = self.streaks.entry(Gauge::Reports).or_default();
+        reports.end_older_than(self.now.saturating_sub(FLAPPING));
+        let mut cases = BTreeMap::<Party, Case>::new();
+        for (&gauge, streaks) in &self.streaks {
+            for (party, finding, streak) in streaks.findings(members.parties()) {
+                if cases.get(&party).is_none_or(|case| case.finding < finding) {
+                    let debt = self.cases.get(&party).map_or(0.0, |case| case.debt);
+                    cases.insert(
+                        party,
+                        Case { finding, gauge, symptom: streak.latest.clone(), debt },
+                    );
+                }
+            }
+        }
+        self.cases = cases;
+    }
+}
+
+impl Measurements {
+    fn add(&mut self, measurements: &[(Rank, Timed)], members: &Members) {
+        for &(rank, timed) in measurements {
+            let Some(party) = members.party_at(rank) else { continue };
+            let (sum, count) = self.fresh.entry(party).or_default();
+            sum.add(timed);
+            *count += 1;
+        }
+    }
+
+    /// Marks the fresh measurements of each party that has as many as are `needed`.
+    fn mark(
+        &mut self,
+        needed: impl Fn(Party) -> usize,
+        mark: fn(Timed, f64) -> Mark,
+        now: Duration,
+    ) -> Vec<(Party, Mark)> {
+        let ripe = self.fresh.extract_if(.., |&party, (_, count)| *count >= needed(party));
+        let ripe: Vec<_> = ripe.map(|(party, (timed, _))| (party, timed)).collect();
+        self.latest.extend(ripe.iter().map(|&(party, timed)| (party, (timed, now))));
+        let paces = self.latest.values().map(|(timed, _)| timed.pace());
+        let Some(usual) = gauges::usual(paces) else { return Vec::new() };
+        ripe.into_iter().map(|(party, timed)| (party, mark(timed, usual))).collect()
+    }
+}

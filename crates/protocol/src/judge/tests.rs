@@ -1,0 +1,227 @@
+//! The judge against a model of a campaign, in which hosts have whatever ailments a test gives them.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use logstep_collective::view::{Epoch, Host, Node, Rank, View};
+
+use super::*;
+use crate::message::evidence::{Direction, Links, Timed};
+
+const TICK: Duration = Duration::from_millis(200);
+
+/// How long a wave shuffles if no link is slow.
+const SHUFFLE_TICKS: u32 = 10;
+
+const LINK_RATE: f32 = 100e6;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ailment {
+    None,
+    /// Tasks take so many times as long.
+    Processor(f64),
+    /// The link is so many times as slow, each way.
+    Link(f32),
+    Lossy,
+    /// It is silent for two seconds in every six.
+    Flapping,
+    /// A write takes 20 s.
+    Storage,
+    NoSharedFiles,
+}
+
+struct Campaign {
+    /// The members, by their ids.
+    hosts: Vec<(u64, Ailment)>,
+    speeds: Speeds,
+    /// The share of task samples that take twenty times as long on any host.
+    heavy_tasks: f64,
+    /// The ticks from one wave to the next.
+    wave_ticks: u32,
+    rng: Rng,
+    epochs: u32,
+    excluded: BTreeSet<u64>,
+}
+
+impl Campaign {
+    fn new(hosts: u64, ailment: impl Fn(u64) -> Ailment) -> Self {
+        let (hosts, rng) =
+            ((0..hosts).map(|id| (id, ailment(id))).collect(), Rng::with_seed(hosts));
+        Self {
+            hosts,
+            speeds: Speeds::default(),
+            heavy_tasks: 0.0,
+            wave_ticks: 75,
+            rng,
+            epochs: 1,
+            excluded: BTreeSet::new(),
+        }
+    }
+
+    /// Runs for so many seconds, and acts on each verdict at once.
+    fn run(mut self, seconds: u32) -> Self {
+        let mut ticks = 0..seconds * 5;
+        while !ticks.is_empty() {
+            let members = self.members();
+            let mut judge = Judge::new(std::mem::take(&mut self.speeds), &members);
+            let verdict = ticks.find_map(|tick| self.tick(tick, &mut judge, &members));
+            judge.close_cases();
+            self.speeds = judge.into_speeds();
+            self.epochs += u32::from(verdict.is_some());
+            self.excluded.extend(verdict.iter().flatten().map(|it| u64::from(it.address.port())));
+            self.hosts.retain(|(id, _)| !self.excluded.contains(id));
+        }
+        self
+    }
+
+    fn members(&self) -> Members {
+        let host = |&(id, _): &(u64, _)| Host {
+            id: HostId(id),
+            address: ([10, 0, 0, 1], id as u16).into(),
+            build: Default::default(),
+            threads: 32,
+            memory_bytes: 1 << 30,
+            nodes: vec![Node { serial: 0, port: 0 }],
+        };
+        Members::of(&View::new(Epoch(self.epochs), self.hosts.iter().map(host).collect()))
+    }
+
+    fn tick(&mut self, tick: u32, judge: &mut Judge, members: &Members) -> Option<Vec<Exclusion>> {
+        let is_slow_link = |it: &(_, Ailment)| matches!(it.1, Ailment::Link(_) | Ailment::Lossy);
+        let shuffle_ticks = SHUFFLE_TICKS * if self.hosts.iter().any(is_slow_link) { 5 } else { 1 };
+        let in_wave = tick % self.wave_ticks;
+        if in_wave == shuffle_ticks {
+            judge.handle_shuffle_end(TICK * shuffle_ticks);
+        }
+        let mut evidence = Evidence::default();
+        let (mut silent, mut at_save) = (Vec::new(), Vec::new());
+        for (rank, &(_, ailment)) in (0..).map(Rank).zip(&self.hosts) {
+            let own = u64::from(rank.0)..u64::from(rank.0) + 1;
+            let noise = 0.7 + 0.6 * self.rng.f64();
+            let slowdown = if let Ailment::Processor(slowdown) = ailment { slowdown } else { 1.0 };
+            if tick.is_multiple_of(5 * slowdown.ceil() as u32) {
+                let weight = if self.rng.f64() < self.heavy_tasks { 20.0 } else { 1.0 };
+                let took = Duration::from_secs_f64(16.0 * noise * slowdown * weight);
+                evidence.tasks.push((rank, Timed { amount: 32, took }));
+            }
+            let write = if ailment == Ailment::Storage {
+                TICK * (in_wave + 5)
+            } else {
+                TICK.mul_f64(noise)
+            };
+            if in_wave == 5
+                || ailment == Ailment::Storage && in_wave.is_multiple_of(5) && in_wave > 0
+            {
+                evidence.writes.push((rank, Timed { amount: 10 << 20, took: write }));
+            }
+            if (5..shuffle_ticks).contains(&in_wave) {
+                let links = links(ailment, noise as f32, TICK * in_wave);
+                evidence
+                    .links
+                    .extend([Direction::Out, Direction::In].map(|it| ((rank, it), links)));
+            }
+            match ailment {
+                // The leader hears nobody while its own host is cut off.
+                Ailment::Flapping if tick % 30 >= 20 && rank == Rank::LEADER => {
+                    silent.push(1..self.hosts.len() as u64)
+                }
+                Ailment::Flapping if tick % 30 >= 20 => silent.push(own),
+                Ailment::Storage if in_wave > 5 => at_save.push(own),
+                Ailment::NoSharedFiles => evidence.loading.add(&own.into()),
+                _ => {}
+            }
+        }
+        let holdup = Holdup {
+            needs_everyone: in_wave < shuffle_ticks,
+            at_step: &RangeSet::default(),
+            at_save: &at_save.into_iter().collect(),
+            silent: &silent.into_iter().collect(),
+        };
+        judge.handle_evidence(evidence, &holdup, members, TICK * tick);
+        judge.verdict(members, Milestone::default(), || 0..1)
+    }
+}
+
+fn links(ailment: Ailment, noise: f32, busy: Duration) -> Links {
+    let (best_rate, total_rate, least_loss) = match ailment {
+        Ailment::Link(slowdown) => (LINK_RATE / slowdown / 4.0, LINK_RATE / slowdown, 0.0),
+        Ailment::Lossy => (LINK_RATE / 40.0, LINK_RATE / 3.0, 0.04),
+        _ => (LINK_RATE / 2.0, 2.0 * LINK_RATE, 0.0),
+    };
+    Links {
+        strained: 6,
+        best_rate: best_rate * noise,
+        total_rate: total_rate * noise,
+        least_loss,
+        busy,
+    }
+}
+
+#[test]
+fn each_ailment_is_found_even_on_the_leaders_host() {
+    use Ailment::*;
+    for ailment in [Processor(10.0), Link(100.0), Lossy, Flapping, Storage, NoSharedFiles] {
+        for sick in [0, 5] {
+            let campaign = Campaign::new(16, |id| if id == sick { ailment } else { None }).run(90);
+            assert_eq!(campaign.excluded, [sick].into(), "{ailment:?}");
+        }
+    }
+}
+
+#[test]
+fn five_slow_links_of_sixteen_go_together() {
+    let campaign =
+        Campaign::new(16, |id| if id % 3 == 1 { Ailment::Link(100.0) } else { Ailment::None })
+            .run(10);
+    assert_eq!((campaign.excluded, campaign.epochs), ([1, 4, 7, 10, 13].into(), 2));
+}
+
+#[test]
+fn hosts_at_half_speed_and_a_cause_that_is_everywhere_exclude_nobody() {
+    use Ailment::*;
+    let ailments: [fn(u64) -> Ailment; 5] = [
+        |id| if id % 2 == 0 { Processor(2.0) } else { None },
+        |_| Processor(10.0),
+        |_| Link(100.0),
+        |_| Lossy,
+        |_| Storage,
+    ];
+    for ailment in ailments {
+        assert_eq!(Campaign::new(16, ailment).run(600).epochs, 1);
+    }
+}
+
+#[test]
+fn a_slow_host_stays_while_it_gives_more_than_it_costs() {
+    // Waves take 2 s a minute. An eighth of a host is worth more than that to two hosts, and not to 16.
+    let ailment = |id| if id == 1 { Ailment::Processor(8.0) } else { Ailment::None };
+    let run = |hosts| Campaign { wave_ticks: 300, ..Campaign::new(hosts, ailment) }.run(600);
+    assert_eq!((run(2).excluded, run(16).excluded), ([].into(), [1].into()));
+}
+
+#[test]
+fn uneven_tasks_exclude_nobody() {
+    for (hosts, heavy_tasks) in [(4, 0.3), (16, 0.02), (16, 0.3), (500, 0.001), (500, 0.1)] {
+        let campaign = Campaign { heavy_tasks, ..Campaign::new(hosts, |_| Ailment::None) };
+        assert_eq!(campaign.run(3600).excluded, [].into(), "{hosts} hosts, {heavy_tasks}");
+    }
+}
+
+#[test]
+fn eighty_sick_hosts_of_eight_thousand_are_out_within_three_epochs() {
+    use Ailment::*;
+    let ailments = [
+        Processor(10.0),
+        Link(100.0),
+        Link(20.0),
+        Lossy,
+        Flapping,
+        Storage,
+        NoSharedFiles,
+        Processor(8.0),
+    ];
+    let ailment = |id: u64| if id % 100 == 7 { ailments[id as usize / 100 % 8] } else { None };
+    let campaign = Campaign { heavy_tasks: 0.001, ..Campaign::new(8000, ailment) }.run(180);
+    assert_eq!(campaign.excluded, (0..80).map(|sick| 100 * sick + 7).collect());
+    assert!(campaign.epochs <= 1 + 3, "{} epochs", campaign.epochs);
+}

@@ -1,0 +1,236 @@
+//! The nodes' answers to a step or a save, added up on their way to the leader.
+
+use std::{cmp::Ordering, fmt, path::PathBuf};
+
+use logstep_collective::{router::Audit, view::HostId};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Flaw, Resolution, Sketch},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    file_names::WriteId,
+    saved::files::{Content, SavedPart, SavedRuns},
+};
+
+/// The answers of some nodes to one [`Step`](super::orders::Step).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answers {
+    /// How many nodes they are.
+    pub nodes: u32,
+    /// What their answers add up to.
+    pub sum: Answer,
+}
+
+/// What came of a step. Trouble on any node outweighs the results of the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// A wave's pairs are gathered.
+    Surveyed(Survey),
+    /// A weighted sample of the keys, which is to be kept at this resolution.
+    Sampled(Sketch, Resolution),
+    /// The pairs are with their reducers.
+    Shuffled(Shuffled),
+    /// The result of a wave is durable.
+    Reduced {
+        /// The pairs for the next stage.
+        saved_runs: SavedRuns,
+        /// Or, from the last stage, the parts of the output.
+        parts: Vec<SavedPart>,
+    },
+    /// These are in the output folder.
+    Assembled(Vec<Content>),
+    /// The nodes have tried their share in publishing.
+    Published {
+        /// Whether they did all of it, and found nothing amiss.
+        is_done: bool,
+    },
+    /// The nodes have looked for damage.
+    Verified(Opinions),
+    /// These files seem damaged.
+    Damaged(Vec<Damage>),
+    /// A node could not do it, for this reason.
+    Failed(String),
+    /// The nodes have answered different steps, which only a bug can cause.
+    Mismatched,
+}
+
+/// The pairs that some nodes bring to a wave.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// The unsaved tasks that they come from.
+    pub tasks: UsedTasks,
+    /// How many pieces of the wave's manifests they took. The leader checks that none was missed.
+    pub pieces: u64,
+    /// The groups that they belong to.
+    pub groups: RangeSet,
+    /// About a thousand of their keys, with weights.
+    pub sketch: Sketch,
+}
+
+/// What some nodes moved in a shuffle.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shuffled {
+    /// What they sent.
+    pub sent: Audit,
+    /// What they received.
+    pub received: Audit,
+    /// The bytes that each received.
+    pub loads: Vec<u64>,
+}
+
+/// What some hosts think of files that were reported as damaged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Opinions {
+    /// Where they found the same.
+    pub damaged: Vec<Damage>,
+    /// The files that they found sound, each with the host that did.
+    pub sound: Vec<(HostId, String)>,
+}
+
+/// The answers of some nodes to a save.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveAnswers {
+    /// The save.
+    pub id: WriteId,
+    /// How many nodes they are.
+    pub nodes: u32,
+    /// The tasks that they saved and their pairs, or why one of the nodes could not.
+    pub saved: Result<(UsedTasks, SavedRuns), String>,
+}
+
+/// The unsaved tasks whose pairs some nodes used.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UsedTasks {
+    /// The tasks.
+    pub set: RangeSet,
+    /// The sum of each node's count. It exceeds the size of the set if a task was used twice.
+    count: u64,
+}
+
+/// One host's report that a file is damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    /// The file, as records name it.
+    pub file: String,
+    /// The folder that this name is relative to.
+    pub folder: PathBuf,
+    /// What is wrong with it.
+    pub flaw: Flaw,
+    /// The host that says so.
+    pub seen_by: HostId,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is damaged: {}", self.folder.join(&self.file).display(), self.flaw)
+    }
+}
+
+impl Answers {
+    /// One node's.
+    pub fn one(answer: Answer) -> Self {
+        Self { nodes: 1, sum: answer }
+    }
+
+    /// Adds `more` to `all`. `seed` decides which samples a sketch keeps.
+    pub fn add(all: &mut Option<Self>, more: Option<Self>, seed: u64) {
+        *all = match (all.take(), more) {
+            (Some(a), Some(b)) => {
+                Some(Self { nodes: a.nodes.saturating_add(b.nodes), sum: a.sum.plus(b.sum, seed) })
+            }
+            (a, b) => a.or(b),
+        };
+    }
+}
+
+impl Answer {
+    fn plus(self, other: Self, seed: u64) -> Self {
+        use Answer::*;
+        match (self, other) {
+            (Failed(why), _) | (_, Failed(why)) => Failed(why),
+            (Damaged(a), Damaged(b)) => Damaged(joined(a, b)),
+            (Damaged(files), _) | (_, Damaged(files)) => Damaged(files),
+            (Surveyed(a), Surveyed(b)) => Surveyed(Survey {
+                tasks: a.tasks.plus(&b.tasks),
+                pieces: a.pieces.saturating_add(b.pieces),
+                groups: a.groups.plus(&b.groups),
+                sketch: add_sketches(&a.sketch, &b.sketch, None, seed),
+            }),
+            (Sampled(a, resolution), Sampled(b, _)) => {
+                Sampled(a.plus(&b, resolution, seed), resolution)
+            }
+            (Shuffled(mut a), Shuffled(b)) => {
+                a.sent += b.sent;
+                a.received += b.received;
+                a.loads.extend(b.loads);
+                Shuffled(a)
+            }
+            (Reduced { mut saved_runs, parts }, Reduced { saved_runs: runs, parts: more }) => {
+                saved_runs.append(runs);
+                Reduced { saved_runs, parts: joined(parts, more) }
+            }
+            (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
+            (Published { is_done: a }, Published { is_done: b }) => Published { is_done: a && b },
+            (Verified(a), Verified(b)) => Verified(Opinions {
+                damaged: joined(a.damaged, b.damaged),
+                sound: joined(a.sound, b.sound),
+            }),
+            _ => Mismatched,
+        }
+    }
+}
+
+impl SaveAnswers {
+    /// Adds `more` to `all`. Answers to an earlier save came too late, and are dropped.
+    pub fn add(all: &mut Option<Self>, more: Option<Self>) {
+        *all = match (all.take(), more) {
+            (Some(a), Some(b)) => Some(match a.id.cmp(&b.id) {
+                Ordering::Less => b,
+                Ordering::Equal => a.plus(b),
+                Ordering::Greater => a,
+            }),
+            (a, b) => a.or(b),
+        };
+    }
+
+    fn plus(self, other: Self) -> Self {
+        let saved = self.saved.and_then(|(tasks, mut runs)| {
+            let (more_tasks, more_runs) = other.saved?;
+            runs.append(more_runs);
+            Ok((tasks.plus(&more_tasks), runs))
+        });
+        Self { id: self.id, nodes: self.nodes.saturating_add(other.nodes), saved }
+    }
+}
+
+impl UsedTasks {
+    /// Whether the nodes used each of these tasks once, and no other.
+    pub fn are_exactly(&self, tasks: &RangeSet) -> bool {
+        self.set == *tasks && self.count == tasks.len()
+    }
+
+    fn plus(&self, other: &Self) -> Self {
+        Self { set: self.set.plus(&other.set), count: self.count.saturating_add(other.count) }
+    }
+}
+
+impl From<RangeSet> for UsedTasks {
+    /// One node's.
+    fn from(set: RangeSet) -> Self {
+        Self { count: set.len(), set }
+    }
+}
+
+/// The sum of two sketches: at `resolution`, or else just fine enough to see where a wave may end.
+pub fn add_sketches(a: &Sketch, b: &Sketch, resolution: Option<Resolution>, seed: u64) -> Sketch {
+    let rough =
+        || Resolution { stride: a.weight().saturating_add(b.weight()) >> 10, max_bytes: 64 << 10 };
+    a.plus(b, resolution.unwrap_or_else(rough), seed)
+}
+
+fn joined<T>(mut first: Vec<T>, second: Vec<T>) -> Vec<T> {
+    first.extend(second);
+    first
+}

@@ -1,0 +1,169 @@
+//! How an excluded host earns its way back. No I/O.
+//!
+//! The [judge](crate::judge) excludes a host with a [`Trial`]: the kind of work that went badly,
+//! and how well the other hosts do it. The host does that work outside the view, where it has no
+//! range and relays nothing, so that a failure holds nobody up. It applies to join again once it
+//! has passed a few times in a row.
+
+use std::time::Duration;
+
+use logstep_collective::view::Trial;
+use logstep_timing::{FORGIVEN, PROBATION, TRIALS};
+
+/// What a trial writes or sends. It is well over the burst that a traffic shaper lets through.
+pub const TRIAL_BYTES: usize = 1 << 20;
+
+/// One pass is too few, since a lossy link is quick now and then.
+const PASSES: u32 = 3;
+
+/// Whether one host may apply to join.
+#[derive(Debug, Default)]
+pub struct Probation {
+    state: State,
+    /// How many times in a row it was excluded again soon after it had returned.
+    relapses: u32,
+    last_return: Option<Duration>,
+    next_id: u64,
+}
+
+/// Tells a trial from those of an earlier exclusion, whose outcomes may come late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrialId(pub u64);
+
+#[derive(Debug, Default)]
+enum State {
+    #[default]
+    Free,
+    Resting {
+        until: Duration,
+        record: Record,
+    },
+    OnTrial {
+        id: TrialId,
+        record: Record,
+    },
+    /// The view names it as excluded until it has been let in.
+    Passed,
+}
+
+#[derive(Debug)]
+struct Record {
+    trial: Trial,
+    /// In a row.
+    passes: u32,
+    failures: u32,
+}
+
+impl Probation {
+    /// The latest epoch names this host as excluded. Says whether that is news. It is not while the
+    /// host is on probation, nor once it has passed and waits to be let in.
+    pub fn handle_exclusion(&mut self, trial: Trial, now: Duration) -> bool {
+        let is_news = matches!(self.state, State::Free);
+        if is_news {
+            let is_relapse = self.last_return.is_some_and(|then| now < then + FORGIVEN);
+            self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
+            let record = Record { trial, passes: 0, failures: 0 };
+            self.state = State::Resting { until: now + PROBATION.after(self.relapses), record };
+        }
+        is_news
+    }
+
+    /// This host is in the view. If it was still on probation, it has taken over a job whose
+    /// members are all dead.
+    pub fn handle_member(&mut self) {
+        self.state = State::Free;
+    }
+
+    /// Whether it may apply to join.
+    pub fn is_free(&self) -> bool {
+        matches!(self.state, State::Free | State::Passed)
+    }
+
+    /// The next trial, if one is due. Answer with [`Self::handle_outcome`].
+    pub fn poll_trial(&mut self, now: Duration) -> Option<(TrialId, Trial)> {
+        match std::mem::take(&mut self.state) {
+            State::Resting { until, record } if now >= until => {
+                let (id, trial) = (TrialId(self.next_id), record.trial.clone());
+                (self.state, self.next_id) = (State::OnTrial { id, record }, self.next_id + 1);
+                Some((id, trial))
+            }
+            unchanged => {
+                self.state = unchanged;
+                None
+            }
+        }
+    }
+
+    /// Takes how long a trial took, for each task if it ran tasks, or nothing if it failed. Says
+    /// whether that has ended the probation.
+    pub fn handle_outcome(&mut self, id: TrialId, took: Option<Duration>, now: Duration) -> bool {
+        let mut record = match std::mem::take(&mut self.state) {
+            State::OnTrial { id: current, record } if current == id => record,
+            unchanged => {
+                self.state = unchanged;
+                return false;
+            }
+        };
+        let has_passed = took.is_some_and(|took| record.trial.limit().is_none_or(|it| took <= it));
+        record.passes = if has_passed { record.passes + 1 } else { 0 };
+        if record.passes >= PASSES {
+            (self.state, self.last_return) = (State::Passed, Some(now));
+            return true;
+        }
+        let pause = TRIALS.after(if has_passed { 0 } else { record.failures });
+        record.failures += u32::from(!has_passed);
+        self.state = State::Resting { until: now + pause, record };
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Excludes the host at second `from`, and gives the second at which it is free again. Its
+    /// trials take as long as `took` says, given their number.
+    fn serve(
+        probation: &mut Probation,
+        from: u32,
+        took: fn(u32) -> Option<Duration>,
+    ) -> Option<u32> {
+        probation.handle_member();
+        probation.handle_exclusion(Trial::Send { within: SECOND }, SECOND * from);
+        let mut trials = 0;
+        (from..from + 3600).find(|&second| {
+            probation.poll_trial(SECOND * second).is_some_and(|(id, _)| {
+                trials += 1;
+                probation.handle_outcome(id, took(trials), SECOND * second)
+            })
+        })
+    }
+
+    #[test]
+    fn a_host_returns_only_after_three_passes_in_a_row() {
+        assert_eq!(serve(&mut Probation::default(), 0, |_| Some(SECOND)), Some(12));
+        assert_eq!(serve(&mut Probation::default(), 0, |_| Some(2 * SECOND)), None);
+        assert_eq!(serve(&mut Probation::default(), 0, |n| (n % 3 > 0).then_some(SECOND)), None);
+    }
+
+    #[test]
+    fn each_relapse_keeps_it_out_four_times_as_long_until_it_is_forgiven() {
+        let mut probation = Probation::default();
+        let back = [0, 100, 200, 5000].map(|from| serve(&mut probation, from, |_| Some(SECOND)));
+        assert_eq!(back, [12, 142, 362, 5012].map(Some));
+    }
+
+    #[test]
+    fn a_trial_of_an_earlier_exclusion_counts_for_nothing() {
+        let mut probation = Probation::default();
+        probation.handle_exclusion(Trial::Write { within: None }, Duration::ZERO);
+        let (old, _) = probation.poll_trial(10 * SECOND).unwrap();
+        probation.handle_member();
+        probation.handle_exclusion(Trial::Write { within: None }, 11 * SECOND);
+        probation.poll_trial(21 * SECOND).unwrap();
+        probation.handle_outcome(old, Some(SECOND), 22 * SECOND);
+        assert!(probation.poll_trial(100 * SECOND).is_none());
+    }
+}

@@ -155,6 +155,24 @@ def structural(folder, sources):
     _sheet(folder, ["S"])
 
 
+def breakpoints(folder, sources):
+    """A deletion, inversion or tandem duplication of 60 to 4,000 bases in every 12 kb, for delly."""
+    rng, bases = sources.rng, sources.chromosomes[CONTIG]
+    start, end = sources.stretch(int(3_000_000 * sources.scale))
+    variants, rows, done = [], [], start + MARGIN
+    for place in range(start + 10_000, end - 10_000, 12_000):
+        ref = bases[place : place + int(60 * (4_000 / 60) ** rng.random())]
+        kinds = [("DEL", ""), ("INV", spike.reverse_complement(ref)), ("DUP", 2 * ref)]
+        kind, alt = rng.choice(kinds)
+        large = Variant(place, ref, alt, rng.choice(HETEROZYGOUS + HOMOZYGOUS))
+        variants += [*_mutations(rng, bases, done, place, USUAL_RATE), large]
+        rows.append(f"{CONTIG}\t{place}\t{large.end}\t{kind}\n")
+        done = large.end
+    _person(folder / "S", rng, bases, (start, end), variants)
+    (folder / "S" / "structural.bed").write_text("".join(rows))
+    _sheet(folder, ["S"])
+
+
 def cohort(folder, sources):
     """60 unrelated people on 200 kb. All have the same real paralogue of up to 40 kb of that."""
     rng, pairs = sources.rng, []
@@ -191,6 +209,7 @@ SETS = {
     "duplications": partial(duplications, is_whole=True),
     "paralogues": partial(duplications, is_whole=False),
     "structural": structural,
+    "breakpoints": breakpoints,
     "cohort": cohort,
 }
 

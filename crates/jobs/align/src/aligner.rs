@@ -27,6 +27,12 @@ impl<'a> Aligner<'a> {
         Self { fast: None, general: minibwa::Aligner::new(&index.fm_index, &index.alt) }
     }
 
+    /// Sets whether a pair that is found nowhere gets the most sensitive search, as it does at first.
+    /// That is worth its price only if few reads are foreign to the genome.
+    pub fn set_thorough(&mut self, is_thorough: bool) {
+        self.fast.iter_mut().for_each(|fast| fast.set_thorough(is_thorough));
+    }
+
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
     pub fn align(&mut self, reads: &[Query], pairs: Option<InsertSize>, out: &mut Alignments) {
         out.reset(reads.len());

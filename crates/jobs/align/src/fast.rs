@@ -47,6 +47,10 @@ impl<'a> Aligner<'a> {
         Self { reference, ring: Box::default(), search: Search::new(reference) }
     }
 
+    pub fn set_thorough(&mut self, is_thorough: bool) {
+        self.search.is_thorough = is_thorough;
+    }
+
     /// Aligns what it can of `reads`, and marks those in `out` with their method.
     pub fn align(&mut self, reads: &[Query], insert: Option<InsertSize>, out: &mut Alignments) {
         self.reference.simd.specialize(

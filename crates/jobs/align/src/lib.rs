@@ -4,8 +4,8 @@
 //! `fast` path, which looks seeds up in a hash table, and hands what is left to `minibwa`. The
 //! [`builder`] writes the [`Index`], whose files are mapped and never copied.
 //!
-//! An alignment depends only on the pair, the index and the insert size: never on the rest of the
-//! batch, nor on the processor.
+//! An alignment depends only on the pair, the index, the insert size and how thorough the search
+//! is: never on the rest of the batch, nor on the processor.
 
 mod aligner;
 mod alignment;

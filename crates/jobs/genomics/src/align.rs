@@ -60,6 +60,8 @@ impl<'a> Task<'a> {
         let paired = lock(&self.outlet).router.is_paired();
         let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
         let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
+        let is_thorough = !worker.has_many_foreign_reads();
+        worker.aligner.set_thorough(is_thorough);
 
         let (task, threads) = (&self, self.cx.threads());
         thread::scope(|scope| {
@@ -67,6 +69,7 @@ impl<'a> Task<'a> {
                 if let Some(place) = crew.recruit(threads) {
                     scope.spawn(move || {
                         let (_place, mut helper) = (place, Worker::new(task.index));
+                        helper.aligner.set_thorough(is_thorough);
                         while !crew.is_crowded(threads) && task.step(&mut helper, insert) {}
                     });
                 }
@@ -149,6 +152,13 @@ impl<'a> Worker<'a> {
             hits: Alignments::default(),
             splits: Splits::default(),
         }
+    }
+
+    /// Whether a tenth of the batch has no place, as in saliva. The most sensitive search would then
+    /// add a fifth to a campaign's CPU time, or more.
+    fn has_many_foreign_reads(&self) -> bool {
+        let reads = self.batch.len();
+        10 * (0..reads).filter(|&read| self.hits.get(read).is_none()).count() > reads
     }
 
     /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.

@@ -3,7 +3,7 @@
 use super::{
     extension::{Extender, WIDEST_BAND},
     minimizer::K,
-    penalty::{self, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
+    penalty::{DECISIVE, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
     planes::Bits,
     reference::Reference,
@@ -168,7 +168,7 @@ impl Mate {
     /// A place with a greater penalty changes neither the choice nor its mapping quality.
     #[inline(always)]
     fn limit(&self, rescued: bool) -> i32 {
-        penalty::horizon(self.least) + if rescued { UNPAIRED } else { 0 }
+        self.least + DECISIVE + if rescued { UNPAIRED } else { 0 }
     }
 }
 

@@ -20,13 +20,6 @@ pub const LEAST_SCORE: i32 = 30 * MATCH;
 /// More than any alignment's, and safe to add up.
 pub const INFINITE: i32 = 1 << 20;
 
-/// The penalty up to which rivals matter, if the best has the `least`. The worse that is, the
-/// less a margin tells.
-#[inline(always)]
-pub fn horizon(least: i32) -> i32 {
-    least + least.min(300) * 3 / 10 + DECISIVE
-}
-
 pub const fn gap(length: i32) -> i32 {
     let [(open, extend), (long_open, long_extend)] = GAPS;
     let (short, long) = (open + extend * length, long_open + long_extend * length);

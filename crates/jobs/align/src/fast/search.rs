@@ -9,7 +9,7 @@ use super::{
     mate::Mate,
     minimizer::WINDOW,
     pairing::{Pair, Verdict, list_pairs},
-    penalty::{self, DECISIVE, INFINITE, MISMATCH, UNPAIRED},
+    penalty::{DECISIVE, INFINITE, MISMATCH, UNPAIRED},
     place::{Diagonal, Place},
     reference::Reference,
     rescue,
@@ -58,6 +58,8 @@ const SHORTEST_TO_GUESS: usize = 2 * WINDOW;
 /// One thread's search, which is used for pair after pair.
 pub struct Search<'a> {
     reference: Reference<'a>,
+    /// Whether it makes the dearer [`Guess`] too.
+    pub is_thorough: bool,
     mates: [Mate; 2],
     pairs: Vec<Pair>,
     verdict: Verdict,
@@ -75,6 +77,7 @@ impl<'a> Search<'a> {
         let (mates, pairs, verdict, copies, extender, queue, origins) = Default::default();
         Self {
             reference,
+            is_thorough: true,
             mates,
             pairs,
             verdict,
@@ -120,9 +123,10 @@ impl<'a> Search<'a> {
                 break;
             }
         }
-        if reads[0].is_dense && self.poor_fits(reads) > 0 {
+        // In a proper pair, one mate that fits well vouches for the other.
+        if reads[0].is_dense && self.poor_fits(reads) > usize::from(self.verdict.proper) {
             self.guess(Guess::Exact, reads, name, insert);
-            if !self.verdict.proper && self.poor_fits(reads) == reads.len() {
+            if !self.verdict.proper && self.poor_fits(reads) == reads.len() && self.is_thorough {
                 self.guess(Guess::Transition, reads, name, insert);
             }
         }
@@ -316,7 +320,7 @@ impl<'a> Search<'a> {
         let paired =
             self.pairs.iter().min_by_key(|pair| pair.penalty).map_or(INFINITE, differences);
         let apart = self.mates[0].least + self.mates[1].least + UNPAIRED;
-        let (mut best, mut least) = (None, penalty::horizon(paired.min(apart)));
+        let (mut best, mut least) = (None, paired.min(apart) + DECISIVE);
         for (number, mate) in self.mates.iter().enumerate() {
             let other = &self.mates[1 - number];
             let hope = if paired <= apart { other.unseen } else { other.unseen.min(other.least) };

@@ -2,6 +2,8 @@
 //!
 //! This is done once for each candidate haplotype, and never for a read.
 
+use std::{mem, ops::Range};
+
 use crate::allele;
 
 /// Bases that only one side has, before `position` of the reference.
@@ -21,7 +23,7 @@ pub fn gaps(reference: &[u8], bases: &[u8]) -> Option<Vec<Gap>> {
         Vec::new()
     } else if theirs.is_empty() || ours.is_empty() {
         vec![Gap { position: 0, deleted: theirs.len(), inserted: ours.len() }]
-    } else if theirs.len() * ours.len() <= MOST_CELLS {
+    } else if (theirs.len() + 1) * Band::new(theirs.len(), ours.len()).width <= MOST_CELLS {
         gotoh(theirs, ours)
     } else {
         return None;
@@ -69,6 +71,30 @@ fn substitution(old: u8, new: u8) -> u32 {
 
 const MOST_CELLS: usize = 1 << 17;
 
+/// The cells of each row that an alignment may pass through: those between the diagonals on which
+/// it starts and ends, and some on either side.
+#[derive(Clone, Copy)]
+struct Band {
+    /// How far left of the main diagonal a row starts, unless the matrix does.
+    left: usize,
+    width: usize,
+    columns: usize,
+}
+
+impl Band {
+    const SLACK: usize = 32;
+
+    fn new(reference: usize, bases: usize) -> Self {
+        let width = (reference.abs_diff(bases) + 2 * Self::SLACK).min(bases) + 1;
+        Self { left: reference.saturating_sub(bases) + Self::SLACK, width, columns: bases + 1 }
+    }
+
+    fn row(self, row: usize) -> Range<usize> {
+        let start = row.saturating_sub(self.left).min(self.columns - self.width);
+        start..start + self.width
+    }
+}
+
 /// The states of an alignment, by its last step.
 const MATCH: usize = 0;
 const DELETION: usize = 1;
@@ -77,20 +103,24 @@ const INSERTION: usize = 2;
 /// Global alignment with affine gaps, no two of which touch.
 fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
     const NEVER: u32 = u32::MAX / 16;
-    let width = bases.len() + 1;
+    let band = Band::new(reference.len(), bases.len());
     // For each cell, two bits for each state: the state before it.
-    let mut trace = vec![0u8; (reference.len() + 1) * width];
-    let mut row = vec![[NEVER; 3]; width];
+    let mut trace = vec![0u8; (reference.len() + 1) * band.width];
+    let mut row = vec![[NEVER; 3]; band.columns];
     // A cost and the state that has it are one number, so that choosing takes no branch.
     let way = |cost: u32, state: usize| cost << 2 | state as u32;
     let cheapest = |[a, b, c]: [u32; 3]| way(a, MATCH).min(way(b, DELETION)).min(way(c, INSERTION));
     let gap = |from: [u32; 3], state: usize, each: u32| {
         way(from[MATCH] + GAP_OPENING + each, MATCH).min(way(from[state] + each, state))
     };
-    for (i, trace) in trace.chunks_mut(width).enumerate() {
-        let (mut diagonal, mut left) = ([NEVER; 3], [NEVER; 3]);
+    for (i, trace) in trace.chunks_mut(band.width).enumerate() {
+        let columns = band.row(i);
+        // The cell that the band has just left is used once more.
+        let passed = row.get_mut(columns.start.wrapping_sub(1));
+        let mut diagonal = passed.map_or([NEVER; 3], |cell| mem::replace(cell, [NEVER; 3]));
+        let mut left = [NEVER; 3];
         let old = reference.get(i.wrapping_sub(1)).copied().unwrap_or(0);
-        for (j, (cell, trace)) in row.iter_mut().zip(trace).enumerate() {
+        for (j, (cell, trace)) in columns.clone().zip(row[columns].iter_mut().zip(trace)) {
             let new = bases.get(j.wrapping_sub(1)).copied().unwrap_or(0);
             let ways = [
                 if i + j == 0 { 0 } else { cheapest(diagonal) + (substitution(old, new) << 2) },
@@ -107,7 +137,7 @@ fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
     let mut state = cheapest(row[bases.len()]) as usize & 3;
     let (mut gaps, mut later) = (Vec::<Gap>::new(), MATCH);
     while i + j > 0 {
-        let before = usize::from(trace[i * width + j] >> (2 * state) & 3);
+        let before = usize::from(trace[i * band.width + j - band.row(i).start] >> (2 * state) & 3);
         (i, j) = (i - usize::from(state != INSERTION), j - usize::from(state != DELETION));
         if state != MATCH && state != later {
             gaps.push(Gap { position: i, deleted: 0, inserted: 0 });

@@ -50,7 +50,10 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Vec<Event>> {
         let contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
         if let Some(bases) = grow(contig, &reads, &reference, start) {
             contigs.push(bases[start..].to_vec());
-            found.extend(Event::all(&pile.reference, span.clone(), &turned(bases)));
+            let bases = turned(bases);
+            let events = Event::all(&pile.reference, span.clone(), &bases);
+            let is_inverted = || has_inversion(pile.reference.get(span.clone()), &bases);
+            found.extend(events.filter(|events| events.len() == 1 || !is_inverted()));
         }
     }
     found
@@ -133,6 +136,17 @@ pub fn extend(contig: &mut Vec<u8>, reads: &[Text]) {
     }
     let winner = |votes: [u64; 4]| votes.into_iter().zip(BASES).max().filter(|it| it.0 > 0);
     contig.extend(votes.into_iter().map_while(winner).map(|(_, base)| base));
+}
+
+/// Whether a stretch of `bases` is found only on the other strand of the `reference`. That is one
+/// structural variant, and not the many small ones that would spell it.
+pub fn has_inversion(reference: &[u8], bases: &[u8]) -> bool {
+    const WORD: usize = 24;
+    bases.windows(WORD).step_by(WORD / 3).any(|word| {
+        let complement = |&base: &u8| BASES[usize::from(allele::code(base) ^ 2)];
+        let inverted: Vec<u8> = word.iter().rev().map(complement).collect();
+        !places(&inverted, reference).is_empty() && places(word, reference).is_empty()
+    })
 }
 
 /// Every index at which `word`, of eight bases or more, starts in `text`, even where two overlap.

@@ -37,7 +37,10 @@ pub fn assemble_misfits(candidates: &mut Candidates, pair: [usize; 2]) {
             contig.reverse();
         }
         let known = candidates.haplotypes.len();
-        if let Some(bases) = graft(&contig, candidates.reference.get(candidates.span.clone())) {
+        let reference = candidates.reference.get(candidates.span.clone());
+        if let Some(bases) = graft(&contig, reference)
+            && !assembly::has_inversion(reference, &contig)
+        {
             candidates.add(bases);
         }
         let added: Vec<usize> = (known..candidates.haplotypes.len()).collect();

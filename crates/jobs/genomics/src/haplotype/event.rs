@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use super::{
     alignment::{self, Gap},
-    assembly::places,
     duplication,
 };
 use crate::{
-    allele::{self, Allele, BASES, Kind},
+    allele::{self, Allele, Kind},
     pile::Reference,
     prior,
 };
@@ -46,9 +45,7 @@ impl Event {
             events.push(Self { position: span.start + position as i32 - 1, allele });
             (ours, theirs) = (ours + inserted, position + deleted);
         }
-        let is_inverted = events.len() > MOST_UNSUSPICIOUS && has_inversion(original, bases);
-        let can_be_written = events.iter().all(|event| event.can_be_written(reference));
-        (can_be_written && !is_inverted).then_some(events)
+        events.iter().all(|event| event.can_be_written(reference)).then_some(events)
     }
 
     /// What `events` make of `span` of the reference, unless they overlap or reach outside it.
@@ -109,18 +106,4 @@ impl Event {
         letters.iter().chain([&reference.at(self.position)]).all(|&base| allele::is_base(base))
             && reference.is_contiguous(self.position..self.replaced().end)
     }
-}
-
-/// A haplotype with no more events than this is too like the reference to hold an inversion.
-const MOST_UNSUSPICIOUS: usize = 5;
-
-/// Whether a stretch of `bases` is found only on the other strand of the `reference`. That is one
-/// structural variant, and not the many small ones that would spell it.
-fn has_inversion(reference: &[u8], bases: &[u8]) -> bool {
-    const WORD: usize = 24;
-    bases.windows(WORD).step_by(WORD / 3).any(|word| {
-        let complement = |&base: &u8| BASES[usize::from(allele::code(base) ^ 2)];
-        let inverted: Vec<u8> = word.iter().rev().map(complement).collect();
-        !places(&inverted, reference).is_empty() && places(word, reference).is_empty()
-    })
 }

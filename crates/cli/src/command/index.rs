@@ -25,11 +25,20 @@ pub struct Args {
     /// base instead of 2.8, jobs are many times slower, and a few calls differ
     #[arg(long)]
     no_fast_path: bool,
+
+    /// Leave out minibwa's tables. The index takes 1.5 bytes a base instead of 2.8, and is built
+    /// sooner. It suits reads of 50 to 256 bases
+    #[arg(long, conflicts_with = "no_fast_path")]
+    no_minibwa: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let wanted = if self.no_fast_path { IndexKind::Compact } else { IndexKind::Fast };
+        let wanted = match (self.no_fast_path, self.no_minibwa) {
+            (true, _) => IndexKind::Compact,
+            (_, true) => IndexKind::Lean,
+            _ => IndexKind::Fast,
+        };
         let (reference, started) = (self.reference.display(), Instant::now());
         let mut last_line = started;
         let manifest = index::build_with(

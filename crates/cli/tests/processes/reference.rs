@@ -28,7 +28,7 @@ fn alt_contigs_need_a_list_and_a_finished_job_notices_a_new_one() {
 }
 
 #[test]
-fn an_old_index_is_refused_and_one_without_the_fast_path_has_an_answer_of_its_own() {
+fn an_old_index_is_refused_and_each_kind_of_index_has_an_answer_of_its_own() {
     let data = TempDir::new().unwrap();
     let job = Job::call(data.path(), "--patients 2 --genome-size 100k");
     let in_data = |script: &str| job.sh(&format!("cd '{}' && {script}", data.path().display()));
@@ -46,6 +46,12 @@ fn an_old_index_is_refused_and_one_without_the_fast_path_has_an_answer_of_its_ow
     // Work that was saved with one kind of index is not mixed with the other's.
     in_data("logstep index ref.fa 2>&1 && test -e ref.fa.seeds");
     job.run("--nodes 3").assert_refused(&["ref.fa"]);
+
+    in_data("logstep index --no-minibwa ref.fa 2>&1 && test ! -e ref.fa.mbw");
+    job.run("--nodes 3").assert_refused(&["ref.fa"]);
+    job.reset();
+    job.run("--nodes 3").assert_success();
+    job.sh(r#"grep -q '"reads_by_minibwa": 0' out.state/report.json"#);
 }
 
 #[test]

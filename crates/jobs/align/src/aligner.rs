@@ -1,46 +1,55 @@
 //! A batch of reads in, their alignments out.
 
-use crate::{Alignments, Index, InsertSize, Method, Query, Simd, fast, minibwa};
+use crate::{
+    Alignments, Index, InsertSize, Method, Query, Simd, fast, index::Tables, lean, minibwa,
+};
 
 /// Aligns reads on one thread.
-pub struct Aligner<'a> {
-    fast: Option<fast::Aligner<'a>>,
-    general: minibwa::Aligner<'a>,
+pub struct Aligner<'a>(Aligners<'a>);
+
+/// One for each [`IndexKind`](crate::IndexKind).
+enum Aligners<'a> {
+    Both(fast::Aligner<'a>, minibwa::Aligner<'a>),
+    Minibwa(minibwa::Aligner<'a>),
+    Lean(lean::Aligner<'a>),
 }
 
 impl<'a> Aligner<'a> {
-    /// An aligner that uses the fast path if `index` has one.
+    /// An aligner that uses all that `index` has.
     pub fn new(index: &'a Index, simd: Simd) -> Self {
-        let fast = |table| {
-            fast::Aligner::new(fast::Reference {
-                table,
-                genome: index.genome(),
-                alt: &index.alt,
-                simd,
-            })
-        };
-        Self { fast: index.seeds.as_ref().map(fast), ..Self::without_fast_path(index) }
-    }
-
-    /// An aligner that gives every read to minibwa.
-    pub fn without_fast_path(index: &'a Index) -> Self {
-        Self { fast: None, general: minibwa::Aligner::new(&index.fm_index, &index.alt) }
+        let (genome, alt) = (index.genome(), &index.alt);
+        let reference = |table| fast::Reference { table, genome, alt, simd };
+        let general = |fm_index| minibwa::Aligner::new(fm_index, alt);
+        Self(match &index.tables {
+            Tables::Both(seeds, fm_index) => {
+                Aligners::Both(fast::Aligner::new(reference(seeds)), general(fm_index))
+            }
+            Tables::FmIndex(fm_index) => Aligners::Minibwa(general(fm_index)),
+            Tables::Seeds(seeds) => Aligners::Lean(lean::Aligner::new(reference(seeds))),
+        })
     }
 
     /// Sets whether a pair that is found nowhere gets the most sensitive search, as it does at first.
     /// That is worth its price only if few reads are foreign to the genome.
     pub fn set_thorough(&mut self, is_thorough: bool) {
-        self.fast.iter_mut().for_each(|fast| fast.set_thorough(is_thorough));
+        if let Aligners::Both(fast, _) | Aligners::Lean(lean::Aligner { fast, .. }) = &mut self.0 {
+            fast.set_thorough(is_thorough);
+        }
     }
 
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate.
     pub fn align(&mut self, reads: &[Query], pairs: Option<InsertSize>, out: &mut Alignments) {
         out.reset(reads.len());
-        if let Some(fast) = &mut self.fast {
-            fast.align(reads, pairs, out);
-        }
+        let general = match &mut self.0 {
+            Aligners::Lean(lean) => return lean.align(reads, pairs, out),
+            Aligners::Minibwa(general) => general,
+            Aligners::Both(fast, general) => {
+                fast.align(reads, pairs, out);
+                general
+            }
+        };
         let left = (0..reads.len()).filter(|&read| out.method(read) == Method::Minibwa);
         let (numbers, left): (Vec<_>, Vec<_>) = left.map(|read| (read, reads[read])).unzip();
-        self.general.align(&left, pairs, |read, hit| out.set(numbers[read], hit));
+        general.align(&left, pairs, |read, hit| out.set(numbers[read], hit));
     }
 }

@@ -32,7 +32,24 @@ pub fn build(
     genome.finish(prefix)?;
     let genome = Arc::new(Genome::open(prefix)?);
     ensure!(genome.size() <= MOST_BASES, "it has more than {MOST_BASES} bases");
-    let text = Text::both_strands(&genome);
+    let kind = possible_kind(genome.size(), kind);
+    if kind != IndexKind::Lean {
+        write_fm_index(&genome, prefix, kind, progress)?;
+    }
+    if kind != IndexKind::Compact {
+        let path = with_suffix(prefix, files::SEEDS);
+        seed_table::write(&genome, &path, &mut |done| progress("listing seeds", done))?;
+    }
+    Ok(())
+}
+
+fn write_fm_index(
+    genome: &Arc<Genome>,
+    prefix: &Path,
+    kind: IndexKind,
+    progress: &mut dyn FnMut(&str, f64),
+) -> Result<()> {
+    let text = Text::both_strands(genome);
     let ranks =
         SampleRanks::new(&text, &mut |done| progress("sorting a sample of suffixes", done))?;
     let path = with_suffix(prefix, files::FM_INDEX);
@@ -40,12 +57,7 @@ pub fn build(
         progress("sorting all suffixes", done)
     })?;
     drop((text, ranks));
-    fs::write(with_suffix(prefix, files::KMERS), FmIndex::kmer_table(prefix, genome.clone())?)?;
-    if possible_kind(genome.size(), kind) == IndexKind::Fast {
-        let path = with_suffix(prefix, files::SEEDS);
-        seed_table::write(&genome, &path, &mut |done| progress("listing seeds", done))?;
-    }
-    Ok(())
+    Ok(fs::write(with_suffix(prefix, files::KMERS), FmIndex::kmer_table(prefix, genome.clone())?)?)
 }
 
 /// The `wanted` kind of index, unless the genome is too large for the fast path's 32-bit positions.
@@ -62,8 +74,10 @@ pub fn memory_bytes(bases: u64) -> u64 {
 
 /// About the size of the index of such a genome.
 pub fn index_bytes(bases: u64, kind: IndexKind) -> u64 {
-    let seeds = if kind == IndexKind::Fast { bases * 13 / 10 } else { 0 };
-    bases / 4 + bases + ((16 * bases) >> sampling_bits(kind)) + seeds
+    let seeds = if kind == IndexKind::Compact { 0 } else { bases * 13 / 10 };
+    let fm_index =
+        if kind == IndexKind::Lean { 0 } else { bases + ((16 * bases) >> sampling_bits(kind)) };
+    bases / 4 + fm_index + seeds
 }
 
 /// The sample of suffixes is numbered in 32 bits.
@@ -71,8 +85,5 @@ const MOST_BASES: u64 = 1 << 34;
 
 /// Behind the fast path minibwa sees few reads, so it may take longer to locate their seeds.
 fn sampling_bits(kind: IndexKind) -> u32 {
-    match kind {
-        IndexKind::Fast => 6,
-        IndexKind::Compact => 4,
-    }
+    if kind == IndexKind::Compact { 4 } else { 6 }
 }

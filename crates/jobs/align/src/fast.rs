@@ -26,7 +26,7 @@ mod search;
 mod seeds;
 pub mod table;
 
-pub use self::{reference::Reference, table::SeedTable};
+pub use self::{planes::LONGEST_READ, reference::Reference, table::SeedTable};
 use self::{search::Search, seeds::Seeds};
 use crate::{Alignments, InsertSize, Query};
 
@@ -45,6 +45,13 @@ pub struct Aligner<'a> {
 impl<'a> Aligner<'a> {
     pub fn new(reference: Reference<'a>) -> Self {
         Self { reference, ring: Box::default(), search: Search::new(reference) }
+    }
+
+    /// One that answers for every read of a length that it takes. Its hits may leave their contigs.
+    pub fn without_fallback(reference: Reference<'a>) -> Self {
+        let mut this = Self::new(reference);
+        this.search.has_fallback = false;
+        this
     }
 
     pub fn set_thorough(&mut self, is_thorough: bool) {

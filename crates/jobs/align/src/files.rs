@@ -18,14 +18,19 @@ pub enum IndexKind {
     Fast,
     /// minibwa alone: smaller, and several times slower.
     Compact,
+    /// The fast path alone: the smallest, for reads that it takes whole.
+    Lean,
 }
 
 impl IndexKind {
     /// The files of such an index.
     pub fn files(self, prefix: &Path) -> Vec<PathBuf> {
-        let seeds = (self == Self::Fast).then_some(SEEDS);
-        let suffixes = [SEQUENCE, FM_INDEX, KMERS].into_iter().chain(seeds);
-        suffixes.map(|suffix| with_suffix(prefix, suffix)).collect()
+        let suffixes: &[&str] = match self {
+            Self::Fast => &[SEQUENCE, FM_INDEX, KMERS, SEEDS],
+            Self::Compact => &[SEQUENCE, FM_INDEX, KMERS],
+            Self::Lean => &[SEQUENCE, SEEDS],
+        };
+        suffixes.iter().map(|suffix| with_suffix(prefix, suffix)).collect()
     }
 }
 

@@ -10,24 +10,29 @@ use crate::{AltContigs, Genome, fast::SeedTable, files, minibwa::FmIndex, with_s
 pub struct Index {
     genome: Arc<Genome>,
     pub(crate) alt: AltContigs,
-    pub(crate) fm_index: FmIndex,
-    pub(crate) seeds: Option<SeedTable>,
+    pub(crate) tables: Tables,
+}
+
+/// What an index has to find seeds in.
+pub(crate) enum Tables {
+    Both(SeedTable, FmIndex),
+    FmIndex(FmIndex),
+    Seeds(SeedTable),
 }
 
 impl Index {
     /// Maps the index at `prefix`. Its pages are touched only as reads need them.
     pub fn open(prefix: &Path) -> Result<Self> {
         let genome = Arc::new(Genome::open(prefix)?);
-        let seeds = with_suffix(prefix, files::SEEDS);
-        Ok(Self {
-            alt: AltContigs::read(prefix, &genome)?,
-            fm_index: FmIndex::open(prefix, genome.clone())?,
-            seeds: seeds
-                .try_exists()?
-                .then(|| SeedTable::open(&seeds, genome.size()))
-                .transpose()?,
-            genome,
-        })
+        let has = |suffix| with_suffix(prefix, suffix).try_exists();
+        let seeds = || SeedTable::open(&with_suffix(prefix, files::SEEDS), genome.size());
+        let fm_index = || FmIndex::open(prefix, genome.clone());
+        let tables = match (has(files::SEEDS)?, has(files::FM_INDEX)?) {
+            (true, true) => Tables::Both(seeds()?, fm_index()?),
+            (true, false) => Tables::Seeds(seeds()?),
+            (false, _) => Tables::FmIndex(fm_index()?),
+        };
+        Ok(Self { alt: AltContigs::read(prefix, &genome)?, tables, genome })
     }
 
     /// The sequence that was indexed.

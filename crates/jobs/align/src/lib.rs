@@ -1,8 +1,8 @@
 //! Aligns short reads to an index that all processes of a host share.
 //!
 //! An [`Aligner`] takes a batch of reads and gives their [`Alignments`]. It tries each pair on the
-//! `fast` path, which looks seeds up in a hash table, and hands what is left to `minibwa`. The
-//! [`builder`] writes the [`Index`], whose files are mapped and never copied.
+//! `fast` path, which looks seeds up in a hash table, and hands what is left to `minibwa`, unless
+//! the index is `lean`. The [`builder`] writes the [`Index`], whose files are mapped and never copied.
 //!
 //! An alignment depends only on the pair, the index, the insert size and how thorough the search
 //! is: never on the rest of the batch, nor on the processor.
@@ -15,6 +15,7 @@ mod fast;
 mod files;
 mod genome;
 mod index;
+mod lean;
 mod mapping;
 mod minibwa;
 mod simd;

@@ -21,6 +21,9 @@ const UNIQUE: usize = 100_000;
 struct World {
     letters: Vec<u8>,
     index: Index,
+    /// For minibwa alone, and for the fast path alone.
+    compact: Index,
+    lean: Index,
 }
 
 static WORLD: LazyLock<World> = LazyLock::new(|| {
@@ -41,17 +44,18 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
     }
     letters.extend(random(rng, 3000));
     let (first, second) = letters.split_at(letters.len() - 1000);
-    let folder = build(&[first, second]);
-    World { index: Index::open(&folder.path().join("ref")).unwrap(), letters }
+    let [index, compact, lean] = [IndexKind::Fast, IndexKind::Compact, IndexKind::Lean]
+        .map(|kind| Index::open(&build(&[first, second], kind).path().join("ref")).unwrap());
+    World { letters, index, compact, lean }
 });
 
-fn build(contigs: &[&[u8]]) -> TempDir {
+fn build(contigs: &[&[u8]], kind: IndexKind) -> TempDir {
     let (folder, mut genome) = (TempDir::new().unwrap(), builder::GenomeWriter::default());
     for (number, letters) in contigs.iter().enumerate() {
         genome.start_contig(format!("c{number}").as_bytes());
         genome.extend(letters);
     }
-    builder::build(genome, &folder.path().join("ref"), IndexKind::Fast, &mut |_, _| ()).unwrap();
+    builder::build(genome, &folder.path().join("ref"), kind, &mut |_, _| ()).unwrap();
     folder
 }
 
@@ -114,6 +118,14 @@ fn fast() -> Aligner<'static> {
     Aligner::new(&WORLD.index, Simd::detect())
 }
 
+fn minibwa() -> Aligner<'static> {
+    Aligner::new(&WORLD.compact, Simd::detect())
+}
+
+fn lean() -> Aligner<'static> {
+    Aligner::new(&WORLD.lean, Simd::detect())
+}
+
 fn penalty(hit: Hit, read: &[u8]) -> u32 {
     penalty_in(&WORLD.letters, hit, read)
 }
@@ -161,7 +173,7 @@ fn every_processor_and_every_batch_gives_the_same_alignments() {
 #[test]
 fn in_unique_sequence_nearly_every_pair_is_proven_and_aligned_as_well_as_by_minibwa() {
     let reads = sequence(2, 4000, UNIQUE, 0.005);
-    let both = [fast(), Aligner::without_fast_path(&WORLD.index)];
+    let both = [fast(), minibwa()];
     let [ours, theirs] =
         both.map(|aligner| align(aligner, reads.iter().map(|read| &read.0), Some(INSERT)));
     let mut worse = 0;
@@ -181,7 +193,7 @@ fn in_unique_sequence_nearly_every_pair_is_proven_and_aligned_as_well_as_by_mini
 fn among_repeats_a_sure_read_is_seldom_wrong_and_as_many_are_sure_as_with_minibwa() {
     let reads = sequence(3, 4000, WORLD.letters.len(), 0.005);
     for insert in [Some(INSERT), None] {
-        let [ours, theirs] = [fast(), Aligner::without_fast_path(&WORLD.index)].map(|aligner| {
+        let [ours, theirs] = [fast(), minibwa()].map(|aligner| {
             let hits = align(aligner, reads.iter().map(|read| &read.0), insert);
             let mut right_and_wrong = [0, 0];
             for (number, (read, origin)) in reads.iter().enumerate() {
@@ -240,7 +252,7 @@ fn gaps_of_any_likely_length_are_found_and_adapters_are_clipped() {
 fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_it() {
     let mut reads = sequence(6, 1000, UNIQUE, 0.01);
     reads.iter_mut().zip((25..64).cycle()).for_each(|(read, length)| read.0.truncate(length));
-    let both = [fast(), Aligner::without_fast_path(&WORLD.index)];
+    let both = [fast(), minibwa()];
     let [ours, theirs] =
         both.map(|aligner| align(aligner, reads.iter().map(|read| &read.0), Some(INSERT)));
     for (number, (read, _)) in reads.iter().enumerate() {
@@ -265,16 +277,43 @@ fn no_alignment_leaves_its_contig() {
         .map(|before| letters[border - before..][..150].to_vec())
         .chain(overhanging)
         .collect();
-    let hits = align(fast(), reads.iter(), None);
-    for hit in (0..reads.len()).filter_map(|read| hits.get(read)) {
-        assert!(hit.end <= WORLD.index.genome().contig_at(hit.start).span.end, "{hit:?}");
+    for aligner in [fast(), lean()] {
+        let hits = align(aligner, reads.iter(), None);
+        for (number, read) in reads.iter().enumerate() {
+            let Some(hit) = hits.get(number) else { continue };
+            penalty(hit, read);
+            assert!(hit.end <= WORLD.index.genome().contig_at(hit.start).span.end, "{hit:?}");
+        }
     }
+    let hits = align(lean(), reads.iter(), None);
+    assert!((0..reads.len()).all(|read| hits.get(read).is_some()));
+}
+
+#[test]
+fn without_minibwa_a_long_read_is_clipped_and_the_mate_of_a_short_one_is_placed() {
+    let letters = &WORLD.letters;
+    let reverse = |span: std::ops::Range<usize>| reverse_complement(&letters[span]);
+    let reads = [
+        letters[1000..1300].to_vec(),
+        reverse(1200..1500),
+        letters[3000..3020].to_vec(),
+        reverse(3250..3400),
+    ];
+    let hits = align(lean(), reads.iter(), Some(INSERT));
+    let found = [0, 1, 2, 3].map(|read| hits.get(read).map(|it| (it.start, it.clipped, it.proper)));
+    let expected = [
+        Some((1000, [0, 44], true)),
+        Some((1244, [44, 0], true)),
+        None,
+        Some((3250, [0, 0], false)),
+    ];
+    assert_eq!(found, expected);
 }
 
 #[test]
 fn scraps_of_tandem_repeats_in_tiny_genomes_give_sound_alignments() {
     let rng = &mut Rng::with_seed(8);
-    for _ in 0..40 {
+    for kind in [IndexKind::Fast, IndexKind::Lean].repeat(30) {
         let units: Vec<_> =
             (0..4).map(|_| [1, 2, 5, 37, 150].map(|most| rng.usize(1..=most))).collect();
         let units: Vec<_> = units.iter().flatten().map(|&length| random(rng, length)).collect();
@@ -289,7 +328,7 @@ fn scraps_of_tandem_repeats_in_tiny_genomes_give_sound_alignments() {
         };
         let lengths: Vec<_> = (0..rng.usize(1..6)).map(|_| 1 << rng.usize(..15)).collect();
         let contigs: Vec<_> = lengths.into_iter().map(|length| scraps(rng, length)).collect();
-        let folder = build(&contigs.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        let folder = build(&contigs.iter().map(Vec::as_slice).collect::<Vec<_>>(), kind);
         let index = Index::open(&folder.path().join("ref")).unwrap();
 
         let lengths: Vec<_> = (0..41).map(|_| rng.usize(..270)).collect();
@@ -310,7 +349,7 @@ fn scraps_of_tandem_repeats_in_tiny_genomes_give_sound_alignments() {
 
 #[test]
 fn a_damaged_seed_table_causes_no_panic() {
-    let folder = build(&[&WORLD.letters[UNIQUE - 20_000..UNIQUE + 20_000]]);
+    let folder = build(&[&WORLD.letters[UNIQUE - 20_000..UNIQUE + 20_000]], IndexKind::Fast);
     let (prefix, rng) = (folder.path().join("ref"), &mut Rng::with_seed(4));
     let mut table = fs::read(with_suffix(&prefix, ".seeds")).unwrap();
     for _ in 0..5000 {

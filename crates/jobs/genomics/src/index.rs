@@ -32,6 +32,9 @@ pub struct Manifest {
     pub digest: String,
     /// Whether it has the fast path's seed table.
     pub fast_path: bool,
+    /// Whether it lacks minibwa's tables.
+    #[serde(default)]
+    lean: bool,
     /// The size of each of its files.
     pub file_bytes: Vec<u64>,
     /// The CRC of each.
@@ -196,7 +199,11 @@ impl Manifest {
     }
 
     fn kind(&self) -> IndexKind {
-        if self.fast_path { IndexKind::Fast } else { IndexKind::Compact }
+        match (self.fast_path, self.lean) {
+            (true, false) => IndexKind::Fast,
+            (true, true) => IndexKind::Lean,
+            (false, _) => IndexKind::Compact,
+        }
     }
 }
 
@@ -250,12 +257,12 @@ fn write_files(
             .with_context(|| format!("cannot write {}", to.display()))?;
         file_bytes.push(file.metadata()?.len());
     }
-    let fast_path = kind == IndexKind::Fast;
     Ok(Manifest {
         format: FORMAT,
         reference: stamp,
         digest,
-        fast_path,
+        fast_path: kind != IndexKind::Compact,
+        lean: kind == IndexKind::Lean,
         file_bytes,
         file_crc32s,
         layout_checksum,

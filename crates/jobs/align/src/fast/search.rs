@@ -60,6 +60,8 @@ pub struct Search<'a> {
     reference: Reference<'a>,
     /// Whether it makes the dearer [`Guess`] too.
     pub is_thorough: bool,
+    /// Whether there is a minibwa to leave pairs to.
+    pub has_fallback: bool,
     mates: [Mate; 2],
     pairs: Vec<Pair>,
     verdict: Verdict,
@@ -78,6 +80,7 @@ impl<'a> Search<'a> {
         Self {
             reference,
             is_thorough: true,
+            has_fallback: true,
             mates,
             pairs,
             verdict,
@@ -104,7 +107,8 @@ impl<'a> Search<'a> {
         self.mates[1].reset();
         self.pairs.clear();
         for (round, effort) in ROUNDS.iter().enumerate() {
-            if effort.sample > 0 && reads.iter().any(|read| read.len() < SHORTEST_TO_GUESS) {
+            let is_short = |read: &Seeds| read.len() < SHORTEST_TO_GUESS;
+            if effort.sample > 0 && self.has_fallback && reads.iter().any(is_short) {
                 return None;
             }
             let is_first_dense = effort.dense && !reads[0].is_dense;
@@ -132,7 +136,7 @@ impl<'a> Search<'a> {
         }
         self.copies = if reads[0].is_dense && !self.is_distinct() { copies(reads) } else { None };
         let method = if reads[0].is_dense { Method::Search } else { Method::Proof };
-        (self.is_sound() || self.is_foreign(reads)).then_some(method)
+        (!self.has_fallback || self.is_sound() || self.is_foreign(reads)).then_some(method)
     }
 
     /// Where [`run`](Self::run) put mate number `mate`.

@@ -24,7 +24,7 @@ pub struct Encoder<S> {
 }
 
 impl<S: FnMut(&[u8]) -> Result<()>> Encoder<S> {
-    /// For a file with this SAM header, whose every contig must have its `M5`.
+    /// For a file with this SAM header, less its `@SQ` lines. Containers name contigs by number.
     pub fn new(header: &str, sink: S) -> Result<Self> {
         let (mut writer, mut pending) = (Writer::new(header)?, Vec::new());
         writer.drain(&mut pending)?;

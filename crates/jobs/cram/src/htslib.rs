@@ -15,6 +15,7 @@ pub use reader::{Container, Handle, StoredRead};
 pub use writer::Writer;
 
 unsafe extern "C" {
+    fn logstep_cram_declare(file: *mut sys::htsFile, contig: c_int) -> c_int;
     fn logstep_cram_lend(
         file: *mut sys::htsFile,
         contig: c_int,

@@ -18,7 +18,7 @@ pub struct Joiner<F, I> {
 }
 
 impl<F: Write, I: Write> Joiner<F, I> {
-    /// Writes the header, which must be the one that the containers were encoded with.
+    /// Writes the header, which must have the read groups that the containers were encoded with.
     pub fn new(header: &str, mut file: F, index: I) -> Result<Self> {
         let mut start = Vec::new();
         Writer::new(header)?.finish(&mut start)?;

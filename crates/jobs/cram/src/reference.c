@@ -1,8 +1,27 @@
 /* htslib loads a whole chromosome, up to 250 MB, into every process that writes or reads a CRAM.
  * It has no call to be handed the bases instead, so this fills in its table of references. */
 
+#include <stdlib.h>
+
 #include "cram/cram.h"
 #include "htslib/hfile.h"
+
+/* The name of every entry that `logstep_cram_declare` has made. htslib does not own those. */
+static char declared[] = "";
+
+/* Adds `contig` to the table of a file whose header lists no contigs. Parsing a header of thousands
+ * of contigs would take longer than encoding the reads of a region. */
+int logstep_cram_declare(htsFile *file, int contig) {
+    refs_t *references = file->fp.cram->refs;
+    if (contig < references->nref) return -1;
+    ref_entry **table = realloc(references->ref_id, ((size_t)contig + 1) * sizeof *table);
+    if (!table) return -1;
+    references->ref_id = table;
+    while (references->nref <= contig) table[references->nref++] = NULL;
+    if (!(table[contig] = calloc(1, sizeof(ref_entry)))) return -1;
+    table[contig]->name = declared;
+    return 0;
+}
 
 /* Has htslib read `contig` from `bases`, which the caller goes on owning. */
 int logstep_cram_lend(htsFile *file, int contig, char *bases, int64_t length) {
@@ -22,7 +41,9 @@ int logstep_cram_close(htsFile *file) {
     references->count++; /* The table must outlive the file. */
     int status = hts_close(file);
     for (int contig = 0; contig < references->nref; contig++) {
-        if (references->ref_id[contig]) references->ref_id[contig]->seq = NULL;
+        ref_entry *entry = references->ref_id[contig];
+        if (entry) entry->seq = NULL;
+        if (entry && entry->name == declared) free(entry);
     }
     refs_free(references);
     return status;

@@ -12,7 +12,7 @@ use hts_sys as sys;
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::{logstep_cram_close, logstep_cram_lend, open};
+use super::{logstep_cram_close, logstep_cram_declare, logstep_cram_lend, open};
 use crate::{Position, Record};
 
 /// Half of htslib's default. It holds a whole container's reads in memory, twice.
@@ -62,13 +62,17 @@ impl Writer {
         Ok(writer)
     }
 
-    /// Gives htslib the letters of a contig, which must be right wherever reads lie.
+    /// Gives htslib the letters of a contig, which must be right wherever reads lie. The header must
+    /// list no contigs, and they must be lent in ascending order.
     pub fn lend(&mut self, contig: u32, mut bases: MmapMut) -> Result<()> {
         let (start, length) = (bases.as_mut_ptr().cast(), bases.len() as i64);
         self.lent.push(bases);
+        // SAFETY: The file is open.
+        let status = unsafe { logstep_cram_declare(self.file, contig as c_int) };
+        ensure!(status == 0, "contig {contig} is out of order");
         // SAFETY: The file is open. A mapping never moves, and is kept until the file is closed.
         let status = unsafe { logstep_cram_lend(self.file, contig as c_int, start, length) };
-        ensure!(status == 0, "the CRAM's header has no contig {contig}");
+        ensure!(status == 0, "htslib has lost contig {contig}");
         Ok(())
     }
 

@@ -25,7 +25,7 @@ pub fn encode(
     values: &mut Values,
     sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
-    let mut encoder = Encoder::new(&header.text(), sink)?;
+    let mut encoder = Encoder::new(&header.without_contigs(), sink)?;
     let read_groups: Vec<_> = header.read_groups().collect();
     let (mut duplicates, mut contig) = (Duplicates::default(), None);
     let (mut span, mut letters) = (0..0, Vec::new());

@@ -28,6 +28,15 @@ impl Header<'_> {
         };
         let contigs: String =
             self.genome.contigs().zip(&self.dictionary.checksums).map(contig).collect();
+        self.with(&contigs)
+    }
+
+    /// All that an encoder needs.
+    pub fn without_contigs(&self) -> String {
+        self.with("")
+    }
+
+    fn with(&self, contigs: &str) -> String {
         // A sample is one library, since duplicates are sought across all its lanes. The sheet does
         // not name the platform, which Picard and GATK insist on, so this is sarek's default.
         let sample = &self.sample.name;

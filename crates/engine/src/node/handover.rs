@@ -70,6 +70,7 @@ impl HandoverService {
     }
 
     pub fn enter(&self, opening: Arc<EpochRecord>) {
+        self.archive.set_hosts(opening.view.hosts.len());
         self.epoch.send_replace(Some(opening));
     }
 }

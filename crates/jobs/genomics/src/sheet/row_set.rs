@@ -1,4 +1,4 @@
-//! The rows that one process finds the files of: a pattern, or some plain rows of one sample.
+//! The rows that one process finds the files of: a pattern, or the plain rows of one sample.
 
 use std::{
     collections::HashSet,
@@ -14,9 +14,6 @@ use super::{
     pattern::{self, Folders, Glob},
     stamps,
 };
-
-/// Plain rows are put together, so that a long sheet does not make as many sources.
-const PLAIN_ROWS_A_SET: usize = 256;
 
 /// Consecutive rows of one sample.
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,9 +48,9 @@ impl RowSet {
             }
             rivals
         };
+        // The leader keeps a record for each source, so a row for each lane must not make one each.
         let go_together = |a: &Row, b: &Row| a.sample == b.sample && a.is_plain() && b.is_plain();
-        let sets: Vec<_> =
-            rows.chunk_by(go_together).flat_map(|rows| rows.chunks(PLAIN_ROWS_A_SET)).collect();
+        let sets: Vec<_> = rows.chunk_by(go_together).collect();
         let few_files = stamps::FEW_FILES / sets.len().max(1);
         let set =
             |rows: &[Row]| Self { rows: rows.to_vec(), rivals: rivals_of(&rows[0]), few_files };

@@ -20,6 +20,7 @@ use logstep_protocol::message::{
     local::{Ending, Loaded, ToHost, ToNode},
     record::{EpochRecord, Halt, Launch, SharedFile},
 };
+use logstep_store::anchor::Anchor;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -162,7 +163,7 @@ impl Workload for Benchmark {
         true
     }
 
-    fn prepare(&self) -> Result<Launch> {
+    fn prepare(&self, _: &Anchor) -> Result<Launch> {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
         let share = |path: &PathBuf| {
             let stamp = FileStamp::of(path)?;

@@ -39,6 +39,7 @@ use logstep_protocol::message::{
     local::Ending,
     record::{Halt, Launch, Sealed},
 };
+use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::allocator;
@@ -71,7 +72,7 @@ pub trait Workload: Send + Sync + 'static {
     }
 
     /// Plans a launch, on one host. An error refuses the launch, and every host prints it.
-    fn prepare(&self) -> Result<Launch>;
+    fn prepare(&self, state: &Anchor) -> Result<Launch>;
 
     /// Refuses to take part in, or follow, a launch of some other work.
     fn check_settings(&self, _launch: &Launch) -> Result<()> {

@@ -46,13 +46,14 @@ pub(crate) struct Planned {
 
 /// Plans the job, checks the plan against the saved work, and writes it to storage for all hosts.
 /// An error is a refusal to show to the user, and leaves the log unchanged.
-pub fn prepare(spec: &JobSpec) -> Result<Launch> {
+pub fn prepare(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     let JobSpec { output, state, .. } = spec;
     let unix_ms = unix_ms();
+    // In a folder that is not the shared one, the log would seem empty.
+    anchor.find(state)?;
     output::check_output_is_free(output)?;
     let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
-    let anchor = Anchor::new(state);
-    let commit_log = CommitLog::anchored(&anchor, "planner");
+    let commit_log = CommitLog::anchored(anchor, "planner");
     let records = commit_log.count()?;
     let out = out_folder(output, state)?;
     if let Some(ledger) = commit_log.ledger(records)? {
@@ -60,7 +61,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
         resume::check(state, ledger, &commit_log.bad_tasks(records)?, &dependencies)?;
     }
 
-    Folders::new(&anchor, &out, Arc::default()).create()?;
+    Folders::new(anchor, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
     let mean_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
     let (tasks, task_bytes, items, listed) = match expanded {
@@ -82,7 +83,7 @@ pub fn prepare(spec: &JobSpec) -> Result<Launch> {
         items,
     };
     shared.push(plans::write(
-        &anchor,
+        anchor,
         id,
         &dependencies,
         &node_plan,

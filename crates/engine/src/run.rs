@@ -8,6 +8,7 @@ use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
 use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_store::anchor::Anchor;
 
 use crate::{
     JobSpec, dry_run,
@@ -57,8 +58,8 @@ impl Workload for JobSpec {
         builds::named_in(&self.job.settings())
     }
 
-    fn prepare(&self) -> Result<Launch> {
-        launch::prepare(self)
+    fn prepare(&self, state: &Anchor) -> Result<Launch> {
+        launch::prepare(self, state)
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

@@ -170,6 +170,8 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
     } else {
         secret::obtain(workload.state())?
     };
+    // The state folder exists by now, and is the one whose secret this host has.
+    log_client.anchor.settle();
     // Until there is a log, the secret is all that marks the folder as a job's. If a crash kept a
     // later file and lost the secret, the same command would be refused.
     if log_status.opening.is_none() && !workload.is_benchmark() {

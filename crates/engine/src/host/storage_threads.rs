@@ -60,7 +60,7 @@ pub(super) enum Sign {
 /// The log as one host uses it. Every call blocks.
 pub(super) struct LogClient {
     workload: Arc<dyn Workload>,
-    /// The state folder, as this host found it at its first look.
+    /// The state folder, as this host first found it.
     pub anchor: Anchor,
     me: HostId,
     epoch_log: EpochLog<Folder>,
@@ -197,7 +197,7 @@ impl LogClient {
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),
-            Next::Launch => match self.call(|workload| workload.prepare()) {
+            Next::Launch => match self.call(|workload| workload.prepare(&self.anchor)) {
                 Ok(launch) => Some(launch),
                 Err(refusal) if self.workload.is_benchmark() => {
                     return Ok(Reply::Refused(failure(&refusal)));

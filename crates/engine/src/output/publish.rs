@@ -63,7 +63,8 @@ pub fn publish(
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
-        if is_withdrawn(sealed) {
+        let is_published = is_in_place(sealed) || await_output(state, sealed)?;
+        if !is_published && is_withdrawn(sealed) {
             // While this process was paused, a later epoch may have finished and cleared up.
             folders.sync_staging().or_else(|error| match exists(parent(staging)) {
                 true => Err(error),
@@ -72,7 +73,7 @@ pub fn publish(
             files::delete_all(&files::list(&withdrawn(sealed), |_| true));
             return Ok(Fate::Withdrawn(error.to_string()));
         }
-        if !is_in_place(sealed) && !await_output(state, sealed)? {
+        if !is_published {
             moved.with_context(|| format!("{error}, and cannot rename {}", staging.display()))?;
             return Err(error);
         }
@@ -176,8 +177,8 @@ fn is_in_place(sealed: &Sealed) -> bool {
 }
 
 /// Waits for an output that has left staging, but that this host's cache may be hiding. Returns
-/// false if the folder is still in staging. If it is in neither place, that is an error: it may
-/// have been published and then moved, so the job must never make a second output.
+/// false if the folder is still in staging, or has been withdrawn. If it is nowhere, that is an error:
+/// it may have been published and then moved, so the job must never make a second output.
 fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     let Sealed { staging, output, .. } = sealed;
     let patience = if is_local(parent(output)) { LOCAL_CACHE_LIFE } else { CACHE_LIFE };
@@ -186,7 +187,7 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     // appear, so keep waiting.
     let is_hidden = || is_listed(output) && fs::symlink_metadata(output).is_err();
     while !is_in_place(sealed) {
-        if exists(staging) && is_listed(staging) {
+        if is_withdrawn(sealed) || exists(staging) && is_listed(staging) {
             return Ok(false);
         }
         if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {

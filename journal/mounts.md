@@ -37,9 +37,13 @@ The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "
   two of them could keep a sound third host from working. Now it plans, and resigns when its nodes start.
 - That a name which a folder holds, but which cannot be opened, proves a mount in the way. A client's cache of
   a deleted name looks the same, so the host looks again for four seconds.
+- That a host knew its state folder from its first look at the log. A new job has no folder yet, so the host
+  took a copy for the shared one later on, wrote an epoch's record into it, and left a gap in the real log. The
+  planner had the same flaw. The simulator found both, each once in 15,000 seeds.
 
 ## Limits
 - A host that *starts* alone, on a private folder in the place of the whole state, cannot know it. It runs a job
-  of its own there.
+  of its own there. If it starts on a copy and joins the others, its nodes know and it resigns, but should it
+  propose an epoch before that, the record goes to the copy.
 - Before Linux 5.8 the device stands in for the mount, so a private folder of the same file system passes.
 - If the output is on another file system, a copy of the whole folder around it passes for a node that starts later.

@@ -33,7 +33,7 @@ little memory that small jobs spill. And it draws up to 24 faults.
 | --- | --- |
 | Processes | A node, a command or a host is killed, paused or stopped. A machine or the whole site loses power. A second launch starts. |
 | Network | Partitions, one-way cuts, one cut link, slow and lossy links. |
-| Storage | Each machine caches absent names, present names, listings and dates. Unsynced bytes and names are lost. The disk fills. A write never returns. A call fails but takes effect. The server stalls, or is slow or gone for one machine. A machine sees an empty folder, or another one. |
+| Storage | Each machine caches absent names, present names, listings and dates. Unsynced bytes and names are lost. The disk fills. A write never returns. A call fails but takes effect. The server stalls, or is slow or gone for one machine. In mid-job a machine sees an empty folder or a copy in the place of the state folder or of one in it, or finds no file there. |
 | Work | A map or reduce call fails, panics, crashes its node or hangs. A task is bad everywhere. A host fails every task, or is ten times slower. |
 | The user | Damages or deletes a saved file, leaves a stray one, or takes the output as soon as it appears. |
 
@@ -51,21 +51,31 @@ They see what a user could: the file server, what the commands print, their exit
 - No process outlives the commands, a finished job runs no task again, and `status` agrees with what was announced.
 - No event loop calls storage.
 
-They excuse the following. We met most of these as failing seeds, while writing the checkers.
+**An excuse covers only the machines, the files and the time that its fault touched** (`excuses.rs`, `saved_work.rs`). At
+40ce9da they were flags for the whole run: any damage switched the fourth promise off, in 17% of the seeds, and any pause
+excused every stall, in 48%. Now every seed is held to both. The batch prints the share of seeds that *needed* each
+excuse. These are of seeds 0 to 19,999 at 52d3974.
 
-| Excused | Why |
-| --- | --- |
-| Saved work is done again after damage, or after a host saved into the wrong folder | It is gone. But the log may give up no file that is sound, unless a host has had a bad mount. |
-| Every part is given up once a sealed folder is withdrawn | That folder held their only names. |
-| So it may be if a host that cannot see the saved files has an epoch to itself, or if two such hosts agree | **A gap in the engine:** it has no sound witness. The answer is still right. |
-| An excluded host runs saved tasks | Those are its trials, and do not count. |
-| A job whose only thread hangs, with no `--task-timeout`, needs its node killed | The engine has no other thread to try. |
-| A stalled commit, once storage has returned errors | The log retries, for longer than a stall takes. |
-| A stalled commit, once the output has been taken | A host waits 65 s for it to show. |
-| A failure, once one task has gone wrong four times by chance | That is what makes a task bad. |
-| A failure that a sick host seems to have caused, if the job has a pair that is too large | The job must fail on any host. |
-| A lone host's refusal to go on, if the file that it misses really is lost | It waits for a witness, by design. The user then brings another host back. |
-| A command that slept through one launch may pass that launch's failure on to the next | It ends with the launch that it belongs to. |
+| Excused | Only if | Seeds |
+| --- | --- | --- |
+| A command fails | Its cause names a fault that ended at most a minute ago. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
+| A file is given up | That file was damaged, or is a spill that a crash cut short. | 6.2% |
+| A host is excluded | A fault struck it, or a cut had it at one end, at most a minute ago. | 5.5% |
+| A command stops | One was told to, in that launch. | 4.4% |
+| Saved tasks run again | A record gave them up, and they lay in the phase that wrote the damaged file. The rest are still checked. | 3.8% |
+| Work stalls | Its host, or the file server, was held up during the silence. A shuffle may wait for any host. A hung call excuses one stall. Storage errors and a taken output excuse only a commit. | 2.8% |
+| Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 2.6% |
+| A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.14% |
+| The user has to kill a node | Its only thread hangs, and there is no `--task-timeout`. | 0.04% |
+| A task is called bad | It went wrong four times by chance. | none |
+
+A spill's name does not tell its phase, so its damage excuses the tasks of any phase that has spills. The two excuses
+for [wrong mounts](mounts.md) are gone.
+
+Seven of those seeds failed. Three were the simulator's own mistakes, and three were bugs that are mended: two in the
+new check of mounts, and a host that waited for an output whose seal had been withdrawn meanwhile. In 18983, a full disk
+failed a wave, a reducer then panicked once, and the job ended with that panic as its cause. Narrowing also showed that a
+node's map tasks pass for the progress of its hung reducer, which is noticed only 20 s after the last of them.
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not

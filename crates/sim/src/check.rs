@@ -208,6 +208,9 @@ impl Checker {
             trace::count("hosts excluded", 1);
             self.saved_work.note_exclusion(machines::of(pid));
         }
+        if line.contains("went on without this host") {
+            self.saved_work.note_left_out(machines::of(pid));
+        }
         if line.contains("and will rejoin") {
             self.saved_work.note_return(machines::of(pid));
         }

@@ -40,6 +40,8 @@ pub struct SavedWork {
     losses: BTreeMap<u64, u64>,
     /// When each machine was excluded, and so tried old tasks to see whether it was mended.
     exclusions: Vec<(MachineId, Range<Duration>)>,
+    /// When each machine was last left out of an epoch.
+    left_out: BTreeMap<MachineId, Duration>,
 }
 
 impl SavedWork {
@@ -78,8 +80,14 @@ impl SavedWork {
         self.withdrawn.extend(self.parts.drain(..).chain([staging]));
     }
 
+    pub fn note_left_out(&mut self, machine: MachineId) {
+        self.left_out.insert(machine, executor::now());
+    }
+
+    /// A host that was left out first says that it is excluded only once its trial has failed.
     pub fn note_exclusion(&mut self, machine: MachineId) {
-        self.exclusions.push((machine, executor::now()..Duration::MAX));
+        let since = self.left_out.remove(&machine).unwrap_or_else(executor::now);
+        self.exclusions.push((machine, since..Duration::MAX));
     }
 
     /// Takes in that a machine is not excluded, whether or not it was.

@@ -123,6 +123,7 @@ impl Server {
         let Some(hidden) = self.tree.find(folder) else { return false };
         let private = self.tree.next_mount();
         let mount = self.mounts.entry(machine).or_default();
+        mount.spoilt.push((folder.to_owned(), hidden));
         match fault {
             BadMount::Blind => _ = mount.blind_below.insert(hidden),
             BadMount::Empty => {
@@ -137,10 +138,12 @@ impl Server {
 
     /// Shows one machine a folder as it is.
     pub fn mend_mount(&mut self, machine: MachineId, folder: &Path) {
-        let (hidden, mount) = (self.tree.find(folder), self.mounts.entry(machine).or_default());
-        if hidden
-            .is_some_and(|it| mount.blind_below.remove(&it) | mount.detours.remove(&it).is_some())
+        let mount = self.mounts.entry(machine).or_default();
+        for (_, hidden) in
+            mount.spoilt.extract_if(.., |(path, _)| path == folder).collect::<Vec<_>>()
         {
+            mount.blind_below.remove(&hidden);
+            mount.detours.remove(&hidden);
             mount.drop_cache();
         }
     }

@@ -16,6 +16,9 @@ const AN_INSTANT: Term = Term::For(Duration::ZERO);
 /// A call that fails though it took effect may report that it found its own work.
 const STORAGE_ERRORS: [&str; 3] = ["Input/output error", "entity not found", "already exists"];
 
+/// A host that writes for its nodes passes on only the error's number.
+const LOST_WRITES: [&str; 2] = ["lost in a crash", ".pack: Input/output error"];
+
 thread_local!(static MISHAPS: Cell<u32> = const { Cell::new(0) });
 
 impl Fault {
@@ -41,7 +44,7 @@ impl Fault {
                 everywhere(Excuse::StalledCommit, term);
             }
             Self::DiskFull => everywhere(Excuse::failure(&["No space left"]), term),
-            Self::ServerCrash => everywhere(Excuse::failure(&["lost in a crash"]), AN_INSTANT),
+            Self::ServerCrash => everywhere(Excuse::failure(&LOST_WRITES), AN_INSTANT),
             _ => {}
         }
     }

@@ -8,7 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     io::{self, ErrorKind},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -32,6 +32,8 @@ pub struct Caching {
 pub struct Mount {
     names: BTreeMap<Entry, (Option<Inode>, Duration)>,
     listings: BTreeMap<Inode, (Vec<OsString>, Duration)>,
+    /// The folders that it sees wrongly, by the paths that they had then.
+    pub spoilt: Vec<(PathBuf, Inode)>,
     /// Below these folders it finds no file, though it can make some.
     pub blind_below: BTreeSet<Inode>,
     /// In place of each of these folders it sees another.

@@ -12,7 +12,7 @@ pub use self::{reference::Reference, spelling::Spelling};
 use crate::{
     read::{
         Mate,
-        packed::{Body, Call, Gap, Gaps, Marks},
+        packed::{Body, Call, Gap, Gaps, Marks, PoorMatches},
     },
     sieve::Kept,
 };
@@ -44,6 +44,8 @@ pub struct Read {
     /// That of a matching base which is not poor.
     pub quality: u8,
     pub probe: u8,
+    /// That of its first poor match.
+    poor_quality: u8,
     turn: u16,
     /// Where its gaps, its mismatches and its poor matches start in the pile's bytes, and end.
     parts: [u32; 4],
@@ -61,7 +63,7 @@ impl Pile {
     pub fn add(&mut self, Kept { span, envelope, body }: Kept) -> Result<&Read> {
         let body = Body::parse(body)?;
         let mut parts = [self.bytes.len() as u32; 4];
-        let lists = [body.gaps.0, body.mismatches.as_bytes(), body.poor_matches.as_bytes()];
+        let lists = [body.gaps.0, body.mismatches.as_bytes(), body.poor_matches.bytes];
         for (list, end) in lists.into_iter().zip(&mut parts[1..]) {
             self.bytes.extend_from_slice(list);
             *end = self.bytes.len() as u32;
@@ -85,6 +87,7 @@ impl Pile {
             mate_is_astray: envelope.mate == Mate::Astray,
             quality: body.quality,
             probe: body.probe,
+            poor_quality: body.poor_matches.quality,
             turn: body.turn,
             parts,
         }))
@@ -191,18 +194,12 @@ impl Pile {
     }
 
     pub fn mismatches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
-        self.marks(read, 1)
+        read.place(Marks::new(self.part(read, 1)))
     }
 
-    pub fn poor_matches(&self, read: &Read) -> impl Iterator<Item = (i32, Call)> + use<'_> {
-        self.marks(read, 2)
-    }
-
-    fn marks(&self, read: &Read, part: usize) -> impl Iterator<Item = (i32, Call)> + use<'_> {
-        let Range { start, end } = read.span;
-        let marks = Marks::new(self.part(read, part));
-        let placed = marks.map(move |(offset, call)| (start + i32::from(offset), call));
-        placed.take_while(move |&(position, _)| position < end)
+    /// The positions and the qualities of a read's poor matches.
+    pub fn poor_matches(&self, read: &Read) -> impl Iterator<Item = (i32, u8)> + use<'_> {
+        read.place(PoorMatches::new(self.part(read, 2), read.poor_quality))
     }
 
     fn part(&self, read: &Read, part: usize) -> &[u8] {
@@ -234,6 +231,16 @@ impl Read {
     /// Whether its base at `position` counts as read backwards.
     pub fn is_reverse_at(&self, position: i32) -> bool {
         (position - self.span.start).max(0) >= self.turn.into()
+    }
+
+    /// Turns the offsets of some marks into positions.
+    fn place<T, I>(&self, marks: I) -> impl Iterator<Item = (i32, T)> + use<T, I>
+    where
+        I: Iterator<Item = (u16, T)>,
+    {
+        let Range { start, end } = self.span;
+        let placed = marks.map(move |(offset, mark)| (start + i32::from(offset), mark));
+        placed.take_while(move |&(position, _)| position < end)
     }
 }
 

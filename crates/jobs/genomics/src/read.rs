@@ -4,6 +4,7 @@
 //! marking needs, then a body in the format of the caller.
 
 mod adapter;
+mod envelope;
 mod fragment;
 mod mates;
 pub mod packed;
@@ -15,8 +16,8 @@ use std::ops::Range;
 use anyhow::Result;
 use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::envelope::{Envelope, Mate, Molecule};
 pub use self::fragment::Fragment;
 use crate::fastq;
 
@@ -27,28 +28,6 @@ pub struct Aligned<'a> {
     pub mate: Option<Hit<'a>>,
     /// Which of its lane's two files it came from, if there are two.
     pub number: Option<usize>,
-}
-
-/// What every read starts with.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Envelope {
-    /// The same for all reads of one end of one molecule.
-    pub molecule: [u8; 4],
-    /// The positions that it covers.
-    pub length: u16,
-    pub mapping_quality: u8,
-    pub mate: Mate,
-}
-
-/// What became of a read's mate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mate {
-    /// It has none, or nothing is amiss with it.
-    Apart,
-    /// The two are merged into one.
-    Merged,
-    /// It is unmapped or in the wrong place, though most of its lane's pairs are proper.
-    Astray,
 }
 
 /// Where a read that has been written belongs among the others.
@@ -75,47 +54,31 @@ impl Aligned<'_> {
         }
     }
 
+    #[inline(always)]
     fn envelope(&self) -> Envelope {
         let length = (self.hit.end - self.hit.start) as u16;
         Envelope {
-            molecule: self.molecule(),
+            molecule: Molecule::of(&self.hit, self.mate.as_ref()),
             length,
             mapping_quality: self.hit.quality,
             mate: Mate::Apart,
         }
     }
-
-    /// Duplicates begin at the same base, and so do their mates, whatever was clipped.
-    fn molecule(&self) -> [u8; 4] {
-        let origin = |hit: &Hit| match hit.reverse {
-            false => hit.start.wrapping_sub(hit.clipped[0].into()) << 1,
-            true => (hit.end + u64::from(hit.clipped[1])) << 1 | 1,
-        };
-        let ends = [origin(&self.hit), self.mate.as_ref().map_or(u64::MAX, origin)];
-        (xxh3_64(ends.map(u64::to_le_bytes).as_flattened()) as u32).to_le_bytes()
-    }
 }
 
-impl Envelope {
-    /// Splits a pair's value into its envelope and its body.
-    pub fn open(value: &[u8]) -> Result<(Self, &[u8])> {
-        Ok(postcard::take_from_bytes(value)?)
-    }
-
-    /// The reads that it stands for.
-    pub fn reads(self) -> u8 {
-        1 + u8::from(self.mate == Mate::Merged)
-    }
-
-    /// Whether the read very likely comes from where it was put.
-    pub fn is_sure(self) -> bool {
-        self.mapping_quality >= 10
-    }
-}
+const CUT_SHORT: &str = "a read is cut short";
 
 fn append(value: &impl Serialize, out: &mut Vec<u8>) -> Result<()> {
     *out = postcard::to_extend(value, std::mem::take(out))?;
     Ok(())
+}
+
+/// Reads what [`append`] wrote, and moves past it.
+#[inline]
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(value)
 }
 
 fn mean_quality(qualities: &[u8]) -> u8 {

@@ -62,8 +62,9 @@ impl<'a> Sieve<'a> {
         self.arrivals.fill(0);
         let origin = self.regions.span(region).start;
         while let Some(pair) = reads.next_pair()? {
-            let start = self.regions.start(region, pair.order).wrapping_sub(origin) as i32;
-            let (envelope, body) = Envelope::open(pair.value)?;
+            let start = self.regions.start(region, pair.order);
+            let (envelope, body) = Envelope::open(pair.value, start)?;
+            let start = start.wrapping_sub(origin) as i32;
             let new = self.duplicates.as_mut().is_none_or(|it| it.is_new(start, envelope.molecule));
 
             // A read that was sent to two regions counts in the one where it starts.

@@ -49,11 +49,14 @@ impl Pile {
         let diagonal = out.note_diagonal(shown.start);
         out.bases.extend_from_slice(self.reference.get(shown.clone()));
         out.qualities.resize(out.bases.len(), read.quality);
-        for (position, call) in self.mismatches(read).chain(self.poor_matches(read)) {
+        for (position, call) in self.mismatches(read) {
             if shown.contains(&position) {
                 let index = (position - diagonal) as usize;
                 (out.bases[index], out.qualities[index]) = (call.base(), call.quality());
             }
+        }
+        for (position, quality) in self.poor_matches(read).filter(|it| shown.contains(&it.0)) {
+            out.qualities[(position - diagonal) as usize] = quality;
         }
     }
 }

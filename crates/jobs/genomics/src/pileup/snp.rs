@@ -103,11 +103,11 @@ fn shown(pile: &Pile, read: &Read, position: i32) -> Option<(usize, u8)> {
     if !read.span.contains(&position) || deletions.any(|span| span.contains(&position)) {
         return None;
     }
-    let is_here = |&(at, _): &(i32, Call)| at == position;
-    Some(match pile.mismatches(read).find(is_here) {
+    Some(match pile.mismatches(read).find(|it| it.0 == position) {
         Some((_, call)) => (allele::code(call.base()).into(), call.quality()),
         None => {
-            (4, pile.poor_matches(read).find(is_here).map_or(read.quality, |it| it.1.quality()))
+            let poor = pile.poor_matches(read).find(|it| it.0 == position);
+            (4, poor.map_or(read.quality, |(_, quality)| quality))
         }
     })
 }

@@ -4,12 +4,15 @@
 //! is a [`Head`], the bases that face no position, the mismatches, then the matches of poor quality.
 //! Every base can be had back from that, so the caller is free to align the read anew.
 
+mod head;
 mod packer;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use self::head::Head;
 pub use self::packer::Packer;
+use super::CUT_SHORT;
 use crate::allele::{self, BASES};
 
 /// A packed read's body. Offsets count from its start.
@@ -22,7 +25,7 @@ pub struct Body<'a> {
     pub turn: u16,
     pub gaps: Gaps<'a>,
     pub mismatches: Marks<'a>,
-    pub poor_matches: Marks<'a>,
+    pub poor_matches: PoorMatches<'a>,
 }
 
 /// A read's gaps and soft clips, in order.
@@ -39,10 +42,20 @@ pub struct Gap<'a> {
     pub inserted: &'a [u8],
 }
 
-/// Some single bases of a read, in order.
+/// Some single bases of a read, in order. Each is its distance from the one before, and a [`Call`].
 #[derive(Clone, Copy)]
 pub struct Marks<'a> {
     bytes: &'a [u8],
+    offset: u16,
+}
+
+/// The bases of a read that match but are poor, in order. Each takes one byte, for its distance from
+/// the one before. Sequencers bin their qualities, so a quality is given only where it changes.
+#[derive(Clone, Copy)]
+pub struct PoorMatches<'a> {
+    pub bytes: &'a [u8],
+    /// That of the next, unless the bytes set another.
+    pub quality: u8,
     offset: u16,
 }
 
@@ -50,28 +63,18 @@ pub struct Marks<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call(pub u8);
 
-#[derive(Serialize, Deserialize)]
-struct Head {
-    quality: u8,
-    probe: u8,
-    /// One more than [`Body::turn`], so that a forward read's wraps to 0 and takes one byte.
-    turn: u16,
-    gap_bytes: usize,
-    mismatch_bytes: usize,
-}
-
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        let (head, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
+        let (head, rest) = Head::read(bytes)?;
         let (gaps, rest) = rest.split_at_checked(head.gap_bytes).context(CUT_SHORT)?;
         let (wrong, poor) = rest.split_at_checked(head.mismatch_bytes).context(CUT_SHORT)?;
         Ok(Self {
             quality: head.quality,
             probe: head.probe,
-            turn: head.turn.wrapping_sub(1),
+            turn: head.turn,
             gaps: Gaps(gaps),
             mismatches: Marks::new(wrong),
-            poor_matches: Marks::new(poor),
+            poor_matches: PoorMatches::new(poor, head.poor_quality),
         })
     }
 }
@@ -113,6 +116,34 @@ impl Iterator for Marks<'_> {
     }
 }
 
+impl<'a> PoorMatches<'a> {
+    /// A byte that only moves on by as many positions. One above it sets the quality.
+    const SKIP: u8 = u8::MAX - POOR_QUALITY;
+
+    pub fn new(bytes: &'a [u8], quality: u8) -> Self {
+        Self { bytes, quality, offset: 0 }
+    }
+}
+
+impl Iterator for PoorMatches<'_> {
+    /// An offset, and the quality there.
+    type Item = (u16, u8);
+
+    fn next(&mut self) -> Option<(u16, u8)> {
+        loop {
+            let byte = *self.bytes.split_off_first()?;
+            if byte > Self::SKIP {
+                self.quality = u8::MAX - byte;
+                continue;
+            }
+            self.offset = self.offset.wrapping_add(byte.into());
+            if byte < Self::SKIP {
+                return Some((self.offset, self.quality));
+            }
+        }
+    }
+}
+
 impl Call {
     /// The best quality that fits.
     pub const BEST_QUALITY: u8 = 63;
@@ -137,5 +168,3 @@ impl Call {
 
 /// Below this, a matching base is too likely an error to pass for its read's mean.
 pub const POOR_QUALITY: u8 = 15;
-
-const CUT_SHORT: &str = "a read is cut short";

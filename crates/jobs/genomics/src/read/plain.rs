@@ -50,7 +50,8 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
         bases: &bases,
         qualities: &qualities,
     };
-    append(&(read.envelope(), body), out)?;
+    read.envelope().write(hit.start, out)?;
+    append(&body, out)?;
     Ok(Written { span: hit.start..hit.end, mean_quality: mean_quality(&qualities) })
 }
 

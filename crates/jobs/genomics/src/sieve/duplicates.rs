@@ -5,6 +5,8 @@ use std::{
     hash::{BuildHasherDefault, Hasher},
 };
 
+use crate::read::Molecule;
+
 /// Tells the first read of each molecule from its copies.
 #[derive(Default)]
 pub struct Duplicates {
@@ -16,14 +18,14 @@ pub struct Duplicates {
 
 impl Duplicates {
     /// Whether no earlier read was of `molecule`. Starts must ascend.
-    pub fn is_new(&mut self, start: i32, molecule: [u8; 4]) -> bool {
+    pub fn is_new(&mut self, start: i32, molecule: Molecule) -> bool {
         let since = *self.since.get_or_insert(start);
         if start > since + MEMORY_BASES || self.recent.len() >= MEMORY_READS {
             std::mem::swap(&mut self.recent, &mut self.older);
             self.recent.clear();
             self.since = Some(start);
         }
-        let molecule = u32::from_le_bytes(molecule);
+        let molecule = molecule.id();
         self.recent.insert(molecule) && !self.older.contains(&molecule)
     }
 
@@ -39,19 +41,20 @@ impl Duplicates {
 const MEMORY_BASES: i32 = 300;
 const MEMORY_READS: usize = 14_000;
 
-type Molecules = HashSet<u32, BuildHasherDefault<Spread>>;
+type Molecules = HashSet<u64, BuildHasherDefault<Spread>>;
 
-/// Molecules are hashes already, and need only reach the high bits.
+/// Spreads every bit of a number over its hash, with one multiplication.
 #[derive(Default)]
 struct Spread(u64);
 
 impl Hasher for Spread {
     fn write(&mut self, bytes: &[u8]) {
-        bytes.iter().for_each(|&byte| self.write_u32(byte.into()));
+        bytes.iter().for_each(|&byte| self.write_u64(byte.into()));
     }
 
-    fn write_u32(&mut self, word: u32) {
-        self.0 = (self.0 ^ u64::from(word)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    fn write_u64(&mut self, word: u64) {
+        let product = u128::from(self.0 ^ word) * 0x9e37_79b9_7f4a_7c15;
+        self.0 = (product >> 64) as u64 ^ product as u64;
     }
 
     fn finish(&self) -> u64 {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use logstep_align::Genome;
 
-use super::{Call, Head, POOR_QUALITY};
+use super::{Call, Head, POOR_QUALITY, PoorMatches};
 use crate::{
     allele,
     read::{Envelope, Written, append, segment::Segment},
@@ -46,17 +46,19 @@ impl<'a> Packer<'a> {
         // The padding is never looked at, but it lets every comparison be of a whole vector.
         read.bases.extend_from_slice(&[0; LANES]);
         read.qualities.extend_from_slice(&[0; LANES]);
-        self.list_marks(read, span.clone(), quality);
+        let poor_quality = self.list_marks(read, span.clone(), quality);
         let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
         let head = Head {
             quality,
             probe,
-            turn: turn.wrapping_add(1),
+            turn,
+            poor_quality,
             gap_bytes: self.lists[0].len(),
             mismatch_bytes: self.lists[1].len(),
         };
         let envelope = Envelope { length: (span.end - span.start) as u16, ..envelope };
-        out.extend_from_slice(postcard::to_slice(&(envelope, head), &mut [0; 48])?);
+        envelope.write(span.start, out)?;
+        head.write(out)?;
         self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
         Ok(Some(Written { span, mean_quality: quality }))
     }
@@ -86,16 +88,18 @@ impl<'a> Packer<'a> {
         add(last.end(), 0, aligned..right.rfind(is_legible).map_or(aligned, |index| index + 1))
     }
 
-    /// Lists the bases that differ from the reference or are poor.
+    /// Lists the bases that differ from the reference or are poor, and gives the quality of the
+    /// first poor one.
     #[inline(always)]
-    fn list_marks(&mut self, read: &Segment, span: Range<u64>, mean_quality: u8) {
+    fn list_marks(&mut self, read: &Segment, span: Range<u64>, mean_quality: u8) -> u8 {
         // From a whole byte of the packed genome on, which spares moving the bases.
         let origin = span.start & !3;
         self.genome.fetch(origin..span.end, &mut self.reference);
         self.reference.extend_from_slice(&[0; LANES]);
         let poor_below = b'!' + POOR_QUALITY.min(mean_quality.saturating_sub(6));
         let [_, mismatches, poor_matches] = &mut self.lists;
-        let mut lists = [MarkList::new(mismatches), MarkList::new(poor_matches)];
+        let mut mismatches = MarkList { bytes: mismatches, offset: 0 };
+        let mut poor_matches = PoorList { bytes: poor_matches, offset: 0, qualities: None };
         for block in &read.blocks {
             for done in (0..block.length).step_by(LANES) {
                 let position = block.start + done as u64;
@@ -110,17 +114,17 @@ impl<'a> Packer<'a> {
                 let offset = (position - span.start) as usize;
                 while let Some(i) = pop_lowest(&mut wrong) {
                     match allele::is_base(bases[i]) {
-                        true => lists[0].push(offset + i, Call::of_text(bases[i], qualities[i])),
+                        true => mismatches.push(offset + i, Call::of_text(bases[i], qualities[i])),
                         false => poor |= 1 << i,
                     }
                 }
                 while let Some(i) = pop_lowest(&mut poor) {
                     let quality = if bases[i] == reference[i] { qualities[i] } else { b'!' };
-                    lists[1]
-                        .push(offset + i, Call::new(reference[i], quality.saturating_sub(b'!')));
+                    poor_matches.push(offset + i, quality.saturating_sub(b'!'));
                 }
             }
         }
+        poor_matches.qualities.map_or(0, |[first, _]| first)
     }
 }
 
@@ -136,11 +140,15 @@ struct MarkList<'a> {
     offset: usize,
 }
 
-impl<'a> MarkList<'a> {
-    fn new(bytes: &'a mut Vec<u8>) -> Self {
-        Self { bytes, offset: 0 }
-    }
+/// Writes what [`PoorMatches`] reads.
+struct PoorList<'a> {
+    bytes: &'a mut Vec<u8>,
+    offset: usize,
+    /// That of the first, and that of the latest.
+    qualities: Option<[u8; 2]>,
+}
 
+impl MarkList<'_> {
     #[inline(always)]
     fn push(&mut self, offset: usize, call: Call) {
         let mut step = offset - std::mem::replace(&mut self.offset, offset);
@@ -149,6 +157,22 @@ impl<'a> MarkList<'a> {
             step -= usize::from(u8::MAX);
         }
         self.bytes.extend_from_slice(&[step as u8, call.0]);
+    }
+}
+
+impl PoorList<'_> {
+    #[inline(always)]
+    fn push(&mut self, offset: usize, quality: u8) {
+        let [_, latest] = self.qualities.get_or_insert([quality; 2]);
+        if std::mem::replace(latest, quality) != quality {
+            self.bytes.push(u8::MAX - quality);
+        }
+        let mut step = offset - std::mem::replace(&mut self.offset, offset);
+        while step >= PoorMatches::SKIP.into() {
+            self.bytes.push(PoorMatches::SKIP);
+            step -= usize::from(PoorMatches::SKIP);
+        }
+        self.bytes.push(step as u8);
     }
 }
 

@@ -40,7 +40,7 @@ That the missed round met this stall was not reproduced. A kill during a stall o
 
 ## A campaign that keeps losing its leader
 
-`bench/recovery campaign` kills the leader's host every 30 s, and starts it again 10 s later.
+`bench/sick-hosts --trial losses` is this benchmark now. As `bench/recovery campaign`, it killed the leader's host every 30 s, and started it again 10 s later.
 
 **The first try found a bug.** On a crowded machine, 6 patients took 415 s without faults. With them, after 585 s and
 38 epochs, only 716 of 2,149 tasks were saved, in two phases, and we gave up. Each epoch's coordinator counted

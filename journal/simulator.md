@@ -74,7 +74,7 @@ for [wrong mounts](mounts.md) are gone.
 
 Seven of those seeds failed. Three were the simulator's own mistakes, and three were bugs that are mended: two in the
 new check of mounts, and a host that waited for an output whose seal had been withdrawn meanwhile. In 18983, a full disk
-failed a wave, a reducer then panicked once, and the job ended with that panic as its cause. Narrowing also showed that a
+failed a reducer three times, its fourth try panicked, and the job ended with only that panic as its cause. Narrowing also showed that a
 node's map tasks pass for the progress of its hung reducer, which is noticed only 20 s after the last of them.
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work

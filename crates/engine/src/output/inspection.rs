@@ -195,7 +195,9 @@ fn compare_names<'l>(
             }
             // A link to a folder is followed only where the list has a folder, so no loop is.
             let is_folder = match subfolders.contains(&*name) {
-                true => fs::is_dir(entry.path()),
+                true => fs::metadata(entry.path())
+                    .with_context(|| format!("cannot read {}", entry.path().display()))?
+                    .is_dir(),
                 false => fs::symlink_metadata(entry.path()).is_ok_and(|it| it.is_dir()),
             };
             match is_folder {

@@ -161,7 +161,12 @@ fn put_in_place(
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
     inspection::inspect(&List::read_sealed(folder, *list)?, folder, &trusted)?;
     // This replaces an empty folder, and fails on anything else.
-    fs::rename(staging, output).with_context(|| format!("cannot create {}", output.display()))?;
+    let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {
+        // The staging folder was chosen to lie on the output's mount.
+        std::io::ErrorKind::CrossesDevices => folder.anchor().refuse(staging),
+        _ => error,
+    });
+    renamed.with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.
     report::warn(&sealed.warnings);
     Ok(())

@@ -1,20 +1,18 @@
 //! Retrying a call into the job within one process.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
+use logstep_timing::RETRY;
 
 use crate::panics;
 
-/// The pause before each further attempt.
-const PAUSES: [Duration; 3] =
-    [Duration::from_millis(20), Duration::from_millis(200), Duration::from_secs(1)];
+/// How often a call is tried.
+const ATTEMPTS: u32 = 4;
 
 /// Makes attempts until one succeeds, the call is cancelled, or there have been enough.
 pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let mut pauses = PAUSES.into_iter();
+    let mut pauses = (0..ATTEMPTS - 1).map(|earlier| RETRY.after(earlier));
     loop {
         let error = match attempt() {
             Ok(done) => return Ok(done),
@@ -27,7 +25,7 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
         match pauses.next() {
             _ if damage || cx.is_cancelled() => return Err(error),
             Some(pause) => thread::sleep(pause),
-            None => return Err(error.context(format!("tried {} times", PAUSES.len() + 1))),
+            None => return Err(error.context(format!("tried {ATTEMPTS} times"))),
         }
     }
 }

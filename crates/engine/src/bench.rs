@@ -4,38 +4,36 @@ mod allgather;
 mod shuffle;
 
 use std::{
+    env,
     path::{self, Path, PathBuf},
     process::ExitCode,
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{FileStamp, Setting};
-use logstep_collective::view::Rank;
+use logstep_collective::view::{Epoch, Rank};
 use logstep_io::{fs, time};
 use logstep_launcher::options::ClusterOptions;
 use logstep_net::{BrokenLink, Endpoint, LinkError, Tree};
-use logstep_protocol::message::{
-    local::{Ending, Loaded, ToHost, ToNode},
-    record::{EpochRecord, Halt, Launch, SharedFile},
-};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, SharedFile};
 use logstep_store::anchor::Anchor;
+use logstep_timing::{CLOSED_LINK, FOR_EVER};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::host::{
+    self, Bootstrap, Workload,
+    messages::{Ending, Loaded, ToHost, ToNode},
+};
 
 pub use self::{
     allgather::allgather,
     shuffle::{Exchanges, shuffle},
 };
-use crate::host::{self, Bootstrap, Workload};
 
 /// The name of a benchmark's shared file.
 const SHARED_NAME: &str = "file";
-
-/// How long a node waits before it reports a closed link, so that the failure which closed it is
-/// reported first.
-const ECHO_DELAY: Duration = Duration::from_secs(3);
 
 /// One node of a benchmark, once all are present.
 struct BenchNode {
@@ -54,7 +52,9 @@ struct Benchmark {
     setting: Setting,
     shared: Option<PathBuf>,
     options: ClusterOptions,
+    /// A benchmark has nothing to resume, so each host keeps its log in a temporary folder.
     state: PathBuf,
+    meeting_place: PathBuf,
 }
 
 /// Runs `measure` on every node. Host 0 prints what it returns on the leader.
@@ -70,14 +70,16 @@ fn run(
             Ok(None) => return,
             Ok(Some(results)) => Ending::Measured(results),
             Err(error) => {
+                // Let the failure that closed the link be reported first.
                 if is_echo(&error) {
-                    time::sleep(ECHO_DELAY).await;
+                    time::sleep(2 * CLOSED_LINK).await;
                 }
                 Ending::Halted(Halt::Failed(format!("{error:#}")))
             }
         };
         bootstrap.to_host.tell(ToHost::Ended(ending));
     });
+    let _ = fs::remove_dir_all(&benchmark.state);
     if status != ExitCode::SUCCESS {
         benchmark.clean_up();
     }
@@ -89,12 +91,14 @@ impl Benchmark {
         // The same on all hosts, and different for a benchmark that runs beside this one.
         let name =
             xxh3_64(format!("{description} {:?}", (&options.hosts, options.port)).as_bytes());
-        let state = options.state.clone().unwrap_or(format!("logstep-bench-{name:016x}").into());
+        let place = options.state.clone().unwrap_or(format!("logstep-bench-{name:016x}").into());
         Self {
             setting: Setting::new("bench", description),
             shared: shared.map(Path::to_owned),
-            options: options.clone(),
-            state: path::absolute(&state).unwrap_or(state),
+            // A measurement needs every host.
+            options: ClusterOptions { start_wait: FOR_EVER, ..options.clone() },
+            state: env::temp_dir().join(format!("logstep-bench-{:016x}", fastrand::u64(..))),
+            meeting_place: path::absolute(&place).unwrap_or(place),
         }
     }
 
@@ -111,6 +115,7 @@ impl Benchmark {
                 Some(_) => {}
             }
         };
+        ensure!(opening.view.epoch == Epoch(1), "the benchmark lost a node");
         let me =
             opening.view.rank_of(bootstrap.node_config.id).context("a node is not in the view")?;
         let endpoint = bootstrap.endpoint.clone();
@@ -130,14 +135,15 @@ impl Benchmark {
             loop {
                 match bootstrap.from_host.recv().await {
                     Some(ToNode::Loaded(loaded)) => drop(arrival.send(loaded)),
-                    Some(ToNode::Stop) | None => break,
+                    Some(ToNode::Epoch { .. }) => break "the benchmark lost a node or a link",
+                    Some(ToNode::Stop) | None => break "the benchmark was stopped",
                     Some(_) => {}
                 }
             }
         };
         let results = tokio::select! {
             results = measuring => results?,
-            () = stopped => bail!("the benchmark was stopped"),
+            why = stopped => bail!(why),
         };
         // Clean up before any host exits, since the next run may then start in the same folder.
         Ok(results.inspect(|_| self.clean_up()))
@@ -145,7 +151,7 @@ impl Benchmark {
 
     fn clean_up(&self) {
         if self.options.state.is_none() {
-            let _ = fs::remove_dir_all(&self.state);
+            let _ = fs::remove_dir_all(&self.meeting_place);
         }
     }
 }
@@ -159,8 +165,8 @@ impl Workload for Benchmark {
         &self.state
     }
 
-    fn is_benchmark(&self) -> bool {
-        true
+    fn meeting_place(&self) -> &Path {
+        &self.meeting_place
     }
 
     fn prepare(&self, _: &Anchor) -> Result<Launch> {

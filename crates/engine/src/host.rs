@@ -14,6 +14,7 @@ mod event_loop;
 mod files;
 mod fitness;
 mod host_names;
+pub mod messages;
 mod nodes;
 mod peers;
 mod pipe;
@@ -31,18 +32,17 @@ mod write_coalescer;
 use std::{path::Path, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
-pub use child::{Bootstrap, HostLine};
 use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
-use logstep_protocol::message::{
-    local::Ending,
-    record::{Halt, Launch, Sealed},
-};
+use logstep_protocol::message::record::{Halt, Launch, Sealed};
 use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
+use self::messages::Ending;
 use crate::allocator;
+
+pub use child::{Bootstrap, HostLine};
 
 /// The exit status of a job that has saved its work and stopped: `EX_TEMPFAIL`.
 const STOPPED: u8 = 75;
@@ -54,12 +54,13 @@ pub trait Workload: Send + Sync + 'static {
     /// The cluster options.
     fn options(&self) -> &ClusterOptions;
 
-    /// The state folder, as an absolute path. A benchmark uses it only to share the secret among
-    /// several hosts, and to name its shared files.
+    /// The state folder, as an absolute path.
     fn state(&self) -> &Path;
 
-    /// A benchmark keeps no log, waits for every host, and fails if it loses a node.
-    fn is_benchmark(&self) -> bool;
+    /// The shared folder in which several hosts find each other's addresses, and their secret.
+    fn meeting_place(&self) -> &Path {
+        self.state()
+    }
 
     /// The size of the shared files, as far as it is known without planning.
     fn shared_bytes(&self) -> u64 {

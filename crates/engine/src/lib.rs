@@ -32,12 +32,16 @@ pub mod status;
 #[doc(hidden)]
 pub mod internals {
     pub use crate::{
-        host::epoch_log::{EpochLog, LoggedEpoch, Next},
+        host::{
+            epoch_log::{EpochLog, LoggedEpoch, Next},
+            messages,
+        },
         output::{Fate, checksums, finish_for_leader, is_withdrawn, publish},
         state::{
             cleanup,
             commit_log::CommitLog,
             files::{Folders, pack_name, staging_name},
+            heartbeat::Heartbeat,
             manifests,
         },
     };

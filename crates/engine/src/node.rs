@@ -40,12 +40,17 @@ use std::{
 
 use blocking::blocking;
 use logstep_io::task;
-use logstep_protocol::message::local::{Loaded, ToHost, ToNode};
 use logstep_store::log::Log;
 use node_state::NodeState;
 use runtime::{JobRuntime, RuntimeSlot};
 
-use crate::{JobSpec, host::Bootstrap};
+use crate::{
+    JobSpec,
+    host::{
+        Bootstrap,
+        messages::{Loaded, ToHost, ToNode},
+    },
+};
 
 /// Obeys the host's messages until the channel from it closes.
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {

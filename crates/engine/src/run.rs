@@ -45,10 +45,6 @@ impl Workload for JobSpec {
         &self.state
     }
 
-    fn is_benchmark(&self) -> bool {
-        false
-    }
-
     fn shared_bytes(&self) -> u64 {
         let sizes = self.job.shared_files().into_iter().flat_map(fs::metadata);
         sizes.map(|metadata| metadata.len()).sum()

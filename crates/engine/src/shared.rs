@@ -24,15 +24,12 @@ use logstep_net::{
     Endpoint,
     allgather::{Allgather, Peers, Replica, Tally},
 };
-use logstep_protocol::message::{
-    local::Loaded,
-    record::{Launch, SharedFile},
-};
+use logstep_protocol::message::record::{Launch, SharedFile};
 use logstep_store::anchor::Anchor;
 use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
-use crate::state::files;
+use crate::{host::messages::Loaded, state::files};
 
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
 ///

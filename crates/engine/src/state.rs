@@ -3,6 +3,8 @@
 pub mod cleanup;
 pub mod commit_log;
 pub mod files;
+pub mod heartbeat;
 pub mod manifests;
 pub mod plans;
 pub mod refusal;
+pub mod waiting;

@@ -14,11 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::{
-        heartbeat::Heartbeat,
-        local::Ending,
-        record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
-    },
+    message::record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
     saved::progress::{LongestRunning, Progress},
 };
 use logstep_store::{
@@ -28,8 +24,13 @@ use logstep_store::{
 use serde::Serialize;
 
 use self::liveness::Life;
+use crate::{
+    host::{epoch_log::EpochLog, messages::Ending},
+    output,
+    state::heartbeat::Heartbeat,
+};
+
 pub use crate::rate::Rate;
-use crate::{host::epoch_log::EpochLog, output};
 
 /// Where a job stands. `logstep status --json` prints these fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

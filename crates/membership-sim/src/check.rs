@@ -11,11 +11,8 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_collective::view::{Epoch, HostId, NodeId};
-use logstep_engine::internals::LoggedEpoch;
-use logstep_protocol::message::{
-    local::Ending,
-    record::{EpochRecord, Record},
-};
+use logstep_engine::internals::{LoggedEpoch, messages::Ending};
+use logstep_protocol::message::record::{EpochRecord, Record};
 use logstep_store::log::Protocol;
 
 use crate::{

@@ -10,11 +10,13 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::membership::Admission;
-use logstep_collective::view::{Host, NodeId};
+use logstep_collective::{
+    membership::Admission,
+    view::{Host, NodeId},
+};
+use logstep_engine::internals::messages::{Ending, ToHost, ToNode};
 use logstep_protocol::{
     message::{
-        local::{Ending, ToHost, ToNode},
         record::{EpochRecord, Halt, Launch, Record, SavedPhase, Sealed},
         usage::Usage,
     },

@@ -7,13 +7,13 @@ use logstep_collective::{
     membership::{Action, Config, Local, LogStatus, Membership, Message, Reply, Roster, Seat},
     view::{Host, HostId, Node, View},
 };
-use logstep_engine::internals::{EpochLog, LoggedEpoch, Next};
-use logstep_protocol::message::{
-    heartbeat::Heartbeat,
-    local::{Ending, ToHost, ToNode},
-    record::{EpochRecord, Halt, Launch},
+use logstep_engine::internals::{
+    EpochLog, Heartbeat, LoggedEpoch, Next,
+    messages::{Ending, ToHost, ToNode},
 };
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch};
 use logstep_store::{log::Protocol, storage::Storage};
+use logstep_timing::HEARTBEAT;
 
 use crate::{
     Machine, Network, Setup, World,
@@ -311,7 +311,7 @@ impl<N: NodeSide> World<N> {
         let mount = self.mount(pid);
         self.spawn(pid, async move { mount.write_heartbeat(heartbeat).await }, move |world, _| {
             let next = move |world: &mut Self| world.write_heartbeats(pid, position, beat + 1);
-            world.after_on(pid, Heartbeat::PERIOD, next);
+            world.after_on(pid, HEARTBEAT, next);
         });
     }
 

@@ -6,8 +6,7 @@ use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
     view::Host,
 };
-use logstep_engine::internals::LoggedEpoch;
-use logstep_protocol::message::local::Ending;
+use logstep_engine::internals::{LoggedEpoch, messages::Ending};
 
 use crate::{Machine, Network, NodeSide, Pid, World};
 

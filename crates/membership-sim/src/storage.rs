@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_protocol::message::heartbeat::Heartbeat;
+use logstep_engine::internals::Heartbeat;
 use logstep_store::storage::Storage;
 
 use crate::Machine;

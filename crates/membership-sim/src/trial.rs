@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use logstep_protocol::message::local::Ending;
+use logstep_engine::internals::messages::Ending;
 
 use crate::{Clockwork, Command, Fault, Machine, Network, Setup, World, storage::Sabotage};
 

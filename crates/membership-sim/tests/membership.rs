@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use logstep_engine::internals::messages::Ending;
 use logstep_membership_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
-use logstep_protocol::message::{local::Ending, record::Halt};
+use logstep_protocol::message::record::Halt;
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(10);
 const SOON: Duration = Duration::from_secs(3);

@@ -6,9 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use logstep_store::ranges::RangeSet;
-
-/// Tasks that finish within this time of each other share an entry, which keeps the list short.
-const GRAIN: Duration = Duration::from_millis(250);
+use logstep_timing::LONGEST_TICK;
 
 /// Sets of tasks, oldest first.
 #[derive(Default)]
@@ -25,7 +23,7 @@ impl Ages {
     pub fn add(&mut self, tasks: &RangeSet, waited: Duration, now: Duration) {
         match self.0.back_mut() {
             _ if tasks.is_empty() => {}
-            Some(last) if now < last.added + GRAIN => last.tasks.add(tasks),
+            Some(last) if now < last.added + LONGEST_TICK => last.tasks.add(tasks),
             _ => self.0.push_back(Entry { tasks: tasks.clone(), added: now, waited }),
         }
     }

@@ -10,14 +10,12 @@ use std::{
 };
 
 use logstep_collective::view::{Epoch, NodeId};
+use logstep_timing::FORGIVEN;
 
 use crate::message::health::{Attempt, Cause, Failure};
 
 /// The most failures that are kept.
 const CAPACITY: usize = 4096;
-
-/// How long a task's error is kept once other tasks have succeeded here.
-const ERROR_LIFE: Duration = Duration::from_secs(600);
 
 /// One host's running calls and past failures.
 #[derive(Default)]
@@ -93,7 +91,7 @@ impl AttemptHistory {
     /// The failures to repeat to a new leader.
     pub fn replay(&mut self, now: Duration) -> Vec<Failure> {
         self.failures.retain(|(it, then)| {
-            !(it.has_recovered && it.cause == Cause::Error && now > *then + ERROR_LIFE)
+            !(it.has_recovered && it.cause == Cause::Error && now > *then + FORGIVEN)
         });
         self.failures.iter().map(|(it, then)| Failure { age: now - *then, ..it.clone() }).collect()
     }

@@ -45,12 +45,11 @@ pub use health::Renewal;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{ADMISSIONS, DRAIN};
+use logstep_timing::{ADMISSIONS, CANCELLATION};
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
 use saves::{Saved, Saves};
-pub use throttle::CONGESTED;
 pub use vigil::Vigil;
 
 use crate::{
@@ -390,7 +389,7 @@ impl Coordinator {
     /// Has the launch end once its finished work is saved. The first cause stands.
     fn stop(&mut self, halt: Halt, now: Duration) {
         if !self.is_stopping() {
-            self.course = Course::Stopping { halt, deadline: now + DRAIN };
+            self.course = Course::Stopping { halt, deadline: now + CANCELLATION };
         }
     }
 

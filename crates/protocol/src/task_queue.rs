@@ -12,31 +12,19 @@ mod tests;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{ROUND, STALL};
-
-use crate::ages::Ages;
-use crate::message::{
-    evidence::Timed,
-    health::{Mode, Retry, StandingOrders},
-    orders::{Assignment, Pace, Supply},
-    report::{Claims, Demand},
+use logstep_timing::{
+    BATCH_TIME, DEFERENCE, EPOCH_COST, ROUND, STALL, STRAGGLING, UNTIMED_STRAGGLING,
 };
 
-/// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
-pub const BATCH_TIME: Duration = Duration::from_millis(40);
-
-/// How long a task runs before it is overdue, if no task has been timed in this epoch. Without
-/// this, a hung task that is the only one left would never be overdue.
-const BLIND_PATIENCE: Duration = Duration::from_secs(60);
-
-/// The least time that a task runs before it is overdue.
-const PATIENCE: Duration = Duration::from_millis(500);
-
-/// The least time that a slow node leaves the last tasks to faster nodes.
-const DEFERENCE: Duration = Duration::from_secs(10);
-
-/// The time from suspecting a leader to the next leader's first orders, with some to spare.
-const RECOVERY_TIME: Duration = Duration::from_secs(3);
+use crate::{
+    ages::Ages,
+    message::{
+        evidence::Timed,
+        health::{Mode, Retry, StandingOrders},
+        orders::{Assignment, Pace, Supply},
+        report::{Claims, Demand},
+    },
+};
 
 /// One node's map tasks.
 pub struct TaskQueue {
@@ -126,7 +114,7 @@ impl TaskQueue {
             threads: threads as u64,
             queue: RangeSet::default(),
             reserve: RangeSet::default(),
-            reserve_time: suspect_after + suspect_after / 4 + RECOVERY_TIME,
+            reserve_time: suspect_after + suspect_after / 4 + EPOCH_COST + ROUND,
             reserve_threads: 0,
             is_out_of_touch: false,
             retries: VecDeque::new(),
@@ -210,9 +198,9 @@ impl TaskQueue {
         let usual = self.pace.task_time;
         let is_overdue = |running: &&Running| {
             let limit = |usual: Duration| {
-                if self.is_slow { usual.max(BATCH_TIME) } else { PATIENCE.max(2 * usual) }
+                if self.is_slow { usual.max(BATCH_TIME) } else { STRAGGLING.max(2 * usual) }
             };
-            running.counts() && now - running.since > usual.map_or(BLIND_PATIENCE, limit)
+            running.counts() && now - running.since > usual.map_or(UNTIMED_STRAGGLING, limit)
         };
         let overdue = self.running.iter().filter(is_overdue).map(|running| &running.batch.tasks);
         let overdue: RangeSet = overdue.collect();
@@ -259,7 +247,7 @@ impl TaskQueue {
             self.handle_epoch();
             return RangeSet::default();
         }
-        self.tick = (now - self.last_assignment).min(Duration::from_secs(1));
+        self.tick = (now - self.last_assignment).min(ROUND);
         (self.pace, self.last_assignment) = (assignment.pace.bounded(), now);
         let accepted = self.claimed.within(&assignment.accepted);
         self.held.add(&accepted);

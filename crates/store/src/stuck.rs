@@ -10,12 +10,10 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use logstep_io::{sync::mpsc, thread};
-
-const FIRST_LIMIT: Duration = Duration::from_secs(10);
+use logstep_timing::STUCK_WRITE;
 
 /// How long one writer waits for a write.
 #[derive(Debug, Default)]
@@ -32,8 +30,8 @@ impl Patience {
     ) -> io::Result<Option<T>> {
         let (done, result) = mpsc::channel();
         thread::Builder::new().spawn(move || done.send(write()))?;
-        let doublings = self.abandoned.fetch_add(1, Relaxed).min(20);
-        let result = result.recv_timeout(FIRST_LIMIT * (1 << doublings)).ok();
+        let limit = STUCK_WRITE.after(self.abandoned.fetch_add(1, Relaxed));
+        let result = result.recv_timeout(limit).ok();
         result.inspect(|_| self.abandoned.store(0, Relaxed)).transpose()
     }
 }

@@ -18,6 +18,12 @@ impl Backoff {
     pub fn after(self, earlier: u32) -> Duration {
         self.first.saturating_mul(self.factor.saturating_pow(earlier)).min(self.limit)
     }
+
+    /// The pause for a loop that keeps no count, and has waited so long already. Such pauses grow by a
+    /// quarter each.
+    pub fn having_waited(self, waited: Duration) -> Duration {
+        (waited / 4).clamp(self.first, self.limit)
+    }
 }
 
 #[cfg(test)]

@@ -26,8 +26,88 @@ pub const SHORTEST_TICK: Duration = milliseconds(10);
 /// The longest.
 pub const LONGEST_TICK: Duration = milliseconds(200);
 
-/// When the job stops, how long to wait for a running task that ignores its cancellation.
-pub const DRAIN: Duration = seconds(2);
+/// The least pause between the ticks of an idle cluster, which keeps them from spinning.
+pub const IDLE_TICK: Duration = milliseconds(1);
+
+// ---- Tasks and waves ----
+
+/// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
+pub const BATCH_TIME: Duration = milliseconds(40);
+
+/// The least time that a task runs before it may be dealt a second time.
+pub const STRAGGLING: Duration = milliseconds(500);
+
+/// The same while no task has been timed in this epoch. Without it, a hung task that is the only one
+/// left would never be dealt again.
+pub const UNTIMED_STRAGGLING: Duration = seconds(60);
+
+/// The least time for which a slow node leaves the last tasks to faster nodes.
+pub const DEFERENCE: Duration = seconds(10);
+
+/// How long a call into the job may take to return, once it has been cancelled.
+pub const CANCELLATION: Duration = seconds(3);
+
+/// No wave is planned to be shorter, since its fixed costs would then outweigh the work that the loss
+/// of a host destroys.
+pub const SHORTEST_WAVE: Duration = seconds(2);
+
+// ---- Storage ----
+
+/// An empty request that takes longer shows that the file server is congested.
+pub const CONGESTED: Duration = milliseconds(200);
+
+/// The least time between two cuts in the number of tasks that may read, since a cut takes effect
+/// only once the server's queue has drained.
+pub const THROTTLE_CUT: Duration = milliseconds(500);
+
+/// How long a small write that everything waits for may take, before it is made again to another file.
+pub const STUCK_WRITE: Backoff = Backoff { first: seconds(10), factor: 2, limit: FOR_EVER };
+
+/// The pause before a call on the commit log is made again after an error that may pass. It is given
+/// up at the limit, after about ten seconds in all.
+pub const LOG_RETRY: Backoff = Backoff { first: milliseconds(10), factor: 2, limit: seconds(6) };
+
+/// For how long storage may fail, as opposed to hang, before a starting host gives up.
+pub const STORAGE_WAIT: Duration = seconds(30);
+
+/// The pause between looks at something that another process will change, such as a file.
+pub const POLL: Backoff = Backoff { first: milliseconds(20), factor: 2, limit: seconds(1) };
+
+/// A host that finds a finished job's inputs checked longer ago than this belongs to another run.
+pub const VERDICT_LIFE: Duration = seconds(10);
+
+// ---- Hosts and their links ----
+
+/// How often the leader's host rewrites its heartbeat file. Storage that takes longer to answer is in
+/// trouble.
+pub const HEARTBEAT: Duration = seconds(1);
+
+/// A heartbeat that stands still for this long has missed a few beats.
+pub const FALTERING: Duration = seconds(3);
+
+/// How often the outsider that would take over the job reads the heartbeat file.
+pub const LOOK_OFTEN: Duration = milliseconds(500);
+
+/// The pause before a link that has failed is tried again.
+pub const REDIAL: Backoff = Backoff { first: milliseconds(50), factor: 2, limit: seconds(6) };
+
+/// How long to wait when testing whether a host is dead. Its machine refuses the connection within
+/// one round trip, or never answers.
+pub const KNOCK: Duration = seconds(2);
+
+/// When a node dies, its links close. Its host normally starts another within this time, and one new
+/// epoch covers both changes, so nobody else reports the loss before then.
+pub const CLOSED_LINK: Duration = seconds(1);
+
+/// How long to wait for a port that is in use, since a run that was just killed takes a moment to
+/// free its ports.
+pub const PORT_WAIT: Duration = seconds(2);
+
+/// How long an exiting host waits for its last messages to be sent, or for storage.
+pub const FAREWELL: Duration = seconds(2);
+
+/// How long it waits for its nodes to die.
+pub const DYING: Duration = seconds(10);
 
 // ---- Judging hosts ----
 
@@ -47,7 +127,7 @@ pub const OVERDUE: Duration = seconds(5);
 
 /// Work that has made no progress for this long has stalled. If it stalls again elsewhere it is
 /// probably just long, so it is given ten times as long.
-pub const STALL: Backoff = Backoff { first: seconds(20), factor: 10, limit: Duration::MAX };
+pub const STALL: Backoff = Backoff { first: seconds(20), factor: 10, limit: FOR_EVER };
 
 /// After this long without another, a fault no longer counts against its host.
 pub const FORGIVEN: Duration = seconds(1800);
@@ -82,3 +162,14 @@ pub const RETRY: Backoff = Backoff { first: milliseconds(80), factor: 4, limit: 
 /// How long a host on which tasks keep failing gets no new ones, while those run elsewhere. They
 /// may be hung there, with no other thread left to take them.
 pub const QUARANTINE: Duration = seconds(60);
+
+// ---- Telling the user ----
+
+/// A shorter wait is not worth a line.
+pub const NOTABLE_WAIT: Duration = seconds(3);
+
+/// The gap between two lines of progress, and the least between two reports of a running job.
+pub const PROGRESS: Backoff = Backoff { first: seconds(2), factor: 2, limit: seconds(60) };
+
+/// Longer than any job, but short enough to add to a time.
+pub const FOR_EVER: Duration = seconds(30 * 365 * 24 * 3600);

@@ -6,17 +6,14 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::REDIAL;
+
 use super::{
     Action, LinkEvent, Message, Seat,
     message::{Body, Header},
     roll::RollCall,
 };
 use crate::view::{Epoch, HostId};
-
-/// The pause before dialling again doubles from this up to [`LAST_PAUSE`]. A host that comes back
-/// dials this one, so the limit hardly matters.
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LAST_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Links {
@@ -27,7 +24,8 @@ pub(super) struct Links {
 struct Peer {
     link: Link,
     wanted_until: Duration,
-    pause: Duration,
+    /// How many dials in a row have failed.
+    failures: u32,
     /// Who last spoke from this seat, and when.
     heard: Option<(HostId, Duration)>,
     /// The epoch that it is known to have reached.
@@ -90,17 +88,19 @@ impl Links {
         if event == LinkEvent::Up {
             // Send a beat at once. If the peer has just lost its own link to this host, that makes
             // it dial again.
-            (peer.link, peer.owed_beat, peer.pause) = (Link::Up, true, Duration::ZERO);
+            (peer.link, peer.owed_beat, peer.failures) = (Link::Up, true, 0);
         } else {
-            peer.link = Link::Resting { until: now + peer.pause };
-            peer.pause = (2 * peer.pause).clamp(FIRST_PAUSE, LAST_PAUSE);
+            // The first failure may be a link that a dead host left, so dial again at once.
+            let pause = peer.failures.checked_sub(1).map_or(Duration::ZERO, |it| REDIAL.after(it));
+            (peer.link, peer.failures) =
+                (Link::Resting { until: now + pause }, peer.failures.saturating_add(1));
         }
     }
 
     pub fn handle_new_epoch(&mut self) {
         for peer in self.peers.values_mut() {
             // A seat that was empty may have been taken since.
-            (peer.refused, peer.up_to_date, peer.pause) = (false, false, Duration::ZERO);
+            (peer.refused, peer.up_to_date, peer.failures) = (false, false, 0);
             if let Link::Resting { .. } = peer.link {
                 peer.link = Link::Due;
             }

@@ -7,6 +7,8 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::{FALTERING, REDIAL, SECOND_OPINION};
+
 use super::{
     Admission, HostState, Intent, Seat,
     message::{Author, Statement, Suspicion},
@@ -20,13 +22,6 @@ use crate::view::{Exclusion, HostId, View};
 const SILENT_STRIKES: u32 = 3;
 const CLOSED_STRIKES: u32 = 2;
 const FLAKY_STRIKES: u32 = 6;
-
-/// How long to wait after a broken link before asking for a new epoch. Another host is usually
-/// about to report the cause.
-const FIRST_RENEWAL_DELAY: Duration = Duration::from_millis(50);
-
-/// How long a member waits for the epoch that an accusation calls for, before it reads the log.
-const PROPOSER_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Member {
@@ -203,9 +198,9 @@ impl Member {
     /// that wait in turn.
     pub fn look_every(&self, now: Duration) -> Option<Duration> {
         if self.index == 0 {
-            return Some(Duration::from_secs(3));
+            return Some(FALTERING);
         }
-        self.accused_since.filter(|&since| now > since + PROPOSER_WAIT).map(|_| PROPOSER_WAIT)
+        self.accused_since.filter(|&since| now > since + SECOND_OPINION).map(|_| SECOND_OPINION)
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {
@@ -221,7 +216,8 @@ impl Member {
             || stalled
             || host_state.settling
             || host_state.entry.nodes != view.hosts[self.index].nodes;
-        let delay = FIRST_RENEWAL_DELAY * (1 << self.futile_epochs.min(7));
+        // Wait a little after a broken link. Another host is usually about to report the cause.
+        let delay = REDIAL.after(self.futile_epochs);
         let in_doubt =
             self.doubted.values().any(|doubt| now <= doubt.since + host_state.timing.quiet);
         let renew =

@@ -2,16 +2,14 @@
 
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
+use logstep_timing::{Backoff, FALTERING, LOOK_OFTEN};
+
 use super::{
     HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
 use crate::view::{Epoch, Exclusion, Host, HostId, View};
 
-/// How often the outsider that would take over the job reads the heartbeat file.
-const LOOK_OFTEN: Duration = Duration::from_millis(500);
-/// A heartbeat that stands still for this long has missed a few beats.
-const FALTERING: Duration = Duration::from_secs(3);
 /// How many members are tested for refused connections before all are taken for dead. A wrong guess
 /// costs only unsaved work.
 const KNOCKS: usize = 16;
@@ -247,7 +245,10 @@ impl Outsider {
     /// return stalls the whole job, so each one doubles the back-off.
     fn may_rejoin(&self, host_state: &HostState) -> bool {
         let Past { evicted_at, brief_stays, .. } = self.past;
-        let back_off = host_state.timing.suspect_after * ((1 << brief_stays.min(7)) / 4);
+        let back_off = brief_stays.checked_sub(2).map_or(Duration::ZERO, |relapses| {
+            let first = host_state.timing.suspect_after;
+            Backoff { first, factor: 2, limit: 32 * first }.after(relapses)
+        });
         let answers = |&(seat, rival): &(Seat, HostId)| {
             host_state.links.heard(seat).is_some_and(|(id, at)| {
                 id == rival

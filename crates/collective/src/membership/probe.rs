@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-/// A probe that takes longer shows a file system in trouble.
-const SLOW: Duration = Duration::from_secs(1);
+use logstep_timing::HEARTBEAT;
 
 #[derive(Debug, Default)]
 pub(super) struct Probe {
@@ -19,7 +18,7 @@ pub(super) struct Probe {
 
 impl Probe {
     pub fn start_if_due(&mut self, now: Duration, period: Duration) -> bool {
-        let period = if self.unanswered_since.is_some() { period.min(SLOW) } else { period };
+        let period = if self.unanswered_since.is_some() { period.min(HEARTBEAT) } else { period };
         let due = !self.under_way && now >= self.last_start + period;
         if due {
             (self.under_way, self.last_start) = (true, now);
@@ -33,7 +32,7 @@ impl Probe {
         if answered {
             (self.unanswered_since, self.last_answered) = (None, self.last_start);
         }
-        if !answered || now > self.last_start + SLOW {
+        if !answered || now > self.last_start + HEARTBEAT {
             self.last_trouble = Some(now);
         }
     }
@@ -47,7 +46,7 @@ impl Probe {
     /// otherwise the other may just be the last to recover from a stall of the whole file system.
     pub fn refutes(&self, complaint: Duration, now: Duration, recovery: Duration) -> bool {
         self.last_answered > complaint
-            && !self.is_stalled(now, SLOW)
+            && !self.is_stalled(now, HEARTBEAT)
             && self.last_trouble.is_none_or(|trouble| now > trouble + recovery)
     }
 }

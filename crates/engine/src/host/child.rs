@@ -10,7 +10,6 @@ use logstep_io::{
 };
 use logstep_launcher::options::ClusterOptions;
 use logstep_net::{Endpoint, identity};
-use logstep_protocol::message::local::{Ending, NodeConfig, ToHost, ToNode};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{
@@ -19,7 +18,14 @@ use tokio::{
     },
 };
 
-use super::{failure, pipe, signals::StopSignals, start::listen, watchdog::alive_period};
+use super::{
+    failure,
+    messages::{Ending, NodeConfig, ToHost, ToNode},
+    pipe,
+    signals::StopSignals,
+    start::listen,
+    watchdog::alive_period,
+};
 use crate::allocator;
 
 /// What a node starts with.

@@ -11,15 +11,11 @@ use logstep_io::{
     time::{self, Instant},
 };
 use logstep_protocol::saved::progress::Progress;
+use logstep_timing::{FAREWELL, PROGRESS};
 use tokio::sync::oneshot;
 
-use super::{detached::LAST_WAIT, recorder::Recorder};
+use super::recorder::Recorder;
 use crate::{panics, rate::Rate};
-
-/// When stderr is not a terminal, the gap between lines of progress grows from this to
-/// [`LAST_GAP`].
-const FIRST_GAP: Duration = Duration::from_secs(2);
-const LAST_GAP: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub(super) struct Console {
@@ -45,8 +41,12 @@ struct Screen {
 impl Console {
     pub fn start(quiet: bool, recorder: Recorder) -> io::Result<Self> {
         let (notes, queue) = mpsc::channel();
-        let mut screen =
-            Screen { bar: None, last_line: Instant::now(), gap: FIRST_GAP, rate: Rate::default() };
+        let mut screen = Screen {
+            bar: None,
+            last_line: Instant::now(),
+            gap: PROGRESS.first,
+            rate: Rate::default(),
+        };
         let show = move || queue.into_iter().for_each(|note| screen.show(note));
         panics::spawn("console", show)?;
         Ok(Self { notes, quiet, recorder })
@@ -79,7 +79,7 @@ impl Console {
     pub async fn close(&self) {
         let (done, written) = oneshot::channel();
         let _ = self.notes.send(Note::Clear(Some(done)));
-        let _ = time::timeout(LAST_WAIT, written).await;
+        let _ = time::timeout(FAREWELL, written).await;
     }
 }
 
@@ -117,7 +117,8 @@ impl Screen {
             bar.set_position(*done);
             bar.set_message(text);
         } else if self.last_line.elapsed() >= self.gap {
-            (self.last_line, self.gap) = (Instant::now(), self.gap.mul_f64(1.25).min(LAST_GAP));
+            (self.last_line, self.gap) =
+                (Instant::now(), self.gap.mul_f64(1.25).min(PROGRESS.limit));
             self.print(&text);
         }
     }

@@ -7,17 +7,16 @@ use logstep_collective::{
     membership::LogStatus,
     view::{Epoch, View},
 };
-use logstep_protocol::message::{
-    heartbeat::Heartbeat,
-    local::Ending,
-    record::{EpochRecord, Halt, Launch, Record, Sealed},
-};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
 use logstep_store::{
     log::{Appended, Protocol},
     storage::Storage,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::messages::Ending;
+use crate::state::heartbeat::Heartbeat;
 
 /// A durable record that opens an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::Error;
 use logstep_collective::membership::{LinkEvent, Message, Reply, Seat};
 use logstep_io::process::Channel;
-use logstep_protocol::{
-    message::local::{Ending, ToHost},
-    probation::TrialId,
-};
+use logstep_protocol::probation::TrialId;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::epoch_log::LoggedEpoch;
+use super::{
+    epoch_log::LoggedEpoch,
+    messages::{Ending, ToHost},
+};
 
 pub(super) type Events = UnboundedSender<Event>;
 

@@ -14,10 +14,9 @@ use logstep_io::{
 use logstep_net::Endpoint;
 use logstep_protocol::message::{
     health::{Cause, Failure},
-    local::{Ending, NodeConfig, ToHost, ToNode},
     record::{EpochRecord, Halt},
 };
-use logstep_timing::{PLANNING, ROUND};
+use logstep_timing::{FAREWELL, PLANNING, ROUND};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -26,13 +25,13 @@ use tokio::sync::{
 use super::{
     Workload,
     console::Console,
-    detached::LAST_WAIT,
     epoch_log::LoggedEpoch,
     event::Event,
     failure,
     files::Files,
     fitness::Fitness,
     host_names::HostNames,
+    messages::{Ending, NodeConfig, ToHost, ToNode},
     nodes::Nodes,
     peers::Peers,
     progress_reporter::ProgressReporter,
@@ -363,7 +362,6 @@ impl EventLoop {
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
         match loaded {
             Ok(()) => self.offer_files(),
-            Err(error) if self.workload.is_benchmark() => self.tell(Local::Ended(failure(&error))),
             Err(error)
                 if self.can_resign() && crate::state::files::wrong_mount_in(&error).is_some() =>
             {
@@ -402,9 +400,6 @@ impl EventLoop {
             Action::Knock(hosts) => self.peers.knock(hosts),
             Action::Probe => self.storage_threads.probe(),
             Action::Look => self.visit_log(LogRequest::Look),
-            Action::Propose(view) if self.workload.is_benchmark() && view.epoch > Epoch(1) => {
-                self.tell(Local::Ended(failure(&anyhow!("the benchmark lost a node or a link"))));
-            }
             Action::Propose(view) => {
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
                 let is_launch = !self.membership.is_member() && view.hosts.len() > 1;
@@ -485,10 +480,10 @@ impl EventLoop {
     /// If this host is the only member, records why it ends, so that `logstep status` can tell.
     async fn record_if_last(&self, halt: Halt) {
         let Some(view) = self.entered.as_ref().map(AsRef::as_ref) else { return };
-        if view.hosts.len() == 1 && !self.workload.is_benchmark() {
+        if view.hosts.len() == 1 {
             let (done, written) = oneshot::channel();
             self.visit_log(LogRequest::Halt { epoch: view.epoch, halt, done });
-            let _ = timeout(LAST_WAIT, written).await;
+            let _ = timeout(FAREWELL, written).await;
         }
     }
 

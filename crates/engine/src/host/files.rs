@@ -6,14 +6,12 @@ use anyhow::Result;
 use logstep_collective::view::{HostId, View};
 use logstep_io::time;
 use logstep_net::Endpoint;
-use logstep_protocol::message::{local::Loaded, record::EpochRecord};
+use logstep_protocol::message::record::EpochRecord;
 use logstep_store::anchor::Anchor;
+use logstep_timing::FAREWELL;
 use tokio::sync::watch;
 
-use super::{
-    Workload,
-    detached::{LAST_WAIT, detached},
-};
+use super::{Workload, detached::detached, messages::Loaded};
 use crate::shared::SharedFiles;
 
 pub(super) struct Files {
@@ -80,6 +78,6 @@ impl Files {
     /// Removes the files' names from the state folder, if storage answers in time.
     pub async fn close(&mut self) {
         let copy = self.copy.take();
-        let _ = time::timeout(LAST_WAIT, detached(|| drop(copy))).await;
+        let _ = time::timeout(FAREWELL, detached(|| drop(copy))).await;
     }
 }

@@ -12,13 +12,14 @@ use logstep_collective::{
 };
 use logstep_io::task;
 use logstep_protocol::{
-    message::{local::Ending, record::EpochRecord},
+    message::record::EpochRecord,
     probation::{Probation, TrialId},
 };
 
 use super::{
     console::Console,
     event::{Event, Events},
+    messages::Ending,
     witness::{Chore, Witness},
 };
 

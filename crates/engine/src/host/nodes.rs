@@ -11,13 +11,10 @@ use logstep_io::{
 };
 use logstep_protocol::{
     attempt_history::AttemptHistory,
-    message::{
-        health::Failure,
-        local::{Ending, Loaded, NodeConfig, ToHost, ToNode},
-        record::Halt,
-    },
+    message::{health::Failure, record::Halt},
     probation::TrialId,
 };
+use logstep_timing::{CLOSED_LINK, FORGIVEN};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -27,6 +24,7 @@ use super::{
     console::Console,
     event::{Event, Events, NodeEvent},
     fitness::TaskTrial,
+    messages::{Ending, Loaded, NodeConfig, ToHost, ToNode},
     pipe::{self, Frame},
     supervisor::{ProcessCommand, Supervisor},
     watchdog::{Watchdog, alive_period},
@@ -35,10 +33,6 @@ use super::{
 
 /// How often a node that keeps crashing is started again.
 const MAX_RESTARTS: u32 = 8;
-/// Once a node has lived this long, earlier crashes in its slot are forgotten.
-const LONG_LIFE: Duration = Duration::from_secs(600);
-/// How long to wait for a lost node's replacement, so that one new epoch covers both changes.
-const REPLACEMENT_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Nodes {
     /// What every node is told, but for its name and port.
@@ -205,7 +199,7 @@ impl Nodes {
         self.now += alive_period(self.suspect_after);
         self.changed |= was_replacing != self.is_replacing();
         // A trial may take as long as a task does, so the limit grows with the age of this host.
-        if self.trial.as_ref().is_some_and(|it| self.now > it.since + LONG_LIFE.max(it.since)) {
+        if self.trial.as_ref().is_some_and(|it| self.now > it.since + FORGIVEN.max(it.since)) {
             self.end_trial(None);
         }
         let mut hung = Vec::new();
@@ -407,7 +401,7 @@ impl Nodes {
         }
         let how = if dead.lifecycle == Lifecycle::Silent { "fell silent" } else { how };
         let what = format!("node {} on {} {how}", dead.slot, self.node_config.host_name);
-        let crashes = if self.now >= dead.born + LONG_LIFE { 1 } else { dead.crashes + 1 };
+        let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
         if crashes <= MAX_RESTARTS {
             self.console.say(format!("{what}; starting it again"));
             self.fill(dead.slot, crashes);
@@ -420,7 +414,7 @@ impl Nodes {
     }
 
     fn is_replacing(&self) -> bool {
-        self.now < self.last_loss + REPLACEMENT_WAIT
+        self.now < self.last_loss + CLOSED_LINK
     }
 
     fn serials(&self, wanted: impl Fn(&Process) -> bool) -> Vec<u32> {

@@ -11,12 +11,13 @@ use logstep_io::{
     time::timeout,
 };
 use logstep_net::{Channel, Endpoint, Label, Link, LinkError};
-use logstep_protocol::message::local::Ending;
+use logstep_timing::{FAREWELL, KNOCK};
 use tokio::sync::mpsc;
 
 use super::{
     epoch_log::LoggedEpoch,
     event::{Event, Events, LinkId},
+    messages::Ending,
 };
 
 /// Room for the view of a million nodes.
@@ -24,11 +25,6 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A link with more queued messages than this is closed. Nothing is lost, since a new link starts
 /// by sending the full state.
 const MAX_QUEUED: usize = 1024;
-/// How long to wait when testing whether a host is dead. Its machine refuses the connection within
-/// one round trip, or never answers.
-const KNOCK_LIMIT: Duration = Duration::from_secs(2);
-/// How long an exiting host waits for its last messages to be sent.
-const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Peers {
     dialer: Dialer,
@@ -62,7 +58,7 @@ impl Peers {
         events: Events,
     ) -> Self {
         task::spawn(answer(endpoint.clone(), events.clone()));
-        let dialer = Dialer { endpoint, me, patience: suspect_after.max(KNOCK_LIMIT) };
+        let dialer = Dialer { endpoint, me, patience: suspect_after.max(KNOCK) };
         Self { dialer, roster, links: HashMap::new(), dials: 0, tasks: JoinSet::new(), events }
     }
 
@@ -112,7 +108,7 @@ impl Peers {
         let knock = |host: Host| {
             let dialer = self.dialer.clone();
             async move {
-                let answer = timeout(KNOCK_LIMIT, dialer.dial(host.address, Some(host.id))).await;
+                let answer = timeout(KNOCK, dialer.dial(host.address, Some(host.id))).await;
                 matches!(answer, Ok(Err(error)) if is_refusal(&error) || matches!(error, LinkError::Replaced))
             }
         };
@@ -128,7 +124,7 @@ impl Peers {
     pub async fn close(&mut self) {
         self.links.drain().filter(|(_, link)| !link.is_up).for_each(|(_, link)| link.task.abort());
         let all_sent = async { while self.tasks.join_next().await.is_some() {} };
-        let _ = timeout(FAREWELL_LIMIT, all_sent).await;
+        let _ = timeout(FAREWELL, all_sent).await;
     }
 }
 

@@ -7,16 +7,14 @@ use std::{
 
 use logstep_collective::membership::Waiting;
 use logstep_io::time::Instant;
-use logstep_protocol::{
-    message::{heartbeat::Heartbeat, record::ExcludedHost, waiting},
-    saved::progress::Progress,
-};
+use logstep_protocol::{message::record::ExcludedHost, saved::progress::Progress};
+use logstep_timing::{HEARTBEAT, NOTABLE_WAIT};
 
 use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames};
-use crate::date::unix_ms;
-
-/// A shorter wait is not worth a line.
-const NOTABLE_WAIT: Duration = Duration::from_secs(3);
+use crate::{
+    date::unix_ms,
+    state::{heartbeat::Heartbeat, waiting},
+};
 
 pub(super) struct ProgressReporter {
     console: Console,
@@ -38,7 +36,7 @@ struct Wait {
 impl ProgressReporter {
     pub fn new(console: Console, host_names: HostNames, suspect_after: Duration) -> Self {
         // Delay the first note, so that a launch that starts at once writes none.
-        let next_heartbeat = Instant::now() + Heartbeat::PERIOD / 4;
+        let next_heartbeat = Instant::now() + HEARTBEAT / 4;
         Self {
             console,
             host_names,
@@ -122,7 +120,7 @@ impl ProgressReporter {
     /// What to leave for `logstep status` before the first epoch, if it is due.
     pub fn poll_waiting(&mut self, waiting: Option<Waiting>) -> Option<waiting::Waiting> {
         (Instant::now() >= self.next_heartbeat).then(|| {
-            self.next_heartbeat = Instant::now() + Heartbeat::PERIOD / 2;
+            self.next_heartbeat = Instant::now() + HEARTBEAT / 2;
             let cause = waiting.map_or("the job to be planned".into(), |it| it.to_string());
             waiting::Waiting { cause, unix_ms: unix_ms() }
         })
@@ -132,7 +130,7 @@ impl ProgressReporter {
     pub fn poll_heartbeat(&mut self) -> Option<Heartbeat> {
         let heartbeat =
             self.heartbeat.as_mut().filter(|_| Instant::now() >= self.next_heartbeat)?;
-        self.next_heartbeat = Instant::now() + Heartbeat::PERIOD.mul_f64(0.8);
+        self.next_heartbeat = Instant::now() + HEARTBEAT.mul_f64(0.8);
         heartbeat.beat += 1;
         heartbeat.unix_ms = unix_ms();
         Some(heartbeat.clone())

@@ -14,9 +14,9 @@ use logstep_io::{
     sync::mpsc,
     time::{self, Instant},
 };
+use logstep_timing::{FAREWELL, PROGRESS};
 use tokio::sync::oneshot;
 
-use super::detached::LAST_WAIT;
 use crate::{
     date::unix_ms,
     logs::{Entry, Writer},
@@ -28,9 +28,6 @@ const MOST_QUEUED: usize = 1024;
 /// Entries are written in batches: after this long, or once there are this many.
 const BATCH: (Duration, usize) = (Duration::from_secs(1), 64);
 
-/// Writing the report reads the whole commit log, so the gap between reports grows with the time
-/// that one takes.
-const LEAST_REPORT_GAP: Duration = Duration::from_secs(2);
 const GAP_PER_REPORT_TIME: u32 = 100;
 
 #[derive(Clone)]
@@ -67,14 +64,14 @@ impl Recorder {
     pub async fn flush(&self) {
         let (done, written) = oneshot::channel();
         let _ = self.requests.try_send(Request::Flush(done));
-        let _ = time::timeout(LAST_WAIT, written).await;
+        let _ = time::timeout(FAREWELL, written).await;
     }
 }
 
 fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
     let (mut batch, mut batch_due) = (Vec::new(), Instant::now());
-    let mut report_due = Instant::now() + LEAST_REPORT_GAP;
-    // A benchmark, or a launch that is refused before its first epoch, must leave nothing behind.
+    let mut report_due = Instant::now() + PROGRESS.first;
+    // A launch that is refused before its first epoch, must leave nothing behind.
     let mut is_job = false;
     loop {
         let request = match batch.is_empty() {
@@ -95,7 +92,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
                 let started = Instant::now();
                 report::write_so_far(&state);
                 report_due =
-                    Instant::now() + LEAST_REPORT_GAP.max(GAP_PER_REPORT_TIME * started.elapsed());
+                    Instant::now() + PROGRESS.first.max(GAP_PER_REPORT_TIME * started.elapsed());
             }
             Some(Request::Flush(done)) => flushed = Some(done),
             Some(Request::Report { .. }) | None => {}

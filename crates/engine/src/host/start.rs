@@ -1,6 +1,6 @@
 //! From the command line to a running host.
 
-use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::{
@@ -15,20 +15,19 @@ use logstep_io::{
 };
 use logstep_launcher::Placement;
 use logstep_net::{Endpoint, Secret};
-use logstep_protocol::message::{
-    local::{Ending, NodeConfig},
-    record::Halt,
-};
+use logstep_protocol::message::record::Halt;
 use logstep_store::storage::sync_dir;
+use logstep_timing::{FAREWELL, NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Workload,
-    detached::{LAST_WAIT, detached},
+    detached::detached,
     epoch_log::LoggedEpoch,
     event_loop::{EventLoop, Parts},
     host_names::HostNames,
+    messages::{Ending, NodeConfig},
     secret,
     signals::StopSignals,
     storage_threads::{LogClient, may_pass},
@@ -36,13 +35,6 @@ use super::{
 };
 use crate::{panics, state::files, status};
 
-/// How long to wait for a port that is in use, since a run that was just killed takes a moment to
-/// free its ports. The wait is extended while such a process is still stuck in a call to storage.
-const PORT_WAIT: Duration = Duration::from_secs(2);
-/// For how long storage may fail, as opposed to hang, before a starting host gives up.
-const STORAGE_WAIT: Duration = Duration::from_secs(30);
-/// After waiting this long for storage, tell the user why nothing happens.
-const SILENT_WAIT: Duration = Duration::from_secs(5);
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
 
@@ -85,8 +77,8 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
         .as_ref()
         .map_or(is_alone, |it| matches!(it, Ending::Halted(halt) if halt.cause().is_some()));
     if state_is_new && has_failed {
-        let _ = timeout(LAST_WAIT, detached(move || files::remove_unused_state(workload.state())))
-            .await;
+        let _ =
+            timeout(FAREWELL, detached(move || files::remove_unused_state(workload.state()))).await;
     }
     ending
 }
@@ -150,7 +142,7 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
             }
             bound => return bound.with_context(|| format!("cannot listen on {address}")),
         }
-        time::sleep(Duration::from_millis(20)).await;
+        time::sleep(POLL.first).await;
     }
 }
 
@@ -160,21 +152,21 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
     if log_status.ending == Some(Ending::Complete) {
         return Ok(None);
     }
-    let state_is_new =
-        !workload.is_benchmark() && matches!(fs::try_exists(workload.state()), Ok(false));
-    let placement =
-        logstep_launcher::place(workload.options(), workload.state(), workload.shared_bytes())?;
+    let state_is_new = matches!(fs::try_exists(workload.state()), Ok(false));
+    let placement = logstep_launcher::place(
+        workload.options(),
+        workload.meeting_place(),
+        workload.shared_bytes(),
+    )?;
     log_client.learn_names(&placement);
-    let secret = if workload.is_benchmark() && placement.roster.len() == 1 {
-        Secret::new(process::random_bytes()?)
-    } else {
-        secret::obtain(workload.state())?
-    };
+    let is_alone = placement.roster.len() == 1;
+    let secret =
+        secret::obtain(if is_alone { workload.state() } else { workload.meeting_place() })?;
     // The state folder exists by now, and is the one whose secret this host has.
     log_client.anchor.settle();
     // Until there is a log, the secret is all that marks the folder as a job's. If a crash kept a
     // later file and lost the secret, the same command would be refused.
-    if log_status.opening.is_none() && !workload.is_benchmark() {
+    if log_status.opening.is_none() {
         let state = workload.state();
         sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
     }
@@ -195,7 +187,7 @@ fn lost_by_previous_job(placement: &Placement) -> BTreeSet<Seat> {
 fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
     let (_calling, ended) = mpsc::channel::<()>();
     let _ = panics::spawn("delay", move || {
-        if ended.recv_timeout(SILENT_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
+        if ended.recv_timeout(NOTABLE_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
             process::print_line("logstep: waiting for the file system to answer");
         }
     });
@@ -212,7 +204,7 @@ fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Endin
             Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}
             result => return result,
         }
-        thread::sleep(Duration::from_secs(1));
+        thread::sleep(POLL.limit);
     }
 }
 
@@ -260,7 +252,7 @@ fn configure(
         seat: Seat(placement.index as u32),
         host,
         suspect_after: options.suspect_after,
-        start_wait: (!workload.is_benchmark()).then_some(options.start_wait),
+        start_wait: Some(options.start_wait),
         absent,
     }
 }

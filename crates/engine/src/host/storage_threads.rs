@@ -9,33 +9,32 @@ use logstep_collective::{
 };
 use logstep_io::{fs, sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
-use logstep_protocol::message::{
-    heartbeat::Heartbeat,
-    local::Ending,
-    record::{EpochRecord, ExcludedHost, Halt},
-    waiting::Waiting,
-};
+use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt};
 use logstep_store::{
     anchor::Anchor,
     log::{LogError, Protocol},
     storage::{Folder, block_on, knock, refresh},
 };
-use logstep_timing::PLANNING;
+use logstep_timing::{FAREWELL, PLANNING};
 use tokio::sync::oneshot;
 
 use super::{
     Workload, builds,
     console::Console,
-    detached::LAST_WAIT,
     epoch_log::{EpochLog, LoggedEpoch, Next},
     event::{Event, Events},
     failure,
+    messages::Ending,
     supervisor::ReapLock,
 };
 use crate::{
     date::unix_ms,
     panics,
-    state::files::{is_listed, wrong_mount_in},
+    state::{
+        files::{is_listed, wrong_mount_in},
+        heartbeat::Heartbeat,
+        waiting::Waiting,
+    },
 };
 
 pub(super) enum LogRequest {
@@ -77,8 +76,8 @@ impl StorageThreads {
         let (workload, replies) = (Arc::clone(&log_client.workload), events.clone());
         serve("probe", probe_queue, move |()| {
             let asked = Instant::now();
-            let answered = workload.is_benchmark() || knock(workload.state()).is_ok();
-            if !answered || asked.elapsed() > LAST_WAIT {
+            let answered = knock(workload.state()).is_ok();
+            if !answered || asked.elapsed() > FAREWELL {
                 tracing::info!(answered, took = ?asked.elapsed(), "storage is slow");
             }
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
@@ -87,7 +86,6 @@ impl StorageThreads {
         let mut led = None;
         serve("heartbeat", sign_queue, move |sign| {
             let written = match &sign {
-                _ if workload.is_benchmark() => return,
                 Sign::Heartbeat(heartbeat)
                     if led.replace(heartbeat.epoch) != Some(heartbeat.epoch) =>
                 {
@@ -143,9 +141,6 @@ impl LogClient {
     }
 
     pub fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
-        if self.workload.is_benchmark() {
-            return self.log_status(None);
-        }
         self.anchor.settle();
         let heartbeat = self.heartbeat()?;
         block_on(self.epoch_log.look(heartbeat.as_ref()))?;
@@ -172,13 +167,8 @@ impl LogClient {
     }
 
     fn propose(&mut self, mut view: View) -> Result<Reply<LoggedEpoch, Ending>> {
-        let (heartbeat, next) = if self.workload.is_benchmark() {
-            (None, Next::Launch)
-        } else {
-            let heartbeat = self.heartbeat()?;
-            let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
-            (heartbeat, next)
-        };
+        let heartbeat = self.heartbeat()?;
+        let next = block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))?;
         if let Next::Launch = next {
             let last =
                 self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
@@ -199,9 +189,6 @@ impl LogClient {
             Next::Continue(launch) => Some(launch.clone()),
             Next::Launch => match self.call(|workload| workload.prepare(&self.anchor)) {
                 Ok(launch) => Some(launch),
-                Err(refusal) if self.workload.is_benchmark() => {
-                    return Ok(Reply::Refused(failure(&refusal)));
-                }
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
                     let heartbeat = self.heartbeat()?;
@@ -226,20 +213,9 @@ impl LogClient {
             Some(ExcludedHost { host, reason: exclusion.reason.clone() })
         };
         let excluded = view.excluded.iter().filter_map(named).collect();
-        match launch.map(|launch| EpochRecord {
-            view,
-            launch,
-            missing,
-            excluded,
-            unix_ms: unix_ms(),
-        }) {
-            Some(opening) if self.workload.is_benchmark() => {
-                self.epoch_log.learn(LoggedEpoch { opening: Arc::new(opening), position: 0 });
-            }
-            Some(opening) => {
-                block_on(self.epoch_log.open(opening, &next))?;
-            }
-            None => {}
+        if let Some(launch) = launch {
+            let opening = EpochRecord { view, launch, missing, excluded, unix_ms: unix_ms() };
+            block_on(self.epoch_log.open(opening, &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }

@@ -3,7 +3,7 @@
 //! It is a thread because starting a process can block on storage. And since it alone holds the
 //! process ids, none is ever signalled after it has been reaped.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use anyhow::Context;
 use logstep_io::{
@@ -11,6 +11,7 @@ use logstep_io::{
     sync::{Mutex, mpsc},
     time,
 };
+use logstep_timing::DYING;
 use tokio::sync::oneshot;
 
 use super::{
@@ -18,9 +19,6 @@ use super::{
     recorder::Recorder,
 };
 use crate::panics;
-
-/// How long an exiting host waits for its nodes to die.
-const LAST_WAIT: Duration = Duration::from_secs(10);
 
 /// Held while the job's own code runs in the host, since it may start and await commands.
 pub(super) type ReapLock = Arc<Mutex<()>>;
@@ -67,7 +65,7 @@ impl Supervisor {
     pub async fn kill_all(&self) {
         let (done, all_dead) = oneshot::channel();
         self.ask(ProcessCommand::KillAll { done });
-        let _ = time::timeout(LAST_WAIT, all_dead).await;
+        let _ = time::timeout(DYING, all_dead).await;
     }
 }
 

@@ -16,12 +16,14 @@ use logstep_io::{
     task, thread,
     time::{Instant, timeout_at},
 };
-use logstep_protocol::message::local::{RequestId, Segment, ToNode, WriteRequest};
 use logstep_store::run::open_to_write;
 use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::pipe::{self, Frame};
+use super::{
+    messages::{RequestId, Segment, ToNode, WriteRequest},
+    pipe::{self, Frame},
+};
 
 /// The wait is this times the number of hosts, so that all hosts together sync at most 500 times a
 /// second.

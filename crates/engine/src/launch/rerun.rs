@@ -16,17 +16,11 @@ use std::{
 use anyhow::{Result, anyhow};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_store::storage::{refresh, replace};
+use logstep_timing::{OVERDUE, POLL, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::state::files::{self, RERUNS};
-
-/// A host that comes this long after a verdict belongs to another run.
-const VERDICT_LIFE: Duration = Duration::from_secs(10);
-
-/// The checking host may die, so after this long another starts a new round. Each round is given
-/// twice as long as the last, and the first verdict of any round counts.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
 const REFUSERS: u8 = 2;
@@ -90,7 +84,7 @@ pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -
 impl Rounds {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
-        let (mut joined, mut refusals, mut patience) = (Vec::new(), 0, PATIENCE);
+        let (mut joined, mut refusals, mut patience) = (Vec::new(), 0, OVERDUE);
         let (mut latest, mut refuser) = (self.latest(), None);
         if latest > 0 && self.sign(latest, self.host) && self.is_fresh(latest) {
             joined.push(latest);
@@ -131,7 +125,7 @@ impl Rounds {
                     return Some(verdict);
                 }
             }
-            thread::sleep((began.elapsed() / 4).clamp(Duration::from_millis(20), PATIENCE / 2));
+            thread::sleep(POLL.having_waited(began.elapsed()));
         }
         None
     }

@@ -17,7 +17,6 @@ use logstep_protocol::{
     coordinator::{Coordinator, Outcome, Renewal, Settings, Vigil},
     message::{
         health::Work,
-        local::ToHost,
         orders::Orders,
         record::{EpochRecord, Halt},
         report::Report,
@@ -28,6 +27,7 @@ use logstep_protocol::{
 use logstep_timing::{LONGEST_TICK, ROUND};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
+use crate::host::messages::ToHost;
 
 /// Leads one epoch.
 pub struct Leader {

@@ -11,12 +11,13 @@ use logstep_protocol::{
         usage::add_counters,
     },
     shape,
-    task_queue::{BATCH_TIME, Batch},
+    task_queue::Batch,
 };
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Sorter, Ties},
 };
+use logstep_timing::BATCH_TIME;
 
 use super::{
     collector::Collector, map_output::LocalRuns, monitor::Call, pair_reader::PairReader,

@@ -9,10 +9,8 @@ use logstep_io::{
 };
 use logstep_protocol::task_queue::{Batch, TaskQueue};
 use logstep_store::ranges::RangeSet;
+use logstep_timing::LONGEST_TICK;
 use tokio::sync::Notify;
-
-/// Orders are overdue after two successive waits, each of the pause between ticks plus this.
-const HALF_SILENCE: Duration = Duration::from_millis(100);
 
 /// A node's [`TaskQueue`], shared by its event loop and its workers.
 pub struct Mapper {
@@ -65,7 +63,7 @@ impl Mapper {
     /// Tells the task queue whenever its orders are overdue, within an epoch or between two.
     pub async fn watch_for_silence(&self) -> Infallible {
         loop {
-            let half = self.state.lock().task_queue.pace().pause + HALF_SILENCE;
+            let half = self.state.lock().task_queue.pace().pause + LONGEST_TICK / 2;
             let is_silent = async || timeout(half, self.assigned.notified()).await.is_err();
             // One timeout may only mean that this process was paused, and has yet to read its links.
             if is_silent().await && is_silent().await {

@@ -15,7 +15,6 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, SaveAnswers},
         health::{HealthOrders, Work},
-        local::ToHost,
         orders::{Command, Orders, Step, ToChild, WriteId},
         record::EpochRecord,
         report::Report,
@@ -23,6 +22,7 @@ use logstep_protocol::{
     },
 };
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{CLOSED_LINK, HICCUP, IDLE_TICK};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
@@ -36,17 +36,10 @@ use super::{
     runtime::RuntimeSlot,
     steps::{Order, Steps},
 };
-
-/// How long to wait before reporting a closed link. A link closes when its peer dies or moves on to
-/// the next epoch. Either way a new epoch normally arrives within this time, and no report is
-/// needed.
-const GRACE: Duration = Duration::from_secs(1);
+use crate::host::messages::ToHost;
 
 /// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
 const FULL: u8 = 60;
-
-/// The least time between ticks that have no command.
-const IDLE_PAUSE: Duration = Duration::from_millis(1);
 
 /// Takes part in an epoch until the future is dropped for the next.
 pub async fn take_part(
@@ -61,7 +54,7 @@ pub async fn take_part(
     node_state.enter(view);
     // Wait a little longer than a host does, so that a paused node is reported first by its own
     // host.
-    let patience = node_state.spec.options.suspect_after + Duration::from_millis(250);
+    let patience = node_state.spec.options.suspect_after + HICCUP;
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     let mut tree = Tree::open(&endpoint, view, me, patience);
@@ -119,7 +112,7 @@ async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }
     }
     let timed_out = link.error.timed_out();
     if !timed_out {
-        sleep(GRACE).await;
+        sleep(CLOSED_LINK).await;
     }
     if let Some(peer) = peer {
         node_state.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
@@ -197,7 +190,7 @@ impl Member<'_> {
     fn pass_down(&mut self, message: ToChild, tree: &Tree) {
         let now = self.started.elapsed();
         if matches!(&message, ToChild::Orders(orders) if orders.commands.is_empty()) {
-            self.not_before = now + IDLE_PAUSE * u32::from(self.leader.is_some());
+            self.not_before = now + IDLE_TICK * u32::from(self.leader.is_some());
         }
         let mut shares = self.aggregator.split(message, now).into_iter();
         let own = shares.next().flatten();

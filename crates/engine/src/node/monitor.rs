@@ -16,23 +16,16 @@ use logstep_io::{
     sync::Mutex,
     time::{Instant, sleep},
 };
-use logstep_protocol::{
-    message::{
-        health::{Attempt, Cause, Delays, Failure, HealthReport, Milestone, Running, Work},
-        local::{NodeConfig, ToHost},
-    },
-    task_queue::BATCH_TIME,
+use logstep_protocol::message::health::{
+    Attempt, Cause, Delays, Failure, HealthReport, Milestone, Running, Work,
 };
 use logstep_store::run::KeyRange;
-use logstep_timing::ROUND;
+use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK};
 
-use crate::host::HostLine;
-
-/// A longer gap between two reports means that the node was paused or out of touch.
-const PAUSE: Duration = Duration::from_secs(5);
-
-/// How long a call that has timed out may take to return, before its node is replaced.
-const CANCEL_WAIT: Duration = Duration::from_secs(3);
+use crate::host::{
+    HostLine,
+    messages::{NodeConfig, ToHost},
+};
 
 /// Watches over a node's work.
 pub struct Monitor {
@@ -142,7 +135,7 @@ impl Monitor {
             }
         }
         // Time in which this node was paused, or out of touch, is no stall.
-        if state.last_report.replace(Instant::now()).is_some_and(|last| last.elapsed() > PAUSE) {
+        if state.last_report.replace(Instant::now()).is_some_and(|last| last.elapsed() > OVERDUE) {
             state.last_move = state.last_report;
         }
         if self.has_moved.swap(false, Relaxed) {
@@ -155,7 +148,7 @@ impl Monitor {
     pub async fn enforce_timeout(&self) -> std::convert::Infallible {
         let Some(timeout) = self.timeout else { return std::future::pending().await };
         loop {
-            sleep((timeout / 16).clamp(Duration::from_millis(10), Duration::from_secs(1))).await;
+            sleep((timeout / 16).clamp(SHORTEST_TICK, ROUND)).await;
             let state = &mut *self.state.lock();
             let mut failed = Vec::new();
             for entry in state.running.values_mut() {
@@ -170,7 +163,7 @@ impl Monitor {
                     failed.extend(
                         (!entry.attempt.work.is_map()).then(|| (entry.attempt.clone(), false)),
                     );
-                } else if overrun > CANCEL_WAIT && entry.attempt.work.is_map() {
+                } else if overrun > CANCELLATION && entry.attempt.work.is_map() {
                     failed.push((entry.attempt.clone(), true));
                     entry.cx = None;
                 }

@@ -16,11 +16,7 @@ use logstep_protocol::{
     budget::Budget,
     coordinator::Memory,
     file_names::{Own, own_name},
-    message::{
-        local::{Ending, NodeConfig, ToHost},
-        record::Halt,
-        usage::Usage,
-    },
+    message::{record::Halt, usage::Usage},
 };
 use logstep_store::{anchor::Anchor, run::Traffic};
 use tokio::sync::Notify;
@@ -31,7 +27,10 @@ use super::{
 };
 use crate::{
     JobSpec,
-    host::HostLine,
+    host::{
+        HostLine,
+        messages::{Ending, NodeConfig, ToHost},
+    },
     listing::ItemTable,
     state::files::{self, SCRATCH},
 };

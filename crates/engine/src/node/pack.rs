@@ -13,10 +13,10 @@ use logstep_io::{
     fs::{File, MountId},
     sync::{Mutex, mpsc},
 };
-use logstep_protocol::message::local::{RequestId, Segment, ToHost, WriteRequest};
 use logstep_store::run::{Folder, Medium};
 
 use super::{node_state::NodeState, pending_writes::PendingWrites};
+use crate::host::messages::{RequestId, Segment, ToHost, WriteRequest};
 
 /// With more than this, the bytes cost more than the requests, and the node writes them itself.
 const SMALL_BYTES: usize = 64 << 10;

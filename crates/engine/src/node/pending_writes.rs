@@ -3,7 +3,8 @@
 use std::{collections::HashMap, sync::atomic::AtomicU64};
 
 use logstep_io::sync::{Mutex, mpsc};
-use logstep_protocol::message::local::RequestId;
+
+use crate::host::messages::RequestId;
 
 /// The write requests that a node has asked of its host, and waits for.
 #[derive(Default)]

@@ -7,11 +7,7 @@ use logstep_api::{Context, Job};
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
     file_names::Own,
-    message::{
-        local::{Loaded, ToHost},
-        orders::WriteId,
-        usage::Usage,
-    },
+    message::{orders::WriteId, usage::Usage},
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -20,9 +16,12 @@ use logstep_store::{
 use tokio::sync::SetOnce;
 
 use super::{node_state::NodeState, pack::Pack};
-use crate::state::{
-    files::{self, Folders},
-    plans::{self, NodePlan, Section},
+use crate::{
+    host::messages::{Loaded, ToHost},
+    state::{
+        files::{self, Folders},
+        plans::{self, NodePlan, Section},
+    },
 };
 
 /// All that a node needs to run the job. It exists once the host has loaded the shared files.

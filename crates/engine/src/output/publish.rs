@@ -18,6 +18,7 @@ use logstep_store::{
     run::{Error, Folder},
     storage::{is_local, refresh, sync_dir},
 };
+use logstep_timing::POLL;
 
 use super::{
     checksums::{LIST, List},
@@ -212,9 +213,7 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
                 output.display()
             ));
         }
-        thread::sleep(
-            (began.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(1)),
-        );
+        thread::sleep(POLL.having_waited(began.elapsed()));
     }
     Ok(true)
 }

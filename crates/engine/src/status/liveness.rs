@@ -14,17 +14,20 @@ use logstep_io::{
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, LinkError};
-use logstep_protocol::message::{heartbeat::Heartbeat, local::Ending, waiting::Waiting};
+use logstep_timing::{HEARTBEAT, KNOCK, POLL};
 
 use super::LogTail;
-use crate::{date::unix_ms, host::secret};
+use crate::{
+    date::unix_ms,
+    host::{messages::Ending, secret},
+    state::{heartbeat::Heartbeat, waiting::Waiting},
+};
 
 /// How many hosts are tried, from the first. If all of them are gone, the heartbeat tells whether
 /// the rest are alive.
 const HOSTS_TRIED: usize = 16;
-const KNOCK_LIMIT: Duration = Duration::from_secs(1);
 /// A sign of life that has not been renewed for this long has stopped.
-const STILL: Duration = Heartbeat::PERIOD.saturating_mul(2);
+const STILL: Duration = HEARTBEAT.saturating_mul(2);
 
 pub(super) enum Life {
     /// The latest epoch is running. `silence` describes the wait, if its leader is silent.
@@ -75,7 +78,7 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
     };
     let began = Instant::now();
     while began.elapsed() < watch {
-        thread::sleep(Duration::from_millis(50));
+        thread::sleep(POLL.after(1));
         if Heartbeat::read(state).ok().flatten().is_some_and(|new| Some(new) != history.heartbeat) {
             return Life::Working { silence: None };
         }
@@ -109,8 +112,8 @@ fn knock(state: &Path, view: &View) -> Reachability {
 
 async fn knock_on(host: Host, endpoint: Endpoint, me: u64) -> Reachability {
     let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: me };
-    let dial = endpoint.dial(host.address, Some(host.id.0), label, KNOCK_LIMIT);
-    match timeout(KNOCK_LIMIT, dial).await {
+    let dial = endpoint.dial(host.address, Some(host.id.0), label, KNOCK);
+    match timeout(KNOCK, dial).await {
         Ok(Ok(_)) => Reachability::Answered,
         Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Reachability::Refused,
         Ok(Err(LinkError::Io(error)))

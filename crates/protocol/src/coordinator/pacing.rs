@@ -8,16 +8,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use logstep_api::Stage;
+use logstep_timing::SHORTEST_WAVE;
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
 
 /// About this many waves should fit in the mean time between two losses of a host.
 const WAVES_A_LOSS: u32 = 10;
-
-/// No wave is planned to be shorter, since its fixed costs would then outweigh the work that a loss
-/// destroys.
-const SHORTEST: Duration = Duration::from_secs(2);
 
 /// Until a wave of a stage has been timed, a limited wave takes one in this many of the bytes that
 /// are left.
@@ -109,7 +106,7 @@ impl Pacing {
 
     fn wave_time(&self, now: Duration) -> Option<Duration> {
         let RecentLosses(gaps, before) = self.losses?;
-        Some(((before + now) / gaps / WAVES_A_LOSS).max(SHORTEST))
+        Some(((before + now) / gaps / WAVES_A_LOSS).max(SHORTEST_WAVE))
     }
 }
 

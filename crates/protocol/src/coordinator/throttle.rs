@@ -7,10 +7,9 @@
 
 use std::time::Duration;
 
-use crate::message::report::Demand;
+use logstep_timing::{CONGESTED, THROTTLE_CUT};
 
-/// A probe that takes longer than this shows that the file server is congested.
-pub const CONGESTED: Duration = Duration::from_millis(200);
+use crate::message::report::Demand;
 
 /// How much the first tasks may read between them, before storage has been probed.
 const FIRST_BURST_BYTES: u64 = 64 << 20;
@@ -18,10 +17,6 @@ const FIRST_BURST_BYTES: u64 = 64 << 20;
 /// The smallest window. Storage may be slow because of other users, and the job must still make
 /// progress.
 const LEAST_TASKS: f64 = 12.0;
-
-/// The least time between two cuts of the window, since a cut takes effect only once the server's
-/// queue has drained.
-const CUT_EVERY: Duration = Duration::from_millis(500);
 
 /// Limits how many tasks may be running or queued at once. That limit is the *window*.
 pub struct Throttle {
@@ -44,7 +39,7 @@ impl Throttle {
     pub fn handle_delay(&mut self, delay: Duration, now: Duration) {
         let strain = delay.div_duration_f64(CONGESTED);
         let calm = self.last_cut.map_or(Duration::MAX, |cut| now.saturating_sub(cut));
-        if strain > 1.0 && calm >= CUT_EVERY {
+        if strain > 1.0 && calm >= THROTTLE_CUT {
             let in_use = self.window.min(self.outstanding as f64);
             self.window = (in_use * strain.recip().clamp(0.6, 0.9)).max(LEAST_TASKS);
             self.last_cut = Some(now);

@@ -14,15 +14,17 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, Resolution},
 };
+use logstep_timing::LONGEST_TICK;
 use serde::{Deserialize, Serialize};
 
 use super::{answer::Damage, health::HealthOrders, splitters::Splitters};
-pub use crate::file_names::WriteId;
 use crate::saved::{
     files::{Body, Content},
     listing::{Batch, Listing},
     manifest::{Manifest, ManifestId, Scan},
 };
+
+pub use crate::file_names::WriteId;
 
 /// What a node sends to a child.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,6 +228,6 @@ impl Pace {
     #[must_use]
     pub fn bounded(self) -> Self {
         let task_time = self.task_time.map(|time| time.min(Duration::from_secs(u32::MAX.into())));
-        Self { pause: self.pause.min(Duration::from_secs(1)), task_time, ..self }
+        Self { pause: self.pause.min(LONGEST_TICK), task_time, ..self }
     }
 }

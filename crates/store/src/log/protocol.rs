@@ -4,18 +4,15 @@ use std::{
     io::{self, ErrorKind},
     path::PathBuf,
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
 };
+
+use logstep_timing::LOG_RETRY;
 
 use super::{
     Appended, LogError,
     envelope::{Envelope, Unreadable},
 };
 use crate::{anchor::WrongMount, storage::Storage};
-
-/// The pauses between tries double from the first to the last: about ten seconds in all.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LAST_PAUSE: Duration = Duration::from_secs(6);
 
 const RECORDS_A_FOLDER: u64 = 4096;
 
@@ -135,15 +132,14 @@ impl<S: Storage> Protocol<S> {
         &self,
         attempt: impl AsyncFn() -> Result<T, LogError>,
     ) -> Result<T, LogError> {
-        let mut pause = FIRST_PAUSE;
-        loop {
+        let pauses = (0..).map(|earlier| LOG_RETRY.after(earlier));
+        for pause in pauses.take_while(|&pause| pause < LOG_RETRY.limit) {
             match attempt().await {
-                Err(error) if error.may_pass() && pause <= LAST_PAUSE => {}
+                Err(error) if error.may_pass() => self.storage.pause(pause).await,
                 result => return result,
             }
-            self.storage.pause(pause).await;
-            pause *= 2;
         }
+        attempt().await
     }
 
     fn missing(&self, position: u64) -> LogError {

@@ -6,7 +6,6 @@ use anyhow::{Error, Result};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
     message::{
-        local::{Ending, ToHost},
         orders::WriteId,
         record::{Halt, Record, Sealed},
         usage::Usage,
@@ -26,6 +25,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
+    host::messages::{Ending, ToHost},
     launch::resume,
     node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
     output::{self, Fate, Filled, Staged, Staging},

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 use logstep_io::process;
-use logstep_protocol::message::{
-    local::{Ending, ToHost},
-    record::{EpochRecord, Halt, Record},
-};
+use logstep_protocol::message::record::{EpochRecord, Halt, Record};
 
-use crate::{node::node_state::NodeState, state::commit_log::CommitLog};
+use crate::{
+    host::messages::{Ending, ToHost},
+    node::node_state::NodeState,
+    state::commit_log::CommitLog,
+};
 
 /// The leader's end of the commit log.
 pub struct EpochWriter {

@@ -3,12 +3,10 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_io::{sync::Mutex, thread, time::Instant};
-use logstep_protocol::coordinator::CONGESTED;
 use logstep_store::storage::knock;
+use logstep_timing::CONGESTED;
 
 use crate::panics;
-
-const PERIOD: Duration = Duration::from_millis(100);
 
 /// Times a request to storage ten times a second, until it is dropped.
 pub struct LatencyProbe(Arc<Mutex<Readings>>);
@@ -33,7 +31,7 @@ impl LatencyProbe {
                 let mut readings = readings.lock();
                 *readings = Readings { asked: None, delay: delay.max(readings.delay) };
                 drop(readings);
-                thread::sleep(PERIOD);
+                thread::sleep(CONGESTED / 2);
             }
         });
         Self(readings)

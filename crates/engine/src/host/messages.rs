@@ -7,13 +7,14 @@ use logstep_collective::{
     view::{Epoch, Exclusion, NodeId},
 };
 use logstep_net::Secret;
-use serde::{Deserialize, Serialize};
-
-use super::{
-    health::{Attempt, Failure},
-    record::{EpochRecord, Halt},
+use logstep_protocol::{
+    message::{
+        health::{Attempt, Failure},
+        record::{EpochRecord, Halt},
+    },
+    saved::progress::Progress,
 };
-use crate::saved::progress::Progress;
+use serde::{Deserialize, Serialize};
 
 /// The first message to a node: what its command line cannot tell it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

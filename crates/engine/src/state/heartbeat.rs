@@ -14,10 +14,10 @@ use logstep_io::{
     fs::{self, File},
     thread,
 };
+use logstep_protocol::saved::progress::Progress;
+use logstep_timing::POLL;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::saved::progress::Progress;
 
 /// A sign of life from the leader's host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,9 +43,6 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    /// How often it is written.
-    pub const PERIOD: Duration = Duration::from_secs(1);
-
     /// Where it lies.
     pub fn path(state: &Path) -> PathBuf {
         state.join("heartbeat")
@@ -56,7 +53,7 @@ impl Heartbeat {
         // A read that meets a write may be torn.
         for _ in 0..3 {
             match fs::read(Self::path(state)).map(|bytes| Self::decode(&bytes)) {
-                Ok(None) => thread::sleep(Duration::from_millis(5)),
+                Ok(None) => thread::sleep(POLL.first),
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 result => return result,
             }

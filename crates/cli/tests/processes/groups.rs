@@ -33,8 +33,10 @@ fn hosts_that_arrive_during_a_reduce_do_not_restart_it() {
     job.write("hold", "");
     let mut hosts: Vec<Host> = (0..3).map(start).collect();
     wait_until("all nodes reduce", || {
-        job.status()["activity"].as_str().is_some_and(|it| it.contains("stage 1 on 3 of 3"))
-            && job.path("chained").exists()
+        let status = job.status();
+        // A wave that has only just begun is worth giving up for newcomers.
+        status["activity"].as_str().is_some_and(|it| it.contains("reducing stage 1"))
+            && status["longest_running"]["work"].as_str().is_some_and(|it| it.contains("reducer"))
     });
     hosts.extend((3..5).map(start));
     std::thread::sleep(ms(3000));

@@ -193,8 +193,12 @@ impl Speeds {
         for (party, mark) in self.tasks.mark(nodes, gauges::mark_tasks, self.now) {
             self.mark(Gauge::Tasks, party, mark);
         }
-        // Storage is shared, and its speed changes. Old writes are no standard for new ones.
-        self.writes.latest.retain(|_, (_, then)| self.now < *then + FLAPPING);
+        // Storage is shared, and its speed changes. Writes that ended long before another began are no
+        // standard for it.
+        let longest = self.writes.fresh.values().map(|(timed, _)| timed.took).max();
+        if let Some(began) = longest.map(|took| self.now.saturating_sub(took)) {
+            self.writes.latest.retain(|_, (_, ended)| began < *ended + FLAPPING);
+        }
         for (party, mark) in self.writes.mark(|_| 1, gauges::mark_writes, self.now) {
             // A write that is stuck may look good at first, but it is not measured before a round.
             if mark == Mark::Good && self.writes.latest[&party].0.took < ROUND {

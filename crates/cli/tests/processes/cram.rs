@@ -95,6 +95,9 @@ fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
 
     job.run("--nodes 5 --threads 2").assert_success();
     job.sh("diff -r serial/samples out/samples");
+    // The caller sees what it would without `--cram`.
+    job.sh("logstep call --reference ref.fa --samples sheet.csv --serial --output plain");
+    job.sh("cmp plain/cohort.vcf.gz out/cohort.vcf.gz && cmp plain/qc.tsv out/qc.tsv");
     job.reset();
     let host = job.start("--nodes 1 --threads 1 --memory 32MiB --save-every 100ms");
     job.await_saved_over(0);

@@ -96,7 +96,8 @@ impl Campaign {
     }
 
     fn cram(&self, sample: u32, cx: &Context) -> Result<Cram<'_>> {
-        Cram::new(self.index(cx)?.genome(), self.dictionary(cx)?, self.study(cx)?, sample)
+        let (genome, dictionary) = (self.index(cx)?.genome(), self.dictionary(cx)?);
+        Cram::new(genome, dictionary, self.study(cx)?, sample, &self.options)
     }
 
     /// The plan's study, decoded on first use. It fails on a host that has another bcftools.
@@ -119,7 +120,7 @@ impl Campaign {
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {
             let router = Router::new(lane.sample, paired, self.options.caller, index.genome(), out);
-            let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name, &self.options);
+            let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             align::Task::new(index, reads, router, cx).run(&self.crew)
         };
@@ -171,8 +172,15 @@ impl Job for Campaign {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
         let mut weigher = Weigher::new(genome, study, &self.options, cx.shared_dir());
         while let Some(mut values) = pairs.next_key()? {
-            match Bin::decode(values.key()) {
-                Some(bin) => self.cram(bin.sample, cx)?.encode(bin, &mut values, out)?,
+            match Bin::of_key(values.key()).filter(|_| self.options.cram) {
+                Some((sample, Bin::Region(region))) => {
+                    let cram = self.cram(sample, cx)?;
+                    cram.encode_region(region, &mut values, out, |reads| {
+                        weigher.weigh(region, reads)
+                    })?;
+                    weigher.send(sample, region, out)?;
+                }
+                Some((sample, bin)) => self.cram(sample, cx)?.encode(bin, &mut values, out)?,
                 None => weigher.take(&mut values, out)?,
             }
         }

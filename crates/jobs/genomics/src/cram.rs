@@ -1,21 +1,23 @@
 //! `--cram`: each sample's reads, sorted, as one indexed CRAM file.
 //!
-//! The reads take a path of their own through the two stages, beside the caller's:
+//! The reads travel under the caller's keys, and mostly in the place of its values:
 //!
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
-//! | map | emits every read whole, keyed by sample and [`Bin`] | [`emitter`] |
-//! | chain | flags duplicates, and encodes a bin's reads as containers | [`duplicates`], [`encode`] |
+//! | map | emits every read whole, coded against the reference | [`emitter`], [`whole`] |
+//! | chain | gives the caller its values, flags duplicates, and encodes a [`Bin`] as containers | [`tee`], [`duplicates`], [`sam`] |
 //! | reduce | joins a sample's containers into its file, and indexes it | [`Cram::join`] |
 
 mod bin;
 mod cigar;
 mod duplicates;
 mod emitter;
-mod encode;
 mod files;
 mod header;
-mod read;
+mod sam;
+mod tee;
+mod value;
+mod whole;
 
 use anyhow::{Context as _, Result, ensure};
 use flate2::{Compression, write::GzEncoder};
@@ -29,12 +31,13 @@ pub use self::{
     emitter::Emitter,
     files::{ArchivedCram, Checksums},
 };
-use self::{files::SummedFile, header::Header};
+use self::{files::SummedFile, header::Header, tee::Tee};
 use crate::{
     Options,
     grid::{EvidenceKey, FileKey, FileKind},
     index::Dictionary,
     sheet::Sheet,
+    sieve::RegionReads,
     study::Study,
 };
 
@@ -42,6 +45,7 @@ use crate::{
 pub struct Cram<'a> {
     header: Header<'a>,
     key: FileKey,
+    options: &'a Options,
 }
 
 /// Gives each sample its read groups, and returns the setting that changes when any file's does.
@@ -69,33 +73,53 @@ impl<'a> Cram<'a> {
         dictionary: &'a Dictionary,
         study: &'a Study,
         sample: u32,
+        options: &'a Options,
     ) -> Result<Self> {
         let key = FileKey::new(FileKind::Cram, sample, study.samples.len(), genome.size());
         let sample = study.samples.get(sample as usize).context("a key names no sample")?;
-        Ok(Self { header: Header { genome, dictionary, sample }, key })
+        Ok(Self { header: Header { genome, dictionary, sample }, key, options })
     }
 
     /// For a task that reads from the lane of this name.
-    pub fn emitter(&self, lane: &str, options: &Options) -> Result<Emitter<'a>> {
+    pub fn emitter(&self, lane: &str) -> Result<Emitter<'a>> {
         let read_group = self.header.sample.lanes.iter().position(|name| name == lane);
-        Ok(Emitter {
-            genome: self.header.genome,
-            sample: self.key.sample,
-            read_group: read_group.context("a task names no lane of its sample")? as u32,
-            flags_duplicates: !options.keep_duplicates,
-        })
+        let read_group = read_group.context("a task names no lane of its sample")? as u32;
+        Ok(Emitter::new(self.header.genome, self.key.sample, read_group, self.options))
     }
 
-    /// Emits the containers of a bin's reads.
+    /// Encodes a region's reads, while `weigh` takes the caller's values from among them.
+    pub fn encode_region(
+        &self,
+        region: u32,
+        values: &mut Values,
+        out: &mut dyn Emit,
+        weigh: impl FnOnce(&mut dyn RegionReads) -> Result<()>,
+    ) -> Result<()> {
+        let (place, sink) =
+            ((self.options.caller.regions(), region), self.sink(Bin::Region(region), out));
+        let mut tee = Tee::new(&self.header, place, values, sink)?;
+        weigh(&mut tee)?;
+        tee.finish()
+    }
+
+    /// Encodes any other bin.
     pub fn encode(&self, bin: Bin, reads: &mut Values, out: &mut dyn Emit) -> Result<()> {
-        let key = EvidenceKey::File(self.key).encode();
-        // A sample without reads must have a file too, so every bin emits something.
-        out.emit_ordered(&key, bin.container_order(0), &[])?;
-        let mut containers = 0;
-        encode::encode(&self.header, bin, reads, |container| {
-            containers += 1;
-            out.emit_ordered(&key, bin.container_order(containers), container)
-        })
+        match bin {
+            Bin::Unmapped(_) => tee::encode_unmapped(&self.header, reads, self.sink(bin, out)),
+            _ => self.sink(bin, out)(&[]),
+        }
+    }
+
+    fn sink<'o>(
+        &self,
+        bin: Bin,
+        out: &'o mut dyn Emit,
+    ) -> impl FnMut(&[u8]) -> Result<()> + use<'o> {
+        let (key, mut order) = (EvidenceKey::File(self.key).encode(), bin.order() << 24);
+        move |container| {
+            order += 1;
+            out.emit_ordered(&key, order, container)
+        }
     }
 
     /// Writes the file and its index, from the containers in order.

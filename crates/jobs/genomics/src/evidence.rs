@@ -3,7 +3,6 @@
 //! Nobody knows yet where the other samples vary, so it must answer for any position. It has the
 //! exact depth everywhere, every mismatch, and likelihoods wherever this sample may carry a variant.
 
-mod bits;
 mod codec;
 mod coverage;
 pub mod doubt;

@@ -96,6 +96,11 @@ impl Regions {
         u64::from(region) * self.size..(u64::from(region) + 1) * self.size
     }
 
+    /// The region that `position` is in.
+    pub fn of(self, position: u64) -> u32 {
+        (position / self.size) as u32
+    }
+
     /// The regions that need a read which covers `span`.
     pub fn needing(self, span: &Range<u64>) -> RangeInclusive<u32> {
         let (first, last) = (span.start.saturating_sub(self.padding), span.end - 1 + self.padding);

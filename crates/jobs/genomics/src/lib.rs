@@ -22,6 +22,7 @@ mod archive;
 mod bam;
 mod baseline;
 mod bcftools;
+mod bits;
 mod campaign;
 mod cram;
 pub mod digests;

@@ -17,8 +17,10 @@ use anyhow::Result;
 use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
 
-pub use self::envelope::{Envelope, Mate, Molecule};
-pub use self::fragment::Fragment;
+pub use self::{
+    envelope::{Envelope, Mate, Molecule},
+    fragment::{Fragment, Recipe},
+};
 use crate::fastq;
 
 /// A read as the aligner left it.

@@ -39,6 +39,19 @@ pub struct Kept<'a> {
     pub body: &'a [u8],
 }
 
+/// The reads of one region, by ascending order.
+pub trait RegionReads {
+    /// The order and the value of the next.
+    fn next_read(&mut self) -> Result<Option<(u64, &[u8])>>;
+}
+
+impl RegionReads for Values<'_, '_> {
+    #[inline]
+    fn next_read(&mut self) -> Result<Option<(u64, &[u8])>> {
+        Ok(self.next_pair()?.map(|pair| (pair.order, pair.value)))
+    }
+}
+
 impl<'a> Sieve<'a> {
     pub fn new(study: &'a Study, regions: Regions, keep_duplicates: bool) -> Self {
         Self {
@@ -55,15 +68,15 @@ impl<'a> Sieve<'a> {
     pub fn sift(
         &mut self,
         region: u32,
-        reads: &mut Values,
+        reads: &mut (impl RegionReads + ?Sized),
         mut keep: impl FnMut(Kept) -> Result<()>,
     ) -> Result<()> {
         self.duplicates.iter_mut().for_each(Duplicates::clear);
         self.arrivals.fill(0);
         let origin = self.regions.span(region).start;
-        while let Some(pair) = reads.next_pair()? {
-            let start = self.regions.start(region, pair.order);
-            let (envelope, body) = Envelope::open(pair.value, start)?;
+        while let Some((order, value)) = reads.next_read()? {
+            let start = self.regions.start(region, order);
+            let (envelope, body) = Envelope::open(value, start)?;
             let start = start.wrapping_sub(origin) as i32;
             let new = self.duplicates.as_mut().is_none_or(|it| it.is_new(start, envelope.molecule));
 

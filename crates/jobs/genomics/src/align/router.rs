@@ -10,7 +10,7 @@ use crate::{
     fastq::Batch,
     grid::{LONGEST_SPAN, ReadKey, Regions},
     qc::Tally,
-    read::{Aligned, Fragment, Written, packed::Packer, plain},
+    read::{Aligned, Fragment, Recipe, Written, packed::Packer, plain},
 };
 
 /// Emits one lane's reads.
@@ -21,7 +21,6 @@ pub struct Router<'a> {
     simd: Simd,
     fragment: Fragment,
     packer: Packer<'a>,
-    cram: Option<cram::Emitter<'a>>,
     tally: Tally,
     outlet: Outlet<'a>,
 }
@@ -34,6 +33,7 @@ struct Outlet<'a> {
     sample: u32,
     regions: Regions,
     value: Vec<u8>,
+    cram: Option<cram::Emitter<'a>>,
     out: &'a mut dyn Emit,
 }
 
@@ -45,7 +45,8 @@ impl<'a> Router<'a> {
         genome: &'a Genome,
         out: &'a mut dyn Emit,
     ) -> Self {
-        let outlet = Outlet { sample, regions: caller.regions(), value: Vec::new(), out };
+        let outlet =
+            Outlet { sample, regions: caller.regions(), value: Vec::new(), cram: None, out };
         let (fragment, tally) = Default::default();
         Self {
             paired,
@@ -54,7 +55,6 @@ impl<'a> Router<'a> {
             simd: Simd::detect(),
             fragment,
             packer: Packer::new(genome),
-            cram: None,
             tally,
             outlet,
         }
@@ -62,7 +62,7 @@ impl<'a> Router<'a> {
 
     /// Also emits every read whole, if there is an emitter for `--cram`.
     pub fn with_cram(self, cram: Option<cram::Emitter<'a>>) -> Self {
-        Self { cram, ..self }
+        Self { outlet: Outlet { cram, ..self.outlet }, ..self }
     }
 
     pub fn is_paired(&self) -> bool {
@@ -70,21 +70,18 @@ impl<'a> Router<'a> {
     }
 
     pub fn writes_cram(&self) -> bool {
-        self.cram.is_some()
+        self.outlet.cram.is_some()
     }
 
     pub fn route(&mut self, batch: &Batch, hits: &Alignments, splits: &Splits) -> Result<()> {
-        if let Some(cram) = &self.cram {
-            cram.emit(batch, hits, splits, self.paired, self.outlet.out)?;
-        }
         self.simd.run(
             #[inline(always)]
-            || self.emit_reads(batch, hits),
+            || self.emit_reads(batch, hits, splits),
         )
     }
 
     #[inline(always)]
-    fn emit_reads(&mut self, batch: &Batch, hits: &Alignments) -> Result<()> {
+    fn emit_reads(&mut self, batch: &Batch, hits: &Alignments, splits: &Splits) -> Result<()> {
         if self.paired {
             for pair in 0..batch.len() / 2 {
                 self.tally.pairs.add([hits.get(2 * pair), hits.get(2 * pair + 1)]);
@@ -94,14 +91,20 @@ impl<'a> Router<'a> {
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
+            if let Some(cram) = &mut self.outlet.cram {
+                cram.begin((batch, hits, splits), index, self.paired, self.outlet.out)?;
+            }
             match self.caller {
                 Caller::Builtin => self.emit_packed([first.as_ref(), second.as_ref()])?,
                 Caller::Bcftools => {
                     for read in [first, second].iter().flatten() {
                         let written = plain::write(read, &mut self.outlet.value)?;
-                        self.outlet.emit(Some(written))?;
+                        self.outlet.emit(Some(written), None)?;
                     }
                 }
+            }
+            if let Some(cram) = &mut self.outlet.cram {
+                cram.end(self.outlet.out)?;
             }
         }
         Ok(())
@@ -109,7 +112,7 @@ impl<'a> Router<'a> {
 
     /// Sends the lane's counts after its reads.
     pub fn finish(self, cx: &Context) -> Result<()> {
-        self.cram.map_or(Ok(()), |cram| cram.finish(self.outlet.out))?;
+        self.outlet.cram.map_or(Ok(()), |cram| cram.finish(self.outlet.out))?;
         cx.count("reads", self.tally.reads);
         cx.count("bases", self.tally.bases);
         let key = ReadKey::Tally { sample: self.outlet.sample };
@@ -140,14 +143,15 @@ impl<'a> Router<'a> {
 
     #[inline(always)]
     fn emit_packed(&mut self, reads: [Option<&Aligned>; 2]) -> Result<()> {
+        let sources = self.fragment.sources(reads);
         let segments = match reads {
             [Some(first), Some(second)] => self.fragment.pair([first, second]),
             [Some(read), None] | [None, Some(read)] => [Some(self.fragment.single(read)), None],
             [None, None] => return Ok(()),
         };
-        for (segment, envelope) in segments.into_iter().flatten() {
+        for ((segment, envelope), source) in segments.into_iter().flatten().zip(sources) {
             let written = self.packer.pack(segment, envelope, &mut self.outlet.value)?;
-            self.outlet.emit(written)?;
+            self.outlet.emit(written, source)?;
         }
         Ok(())
     }
@@ -155,12 +159,22 @@ impl<'a> Router<'a> {
 
 impl Outlet<'_> {
     /// Sends the value, if one has been written, and clears it.
-    fn emit(&mut self, written: Option<Written>) -> Result<()> {
+    fn emit(&mut self, written: Option<Written>, source: Option<(usize, Recipe)>) -> Result<()> {
         let Some(Written { span, mean_quality }) = written else { return Ok(()) };
         for region in self.regions.needing(&span) {
             let key = ReadKey::Region { sample: self.sample, region }.encode();
             let order = self.regions.order(region, span.start, mean_quality);
-            self.out.emit_ordered(&key, order, &self.value)?;
+            match &mut self.cram {
+                Some(cram) => {
+                    cram.emit_for_caller(
+                        (region, order, span.start),
+                        &self.value,
+                        source,
+                        self.out,
+                    )?;
+                }
+                None => self.out.emit_ordered(&key, order, &self.value)?,
+            }
         }
         self.value.clear();
         Ok(())

@@ -12,7 +12,7 @@ use crate::{
     grid::{self, ReadKey, WINDOW},
     pileup::Pileup,
     qc::Tally,
-    sieve::Sieve,
+    sieve::{RegionReads, Sieve},
     study::Study,
 };
 
@@ -43,31 +43,44 @@ impl<'a> Weigher<'a> {
     }
 
     pub fn take(&mut self, values: &mut Values, out: &mut dyn Emit) -> Result<()> {
-        let Self { genome, study, caller, shared_dir, sieve, pileup, findings, sender } = self;
         let key = ReadKey::decode(values.key())?;
-        let sender = sender.get_or_insert_with(|| Sender::new(key.sample(), study, genome));
-        let region = match key {
-            ReadKey::Region { region, .. } => region,
-            ReadKey::Archived { .. } => return sender.send_archived(values, out),
-            ReadKey::ArchivedCram { .. } => return sender.send_archived_cram(values, out),
-            ReadKey::Tally { .. } => return Tally::sum(values).map(|tally| sieve.tally += tally),
-        };
+        let sender =
+            self.sender.get_or_insert_with(|| Sender::new(key.sample(), self.study, self.genome));
+        match key {
+            ReadKey::Region { sample, region } => {
+                self.weigh(region, values)?;
+                self.send(sample, region, out)
+            }
+            ReadKey::Archived { .. } => sender.send_archived(values, out),
+            ReadKey::ArchivedCram { .. } => sender.send_archived_cram(values, out),
+            ReadKey::Tally { .. } => Tally::sum(values).map(|tally| self.sieve.tally += tally),
+        }
+    }
+
+    /// Weighs a region's reads. [`send`](Self::send) must follow.
+    pub fn weigh(&mut self, region: u32, reads: &mut (impl RegionReads + ?Sized)) -> Result<()> {
+        let Self { genome, study, caller, shared_dir, sieve, pileup, findings, .. } = self;
         let span = caller.regions().span(region);
         match caller {
             // Its reads still count towards the sample's figures.
-            _ if study.targeted(span.clone()) == 0 => {
-                return sieve.sift(region, values, |_| Ok(()));
-            }
+            _ if study.targeted(span.clone()) == 0 => sieve.sift(region, reads, |_| Ok(())),
             Caller::Builtin => {
-                pileup.weigh(span.start, findings, |keep| sieve.sift(region, values, keep))?
+                pileup.weigh(span.start, findings, |keep| sieve.sift(region, reads, keep))
             }
-            Caller::Bcftools => {
-                bcftools::weigh(genome, span.start, findings, shared_dir, |keep| {
-                    sieve.sift(region, values, keep)
-                })?
-            }
+            Caller::Bcftools => bcftools::weigh(genome, span.start, findings, shared_dir, |keep| {
+                sieve.sift(region, reads, keep)
+            }),
         }
-        let mut bytes = Vec::new();
+    }
+
+    /// Emits the evidence of the region that was weighed last.
+    pub fn send(&mut self, sample: u32, region: u32, out: &mut dyn Emit) -> Result<()> {
+        let Self { genome, study, caller, sieve, findings, sender, .. } = self;
+        let sender = sender.get_or_insert_with(|| Sender::new(sample, study, genome));
+        let (span, mut bytes) = (caller.regions().span(region), Vec::new());
+        if study.targeted(span.clone()) == 0 {
+            return Ok(());
+        }
         findings.emit(span.start, &sieve.arrivals, |window, evidence| {
             let start = grid::window_start(window);
             if study.targeted(start..start + WINDOW as u64) == 0 {

@@ -1,56 +1,58 @@
-//! The keys under which whole reads cross the first shuffle.
-
-use std::ops::Range;
+//! The stretches of a sample's file that are encoded apart, and their keys in the first shuffle.
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// At 30x this holds about five containers' worth of reads, so few containers are left short.
-const BIN_BASES: u64 = 1 << 17;
+use crate::grid::ReadKey;
 
 /// A sample's pairs that are unmapped altogether are spread over at most so many bins.
 const UNMAPPED_BINS: u64 = 64;
 
-/// The number of the first bin of unmapped pairs. They come last in the file.
-const FIRST_UNMAPPED: u64 = 1 << 39;
-
-/// Reads of one sample that are encoded together.
+/// A stretch of a sample's file. Their keys sort in the file's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bin {
-    pub sample: u32,
-    number: u64,
+pub enum Bin {
+    Header,
+    /// The reads that start in one of the caller's regions, whose key they share.
+    Region(u32),
+    Unmapped(u8),
+    End,
 }
 
 impl Bin {
-    /// Of the reads that start at or near this position of the genome.
-    pub fn at(sample: u32, position: u64) -> Self {
-        Self { sample, number: position / BIN_BASES }
-    }
-
     /// Of the reads without a position in a batch whose first read has this name.
-    pub fn unmapped(sample: u32, first_name: &[u8]) -> Self {
-        Self { sample, number: FIRST_UNMAPPED + xxh3_64(first_name) % UNMAPPED_BINS }
+    pub fn unmapped(first_name: &[u8]) -> Self {
+        Self::Unmapped((xxh3_64(first_name) % UNMAPPED_BINS) as u8)
     }
 
-    /// The positions at which its reads start. Those of unmapped reads lie past any genome's end.
-    pub fn span(self) -> Range<u64> {
-        self.number * BIN_BASES..(self.number + 1) * BIN_BASES
+    /// Its place among its sample's bins.
+    pub fn order(self) -> u64 {
+        match self {
+            Self::Header => 0,
+            Self::Region(region) => 1 + u64::from(region),
+            Self::Unmapped(number) => (2 << 32) + u64::from(number),
+            Self::End => 3 << 32,
+        }
     }
 
-    /// The place of one of its containers among all of the sample's.
-    pub fn container_order(self, container: u32) -> u64 {
-        self.number << 24 | u64::from(container)
+    pub fn key(self, sample: u32) -> Vec<u8> {
+        let after_all = |number| [&ReadKey::Tally { sample }.encode()[..], &[number]].concat();
+        match self {
+            Self::Header => sample.to_be_bytes().into(),
+            Self::Region(region) => ReadKey::Region { sample, region }.encode().into(),
+            Self::Unmapped(number) => after_all(number),
+            Self::End => after_all(u8::MAX),
+        }
     }
 
-    /// Its length tells it from the caller's keys.
-    pub fn encode(self) -> [u8; 12] {
-        let both = u128::from(self.sample) << 96 | u128::from(self.number) << 32;
-        std::array::from_fn(|at| both.to_be_bytes()[at])
-    }
-
-    /// Gives nothing for a key of the caller's.
-    pub fn decode(key: &[u8]) -> Option<Self> {
-        let (sample, number) = key.split_first_chunk()?;
-        let number = u64::from_be_bytes(number.try_into().ok()?);
-        Some(Self { sample: u32::from_be_bytes(*sample), number })
+    /// The sample and the bin, unless the key is only the caller's.
+    pub fn of_key(key: &[u8]) -> Option<(u32, Self)> {
+        let (sample, rest) = key.split_first_chunk()?;
+        let bin = match (rest, ReadKey::decode(key)) {
+            (_, Ok(ReadKey::Region { region, .. })) => Self::Region(region),
+            ([], _) => Self::Header,
+            ([_, _, _, _, u8::MAX], _) => Self::End,
+            (&[_, _, _, _, number], _) => Self::Unmapped(number),
+            _ => return None,
+        };
+        Some((u32::from_be_bytes(*sample), bin))
     }
 }

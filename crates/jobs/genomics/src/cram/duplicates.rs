@@ -1,16 +1,23 @@
 //! Flagging duplicates, so that both mates of a pair get the same flag.
 //!
 //! As in Picard, pairs are duplicates if their two 5' ends lie at the same places, clips undone, and
-//! the one with the best qualities is left unflagged. The mates may lie in different bins. But each
-//! carries its pair's score and meets the same rivals, so both bins reach the same verdict.
+//! the one with the best qualities is left unflagged. The mates may lie in different regions. But each
+//! carries its pair's score and meets the same rivals, so both regions reach the same verdict.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use logstep_align::Hit;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::whole::Whole;
+use crate::fastq;
 
 /// A read that starts further than this from its 5' end is never flagged.
 const REACH: u64 = 1000;
+
+/// A forward read waits for rivals that have up to so many bases clipped.
+const USUAL_CLIP: u64 = 32;
 
 /// Bounds the memory in a pile of satellite reads. Molecules beyond it are left unflagged.
 const MOST_MOLECULES: usize = 1 << 16;
@@ -40,30 +47,50 @@ struct End {
     reverse: bool,
 }
 
+/// Picard's sum of a fragment's qualities from 15 up. Its `index` in its batch breaks ties between
+/// fragments of the same name.
+pub fn merit(fragment: &[fastq::Read], index: usize) -> u32 {
+    let good = |&quality: &u8| if quality >= b'!' + 15 { u32::from(quality - b'!') } else { 0 };
+    let sum: u32 = fragment.iter().map(|read| read.qualities.iter().map(good).sum::<u32>()).sum();
+    sum << 8 | (index / fragment.len()) as u32 & 255
+}
+
 impl Candidate {
-    /// `score` is the pair's, and differs from every other pair's.
-    pub fn new(hit: &Hit, mate: Option<&Hit>, score: u64) -> Option<Self> {
-        let mate = match mate {
+    /// Gives nothing for a record that can be no duplicate.
+    pub fn of(whole: &Whole) -> Option<Self> {
+        let mate = match &whole.mate {
             Some(mate) => Some(End::of(mate)?),
             None => None,
         };
-        Some(Self { molecule: Molecule { own: End::of(hit)?, mate }, score })
+        let molecule = Molecule { own: End::of(&whole.hit?)?, mate };
+        let hash = xxh3_64_with_seed(whole.read.name.to_bytes(), whole.read_group.into());
+        Some(Self { molecule, score: u64::from(whole.merit?) << 32 | hash >> 32 })
+    }
+
+    /// The last start at which its read waits for a rival. One that starts later sends its candidate
+    /// ahead.
+    pub fn deadline(&self) -> u64 {
+        let End { position, reverse } = self.molecule.own;
+        (position + if reverse { 0 } else { USUAL_CLIP }).saturating_sub(REACH)
     }
 
     /// The positions at which its rivals can start.
     pub fn rivals(&self) -> RangeInclusive<u64> {
-        let last = self.molecule.own.position;
-        last.saturating_sub(2 * REACH)..=last
+        let End { position, reverse } = self.molecule.own;
+        let last = position.saturating_sub(if reverse { REACH } else { 0 });
+        last.saturating_sub(REACH)..=last
     }
 }
 
 impl Duplicates {
-    /// Takes a candidate. It comes before all reads that start among its rivals' positions.
-    pub fn add(&mut self, Candidate { molecule, score }: Candidate) {
-        let is_past = |old: &Molecule| old.own.position + 2 * REACH < molecule.own.position;
-        while let Some(oldest) = self.0.first_entry().filter(|entry| is_past(entry.key())) {
+    /// Drops the molecules that have no read from this `start` on.
+    pub fn forget_before(&mut self, start: u64) {
+        while let Some(oldest) = self.0.first_entry().filter(|it| it.key().own.position < start) {
             oldest.remove();
         }
+    }
+
+    pub fn add(&mut self, Candidate { molecule, score }: Candidate) {
         if self.0.len() < MOST_MOLECULES || self.0.contains_key(&molecule) {
             let best = self.0.entry(molecule).or_default();
             *best = score.max(*best);

@@ -2,13 +2,10 @@
 
 use anyhow::Result;
 
-use super::{
-    Evidence, Site, Step, Stray, StrayGap, Support,
-    bits::{Reader, Writer},
-    genotypes,
-};
+use super::{Evidence, Site, Step, Stray, StrayGap, Support, genotypes};
 use crate::{
     allele::{self, Allele, BASES, Kind},
+    bits::{Reader, Writer},
     grid::WINDOW,
 };
 

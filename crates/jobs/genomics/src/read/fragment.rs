@@ -1,5 +1,7 @@
 //! Turns the one or two reads of a molecule into the one or two segments that stand for it.
 
+use logstep_align::Hit;
+
 use super::{Aligned, Envelope, Mate, adapter, mates, segment::Segment};
 use crate::grid::LONGEST_SPAN;
 
@@ -12,7 +14,40 @@ pub struct Fragment {
     merged: Segment,
 }
 
+/// How a segment is made from one read alone.
+#[derive(Clone, Copy, Debug)]
+pub struct Recipe {
+    /// Whether its mate gives the caller nothing.
+    pub is_single: bool,
+    pub trusts_improper: bool,
+}
+
 impl Fragment {
+    /// For each segment of a molecule with these `reads`, the number of its read and its recipe. Mates
+    /// that overlap have none, since each changes the other's.
+    pub fn sources(&self, reads: [Option<&Aligned>; 2]) -> [Option<(usize, Recipe)>; 2] {
+        let trusts_improper = self.trusts_improper;
+        let source = |number, is_single| Some((number, Recipe { is_single, trusts_improper }));
+        match reads {
+            [Some(first), Some(second)] if overlap(&first.hit, &second.hit) => [None, None],
+            [Some(first), Some(_)] => {
+                let left = usize::from(first.hit.reverse);
+                [source(left, false), source(left ^ 1, false)]
+            }
+            [first, _] => [source(usize::from(first.is_none()), true), None],
+        }
+    }
+
+    /// The segment that was made from `read` by this recipe.
+    pub fn again(&mut self, read: &Aligned, recipe: Recipe) -> (&mut Segment, Envelope) {
+        self.trusts_improper = recipe.trusts_improper;
+        if recipe.is_single {
+            return self.single(read);
+        }
+        self.reads[0].load(read);
+        (&mut self.reads[0], envelope(read, self.trusts_improper))
+    }
+
     /// The segment of a read that has no mate aligned.
     #[inline(always)]
     pub fn single(&mut self, read: &Aligned) -> (&mut Segment, Envelope) {
@@ -36,7 +71,7 @@ impl Fragment {
         reverse.load(right);
 
         let (a, b) = (&left.hit, &right.hit);
-        if a.reverse != b.reverse && a.start < b.end && b.start < a.end {
+        if overlap(a, b) {
             if b.end - a.start <= LONGEST_SPAN
                 && mates::merge([forward, reverse], first_is_forward, &mut self.merged)
             {
@@ -48,6 +83,10 @@ impl Fragment {
         }
         [Some((forward, envelope(left))), Some((reverse, envelope(right)))]
     }
+}
+
+fn overlap(a: &Hit, b: &Hit) -> bool {
+    a.reverse != b.reverse && a.start < b.end && b.start < a.end
 }
 
 /// The most that a read is trusted if its mate is not where it should be.

@@ -21,6 +21,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Writes `value`, which must fit in `bits`, of which there are at most 32.
+    #[inline]
     pub fn fixed(&mut self, value: u32, bits: u32) {
         self.pending |= u64::from(value) << self.filled;
         self.filled += bits;
@@ -30,12 +31,21 @@ impl<'a> Writer<'a> {
         }
     }
 
+    pub fn flag(&mut self, flag: bool) {
+        self.fixed(flag.into(), 1);
+    }
+
     /// Writes an exponential Golomb code, which is shortest for values of about `2^order`.
+    #[inline]
     pub fn number(&mut self, value: u32, order: u32) {
         let shifted = value.saturating_add(1 << order);
         let bits = shifted.ilog2();
-        self.fixed(1 << (bits - order), bits - order + 1);
-        self.fixed(shifted ^ 1 << bits, bits);
+        let (prefix, rest) = (bits - order + 1, shifted ^ 1 << bits);
+        if prefix + bits <= 32 {
+            return self.fixed((rest << 1 | 1) << (prefix - 1), prefix + bits);
+        }
+        self.fixed(1 << (prefix - 1), prefix);
+        self.fixed(rest, bits);
     }
 
     pub fn finish(self) {
@@ -54,6 +64,11 @@ impl<'a> Reader<'a> {
         self.position += bits as usize;
         ensure!(self.position <= self.bytes.len() * 8, DAMAGED);
         Ok(value as u32)
+    }
+
+    #[inline]
+    pub fn flag(&mut self) -> Result<bool> {
+        Ok(self.fixed(1)? == 1)
     }
 
     #[inline(always)]
@@ -89,4 +104,4 @@ impl<'a> Reader<'a> {
     }
 }
 
-const DAMAGED: &str = "a window's evidence is damaged";
+const DAMAGED: &str = "some packed numbers are damaged";

@@ -77,6 +77,12 @@ new check of mounts, and a host that waited for an output whose seal had been wi
 failed a reducer three times, its fourth try panicked, and the job ended with only that panic as its cause. Narrowing also showed that a
 node's map tasks pass for the progress of its hung reducer, which is noticed only 20 s after the last of them.
 
+Seeds 20,000 to 28,999, with the new judge of hosts, had about the same shares and eight failures. Four are mended: a
+recorder thread that spun once its host was gone, a failed `stat` that made a subfolder of the output a stray, and two
+wrong mounts under another name. **Four are not.** In two, as in 18983, a task's four failures had two causes and only the
+last is shown. In the other two, a sound host is excluded as slow: a full disk had failed its load, or the file server had
+stalled while it planned.
+
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
 protected. And a stray file is never hidden by a cached listing, which would come to the same.

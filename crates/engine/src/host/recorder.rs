@@ -95,7 +95,9 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
                     Instant::now() + PROGRESS.first.max(GAP_PER_REPORT_TIME * started.elapsed());
             }
             Some(Request::Flush(done)) => flushed = Some(done),
-            Some(Request::Report { .. }) | None => {}
+            Some(Request::Report { .. }) => {}
+            // The wait is over, or the host has let go of the queue.
+            None => batch_due = Instant::now(),
         }
         if flushed.is_some() || batch.len() >= BATCH.1 || Instant::now() >= batch_due {
             if is_job

@@ -69,17 +69,14 @@ pub fn write(
         write_checked(&basis, dependencies, &[])?;
         write_checked(&path, node_plan, data)?;
         anchor.open(&basis)?;
-        anchor.open(&path)?;
+        let stamp = FileStamp::from(anchor.open(&path)?.metadata()?);
         anchor.sync_dir(&folder)?;
-        anyhow::Ok(anchor.sync_dir(state)?)
+        anchor.sync_dir(state)?;
+        anyhow::Ok(stamp)
     };
-    write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
-    Ok(SharedFile {
-        name: SHARED_NAME.to_owned(),
-        stamp: FileStamp::of(&path)?,
-        path,
-        checksum: None,
-    })
+    let stamp =
+        write_both().with_context(|| format!("cannot write the plan in {}", folder.display()))?;
+    Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None })
 }
 
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {

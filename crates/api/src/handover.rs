@@ -13,8 +13,8 @@ use crate::Context;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SequenceId(pub u128);
 
-/// Where one task of a sequence starts. It must depend on the input alone. The default is the
-/// cursor of the first task.
+/// Where one task of a sequence starts. That place must depend on the input alone. The default is
+/// the cursor of the first task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// The task's place in its sequence, from 0.
@@ -47,7 +47,14 @@ pub trait Handover: Send {
     /// Waits for this task's cursor. If no task is going to publish that soon, returns the latest
     /// earlier cursor, and the caller must skim forward from there. Fails only if the call is
     /// cancelled.
-    fn wait(&mut self, cx: &Context) -> Result<Cursor>;
+    fn wait(&mut self, cx: &Context) -> Result<Cursor> {
+        self.wait_for(u64::MAX, cx)
+    }
+
+    /// Like [`wait`](Self::wait), but returns the latest earlier cursor as soon as its position is
+    /// `least` or more. With that a task can prepare for its turn. If it gets one before `least`, it
+    /// must skim forward from there.
+    fn wait_for(&mut self, least: u64, cx: &Context) -> Result<Cursor>;
 
     /// Passes a cursor on, and has it kept for a later attempt or launch. Losing it costs only time.
     fn publish(&mut self, cursor: &Cursor);

@@ -8,7 +8,7 @@
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -29,6 +29,8 @@ pub struct Broker {
     bytes: usize,
     limit_bytes: usize,
     claims: BTreeMap<Claim, Claimant>,
+    /// The tasks that have been told to wait, by the earliest cursor that will do for each.
+    wanted: BTreeSet<(SequenceId, u64, Claim)>,
     next_claim: u64,
     patience: Duration,
 }
@@ -43,8 +45,10 @@ pub struct Claim {
 
 #[derive(Default)]
 struct Claimant {
-    /// When it was last told to wait, unless it has been told to start since.
+    /// When it was last told to wait, unless it has been given a cursor since.
     waiting: Option<Duration>,
+    /// The earliest position that it last asked for.
+    least: u64,
     /// What it was waiting for then, and since when.
     outlook: Option<(Outlook, Duration)>,
 }
@@ -53,8 +57,10 @@ struct Claimant {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Outlook {
     latest_cursor: u64,
-    /// The nearest claim since that cursor, and whether it is waiting too.
-    predecessor: Option<(Claim, bool)>,
+    /// The nearest claim since that cursor.
+    predecessor: Option<Claim>,
+    /// Whether any of the claims since that cursor is waiting too.
+    is_in_line: bool,
 }
 
 /// The node that brokers a sequence. It stays the same for as long as it is a member, unless a
@@ -71,8 +77,8 @@ impl Broker {
     /// Keeps the latest `limit_bytes` of cursors. A task waits at most `patience` for a predecessor
     /// that makes no progress, and then catches up by itself.
     pub fn new(limit_bytes: usize, patience: Duration) -> Self {
-        let (cursors, ages, claims) = Default::default();
-        Self { cursors, ages, bytes: 0, limit_bytes, claims, next_claim: 0, patience }
+        let (cursors, ages, claims, wanted) = Default::default();
+        Self { cursors, ages, bytes: 0, limit_bytes, claims, wanted, next_claim: 0, patience }
     }
 
     /// A task has begun.
@@ -85,7 +91,9 @@ impl Broker {
 
     /// A task will publish no more.
     pub fn handle_leave(&mut self, claim: Claim) {
-        self.claims.remove(&claim);
+        if let Some(claimant) = self.claims.remove(&claim) {
+            self.wanted.remove(&(claim.sequence, claimant.least, claim));
+        }
     }
 
     /// Takes a cursor, and says whether it is new.
@@ -105,39 +113,48 @@ impl Broker {
         true
     }
 
-    /// Whether a task is waiting for a cursor that is here now.
-    pub fn is_due(&self, claim: Claim) -> bool {
-        self.claims.get(&claim).is_some_and(|claimant| claimant.waiting.is_some())
-            && self.cursors.contains_key(&(claim.sequence, claim.position))
+    /// A task whose wait the cursor at `position` ends. It is to be answered again.
+    pub fn poll_due(&mut self, sequence: SequenceId, position: u64) -> Option<Claim> {
+        let first = (sequence, 0, Claim { sequence, position: 0, serial: 0 });
+        let wanted = self.wanted.range(first..).copied();
+        let mut due = wanted.take_while(|&(of, least, _)| of == sequence && least <= position);
+        let found = due.find(|(.., claim)| claim.position >= position)?;
+        self.wanted.take(&found).map(|(.., claim)| claim)
     }
 
-    /// Answers a task that asks for its cursor.
-    pub fn handle_ask(&mut self, claim: Claim, now: Duration) -> BrokerReply {
+    /// Answers a task that asks for its cursor, or for an earlier one from position `least` on.
+    pub fn handle_ask(&mut self, claim: Claim, least: u64, now: Duration) -> BrokerReply {
         let Claim { sequence, position, .. } = claim;
         let latest = self.cursors.range((sequence, 0)..=(sequence, position)).next_back();
         let latest_cursor = latest.map_or(0, |(&(_, position), _)| position);
+        let latest = || latest.map(|(_, cursor)| cursor.clone()).unwrap_or_default();
         let first_at = |position| Claim { sequence, position, serial: 0 };
-        let predecessor =
-            self.claims.range(first_at(latest_cursor)..first_at(position)).next_back();
-        let predecessor = predecessor.map(|(&claim, claimant)| {
-            (claim, claimant.waiting.is_some_and(|asked| now < asked + self.patience))
-        });
-        let outlook = Outlook { latest_cursor, predecessor };
+        let earlier = self.claims.range(first_at(latest_cursor)..first_at(position));
+        let is_waiting =
+            |it: &Claimant| it.waiting.is_some_and(|asked| now < asked + self.patience);
+        let predecessor = earlier.clone().next_back().map(|(&claim, _)| claim);
+        let is_in_line = earlier.rev().any(|(_, claimant)| is_waiting(claimant));
+        let outlook = Outlook { latest_cursor, predecessor, is_in_line };
 
         let claimant = self.claims.entry(claim).or_default();
+        self.wanted.remove(&(sequence, claimant.least, claim));
         claimant.outlook.take_if(|(earlier, _)| *earlier != outlook);
-        let stalled = now.saturating_sub(claimant.outlook.get_or_insert((outlook, now)).1);
-        claimant.waiting = Some(now);
-        match predecessor {
-            None if latest_cursor < position && stalled < GRACE => BrokerReply::Unknown,
-            // If the predecessor is waiting too, let it do the catching up: this task can use the
-            // result.
-            Some((_, is_waiting)) if is_waiting || stalled < self.patience => BrokerReply::Expected,
-            _ => {
-                claimant.waiting = None;
-                BrokerReply::Start(latest.map(|(_, cursor)| cursor.clone()).unwrap_or_default())
-            }
+        (claimant.waiting, claimant.least) = (None, least.min(position));
+        if latest_cursor == position {
+            return BrokerReply::Start(latest());
+        } else if latest_cursor >= least {
+            return BrokerReply::Near(latest());
         }
+        let stalled = now.saturating_sub(claimant.outlook.get_or_insert((outlook, now)).1);
+        let reply = match predecessor {
+            None if stalled < GRACE => BrokerReply::Unknown,
+            // Only the first task in the line catches up. The others can use the result.
+            Some(_) if is_in_line || stalled < self.patience => BrokerReply::Expected,
+            _ => return BrokerReply::Start(latest()),
+        };
+        claimant.waiting = Some(now);
+        self.wanted.insert((sequence, claimant.least, claim));
+        reply
     }
 }
 

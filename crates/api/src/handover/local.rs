@@ -43,13 +43,13 @@ impl Handovers for LocalHandovers {
 }
 
 impl Handover for LocalHandover {
-    fn wait(&mut self, _: &Context) -> Result<Cursor> {
+    fn wait_for(&mut self, least: u64, _: &Context) -> Result<Cursor> {
         let mut all = self.all.lock();
         loop {
             let Sequence { cursors, joined } = all.entry(self.sequence).or_default();
             let latest = cursors.range(..=self.position).next_back().map(|(_, cursor)| cursor);
             let missing = latest.map_or(0, |cursor| cursor.position)..self.position;
-            if !joined.iter().any(|position| missing.contains(position)) {
+            if missing.start >= least || !joined.iter().any(|position| missing.contains(position)) {
                 return Ok(latest.cloned().unwrap_or_default());
             }
             all = self.all.0.1.wait(all);

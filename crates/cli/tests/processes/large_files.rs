@@ -35,6 +35,15 @@ fn gzip_bgzf_and_plain_files_give_the_serial_vcf_on_any_cluster() {
 }
 
 #[test]
+fn threads_inflate_their_slices_of_one_file_side_by_side() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("split -b 9000000 --filter 'gzip -4'");
+    job.finish([job.start("--nodes 2 --threads 16 --memory 1GiB")]);
+    let text_bytes = 2.0 * job.reported("counters/bases");
+    assert!(job.reported("counters/text_bytes_inflated_ahead") > text_bytes / 10.0);
+}
+
+#[test]
 fn a_job_resumes_from_the_middle_of_a_file() {
     let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");

@@ -43,6 +43,21 @@ pub enum State {
     },
 }
 
+impl State {
+    /// The top `bits` of `byte`, in the one form that bookmarks have.
+    pub fn spare_bits(bits: u8, byte: u8) -> (u8, u8) {
+        (bits, if bits == 0 { 0 } else { byte })
+    }
+
+    /// The text that the block may copy from.
+    pub fn window(&self) -> &[u8] {
+        match self {
+            Self::InMember { window, .. } => window,
+            _ => &[],
+        }
+    }
+}
+
 impl Bookmark {
     /// How much text lies before the place.
     pub fn text_offset(&self) -> u64 {

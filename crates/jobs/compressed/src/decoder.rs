@@ -37,6 +37,19 @@ enum Stage {
     InFrame(raw::Decoder<'static>),
 }
 
+impl Stage {
+    fn at(block: &Block) -> Result<Self> {
+        Ok(match block.state {
+            State::Start | State::Plain => Self::Plain,
+            State::BetweenFrames => Self::BetweenFrames,
+            State::BetweenMembers { may_end } => Self::BetweenMembers { may_end },
+            State::InMember { spare_bits, ref window, sums } => {
+                Self::InMember(Member::resume(spare_bits, window, sums)?)
+            }
+        })
+    }
+}
+
 impl Decoder {
     pub fn new(file: File, size: u64, mut block: Block) -> Result<Self> {
         let mut input = Input::new(file, size, block.file_offset);
@@ -47,15 +60,16 @@ impl Decoder {
                 Format::Zstd => State::BetweenFrames,
             };
         }
-        let stage = match block.state {
-            State::Start | State::Plain => Stage::Plain,
-            State::BetweenFrames => Stage::BetweenFrames,
-            State::BetweenMembers { may_end } => Stage::BetweenMembers { may_end },
-            State::InMember { spare_bits, ref window, sums } => {
-                Stage::InMember(Member::resume(spare_bits, window, sums)?)
-            }
-        };
+        let stage = Stage::at(&block)?;
         Ok(Self { input, text_offset: block.text_offset, block, stage, bgzf: Decompressor::new() })
+    }
+
+    /// Goes on from another block of the file.
+    pub fn restart(&mut self, block: Block) -> Result<()> {
+        self.input.seek(block.file_offset);
+        (self.stage, self.text_offset) = (Stage::at(&block)?, block.text_offset);
+        self.block = block;
+        Ok(())
     }
 
     pub fn format(&self) -> Format {
@@ -69,16 +83,26 @@ impl Decoder {
     /// Puts text of one block into `out`, and says how much: 0 only at the end of a whole file.
     pub fn decode(&mut self, out: &mut [u8]) -> Result<usize> {
         loop {
-            if let Some(state) = self.state() {
-                let (file_offset, text_offset) = (self.input.offset(), self.text_offset);
-                self.block = Block { file_offset, text_offset, state };
-            }
-            let Some(bytes) = self.step(out)? else { return Ok(0) };
-            self.text_offset += bytes as u64;
-            if bytes > 0 {
-                return Ok(bytes);
+            match self.decode_some(out)? {
+                Some(0) => {}
+                bytes => return Ok(bytes.unwrap_or(0)),
             }
         }
+    }
+
+    /// The same, but it stops wherever a block starts, so it may give no text. Gives nothing at the
+    /// end.
+    pub fn decode_some(&mut self, out: &mut [u8]) -> Result<Option<usize>> {
+        if let Some(block) = self.block_here() {
+            self.block = block;
+        }
+        Ok(self.step(out)?.inspect(|&bytes| self.text_offset += bytes as u64))
+    }
+
+    /// The block that starts here, if one does.
+    pub fn block_here(&self) -> Option<Block> {
+        let (file_offset, text_offset) = (self.input.offset(), self.text_offset);
+        Some(Block { file_offset, text_offset, state: self.state()? })
     }
 
     /// What it takes to go on from here, if a block starts here.
@@ -102,8 +126,11 @@ impl Decoder {
                 return Ok(None);
             }
             Stage::Plain => {
+                // Every byte starts a block, so it can stop just where it is expected to.
+                let ahead = self.input.expected_end.checked_sub(self.input.offset());
+                let ahead = ahead.filter(|&ahead| ahead > 0).unwrap_or(u64::MAX);
                 let text = self.input.peek(1)?;
-                let bytes = text.len().min(out.len());
+                let bytes = (text.len().min(out.len()) as u64).min(ahead) as usize;
                 out[..bytes].copy_from_slice(&text[..bytes]);
                 self.input.consume(bytes);
                 bytes

@@ -63,7 +63,7 @@ impl Member {
     pub fn state(&self) -> Option<State> {
         let Stop::BeforeBlock(bits) = self.stop else { return None };
         Some(State::InMember {
-            spare_bits: (bits, self.last_byte),
+            spare_bits: State::spare_bits(bits, self.last_byte),
             window: self.inflater.window(),
             sums: (self.checksum.clone().finalize(), self.length),
         })

@@ -4,13 +4,17 @@
 //! zstd, or any byte of a plain file. A bookmark holds what the decoder needs there, the running
 //! checksum included. So whoever reads the end of a gzip member verifies all of it, even if other
 //! processes read the rest.
+//!
+//! A [`Skim`] lets many processes work on one file at once, each on a slice of it.
 
+mod blind;
 mod bookmark;
 mod decoder;
 mod format;
 mod gzip;
 mod input;
 mod reader;
+mod skim;
 #[cfg(test)]
 mod tests;
 mod zlib;
@@ -18,3 +22,4 @@ mod zlib;
 pub use bookmark::Bookmark;
 pub use format::{Format, binary_format};
 pub use reader::Reader;
+pub use skim::{End, Skim, Skimmed, Text};

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::{
     Bookmark, Format,
+    bookmark::Block,
     decoder::{Decoder, LEAST_ROOM},
 };
 
@@ -28,9 +29,13 @@ impl Reader {
 
     /// Reads a file of `size` bytes from a bookmark that was made in it.
     pub fn at(file: File, size: u64, bookmark: &Bookmark) -> Result<Self> {
-        let decoder = Decoder::new(file, size, bookmark.unpack()?)?;
+        Self::in_block(file, size, bookmark.unpack()?, bookmark.text_offset)
+    }
+
+    pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
+        let decoder = Decoder::new(file, size, block)?;
         let mut reader = Self { decoder, buffer: vec![0; 2 * LEAST_ROOM].into(), unread: 0..0 };
-        reader.skip_to(bookmark.text_offset)?;
+        reader.skip_to(text_offset)?;
         Ok(reader)
     }
 
@@ -65,19 +70,6 @@ impl Reader {
             self.unread = 0..self.decoder.decode(&mut self.buffer)?;
         }
         Ok(&self.buffer[self.unread.clone()])
-    }
-
-    /// Like [`fill`](Self::fill), but ends before the first block that starts at or after
-    /// `file_offset`. Where that is depends on the file alone, not on how it has been read.
-    pub fn fill_before(&mut self, file_offset: u64) -> Result<&[u8]> {
-        self.fill()?;
-        let room = file_offset.saturating_sub(self.decoder.block.file_offset);
-        let end = match self.format() {
-            Format::Plain => room.min(self.unread.end as u64) as usize,
-            _ if room == 0 => 0,
-            _ => self.unread.end,
-        };
-        Ok(self.buffer.get(self.unread.start..end).unwrap_or_default())
     }
 
     /// Marks text that [`fill`](Self::fill) gave as read.

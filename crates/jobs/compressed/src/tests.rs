@@ -1,4 +1,6 @@
-use std::{fs::File, io::Write};
+mod fuzz;
+
+use std::{fs::File, io::Write, iter::once, ops::Range};
 
 use anyhow::Result;
 use flate2::{Compression, GzBuilder, write::GzEncoder};
@@ -66,34 +68,60 @@ fn file(bytes: &[u8]) -> File {
     file
 }
 
-/// Reads each `slice` of the file with a new reader, from a bookmark that is `past` bytes of text
-/// after the last slice. Gives the text, and where the slices ended in it.
-fn read_in_slices(bytes: &[u8], slice: u64, past: usize) -> Result<(Vec<u8>, Vec<usize>)> {
+/// Skims each `slice` of the file, from where the last ended, after scouting the bytes that `guess`
+/// gives for it. Gives the text, where the slices ended, and how much text was scouted.
+fn skim_in_slices(
+    bytes: &[u8],
+    slice: u64,
+    memory_bytes: usize,
+    mut guess: impl FnMut(Range<u64>) -> Vec<Range<u64>>,
+) -> Result<(Vec<u8>, Vec<Bookmark>, u64)> {
     let (file, size) = (file(bytes), bytes.len() as u64);
-    let (mut text, mut ends, mut bookmark) = (Vec::new(), Vec::new(), Bookmark::default());
-    for end in (1..=size.div_ceil(slice)).map(|slices| slices * slice) {
-        let mut reader = Reader::at(file.try_clone()?, size, &bookmark)?;
-        while let piece @ [_, ..] = reader.fill_before(end)? {
-            let bytes = piece.len();
-            text.extend_from_slice(piece);
-            reader.consume(bytes);
-        }
-        ends.push(text.len());
-        let mut more = vec![0; past];
-        let bytes = reader.read(&mut more)?;
-        text.extend_from_slice(&more[..bytes]);
-        bookmark = reader.bookmark()?;
-        assert_eq!(bookmark.text_offset(), text.len() as u64);
+    let (mut text, mut ends, mut scouted_bytes) = (Vec::new(), Vec::<Bookmark>::new(), 0);
+    for start in (0..size).step_by(slice as usize) {
+        let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
+        guess(start..start + slice).into_iter().try_for_each(|bytes| skim.scout(bytes))?;
+        let from = ends.last().cloned().unwrap_or_default();
+        let mut skimmed = skim.walk(&from, End::Offset(start + slice), 2)?;
+        let own = read_all(|out| skimmed.text.read(out))?;
+        assert_eq!(
+            skimmed.records,
+            own.iter().filter(|&&it| it == b'\n').count().div_ceil(2) as u64
+        );
+
+        // The same slice again, by its records. The last may end in the middle of one.
+        let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
+        guess(start..start + slice).into_iter().try_for_each(|bytes| skim.scout(bytes))?;
+        let mut again = skim.walk(&from, End::Records(skimmed.records), 2)?;
+        assert!(own.starts_with(&read_all(|out| again.text.read(out))?));
+        text.extend(own);
+        assert!(again.end == skimmed.end || skimmed.end.file_offset() == size);
+        assert_eq!(skimmed.end.text_offset(), text.len() as u64);
+        scouted_bytes += skimmed.scouted_bytes;
+        ends.push(skimmed.end);
     }
-    Ok((text, ends))
+    Ok((text, ends, scouted_bytes))
+}
+
+/// The same with a good guess, and room for all.
+fn read_in_slices(bytes: &[u8], slice: u64) -> Result<(Vec<u8>, Vec<Bookmark>, u64)> {
+    skim_in_slices(bytes, slice, 16 << 20, |own| once(own.start + slice / 4..own.end).collect())
+}
+
+fn read_all(mut read: impl FnMut(&mut [u8]) -> Result<usize>) -> Result<Vec<u8>> {
+    let (mut text, mut buffer) = (Vec::new(), vec![0; 70_001]);
+    while let bytes @ 1.. = read(&mut buffer)? {
+        text.extend_from_slice(&buffer[..bytes]);
+    }
+    Ok(text)
 }
 
 #[test]
 fn every_format_is_read_whole_in_slices_of_any_size() {
     for text in [text(0), text(1), text(1_500_000)] {
         for (encoding, bytes) in encodings(&text).iter().enumerate() {
-            for (slice, past) in [(u64::from(u32::MAX), 0), (100_000, 0), (9_001, 77)] {
-                let (read, _) = read_in_slices(bytes, slice, past).unwrap();
+            for slice in [u64::from(u32::MAX), 100_000, 29_001] {
+                let (read, ..) = read_in_slices(bytes, slice).unwrap();
                 assert!(read == text, "encoding {encoding}, in slices of {slice}");
             }
         }
@@ -103,12 +131,41 @@ fn every_format_is_read_whole_in_slices_of_any_size() {
 #[test]
 fn where_a_slice_ends_does_not_depend_on_where_the_reader_started() {
     for bytes in encodings(&text(1_500_000)) {
-        let (_, fine) = read_in_slices(&bytes, 50_000, 0).unwrap();
-        let (_, coarse) = read_in_slices(&bytes, 150_000, 0).unwrap();
+        let (_, fine, _) = read_in_slices(&bytes, 50_000).unwrap();
+        let (_, coarse, _) = read_in_slices(&bytes, 150_000).unwrap();
         assert!(fine.iter().skip(2).step_by(3).zip(&coarse).all(|(a, b)| a == b));
     }
-    let (_, ends) = read_in_slices(&gzip(&text(1_500_000), 6), 100_000, 0).unwrap();
-    assert!(ends[..5].is_sorted_by(|a, b| a < b), "{ends:?}");
+    let (_, ends, _) = read_in_slices(&gzip(&text(1_500_000), 6), 100_000).unwrap();
+    assert!(ends[..5].is_sorted_by(|a, b| a.text_offset() < b.text_offset()));
+}
+
+#[test]
+fn most_of_a_slice_is_decoded_before_its_start_is_known() {
+    let text = text(6_000_000);
+    let members = text.chunks(1_000_000).flat_map(|text| gzip(text, 4)).collect();
+    for (encoding, bytes) in [text.clone(), gzip(&text, 6), bgzf(&text), members].iter().enumerate()
+    {
+        let guess = |own: Range<u64>| {
+            vec![own.start + 600_000..own.end - 200_000, own.start + 65_536..own.end]
+        };
+        let (read, _, scouted_bytes) = skim_in_slices(bytes, 1_200_000, 4 << 20, guess).unwrap();
+        assert!(read == text && scouted_bytes > 4_000_000, "{encoding}: {scouted_bytes}");
+    }
+}
+
+#[test]
+fn a_reader_goes_on_from_its_bookmarks() {
+    let text = text(700_000);
+    for bytes in encodings(&text) {
+        let (size, mut bookmark) = (bytes.len() as u64, Bookmark::default());
+        let read = read_all(|out| {
+            let mut reader = Reader::at(file(&bytes), size, &bookmark)?;
+            let read = reader.read(&mut out[..60_001])?;
+            bookmark = reader.bookmark()?;
+            Ok(read)
+        });
+        assert!(read.unwrap() == text);
+    }
 }
 
 #[test]
@@ -116,7 +173,7 @@ fn a_file_that_is_cut_anywhere_is_refused() {
     let text = text(300);
     for bytes in [gzip(&text, 6), flushed_gzip(&text), bgzf(&text), zstd(&text)] {
         for length in 4..bytes.len() {
-            let error = read_in_slices(&bytes[..length], 100, 0).unwrap_err();
+            let error = read_in_slices(&bytes[..length], 100).unwrap_err();
             assert!(error.to_string().contains("truncated"), "at {length}: {error}");
         }
     }
@@ -130,8 +187,8 @@ fn damage_is_refused_or_harmless_though_no_one_reader_sees_the_whole_file() {
         for at in ends.chain((0..40).map(|_| dice.usize(4..whole.len()))) {
             let mut bytes = whole.clone();
             bytes[at] ^= 1 << (at % 8);
-            assert!(!read_in_slices(&bytes, 50_000, 0).is_ok_and(|(read, _)| read != text));
+            assert!(!read_in_slices(&bytes, 50_000).is_ok_and(|(read, ..)| read != text));
         }
-        assert!(read_in_slices(&[&whole[..], b"more"].concat(), 50_000, 0).is_err());
+        assert!(read_in_slices(&[&whole[..], b"more"].concat(), 50_000).is_err());
     }
 }

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod dialect;
+mod pace;
 mod slices;
 pub(crate) mod source;
 #[cfg(test)]

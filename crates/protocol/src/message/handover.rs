@@ -13,8 +13,11 @@ pub enum Request {
         /// Its place there.
         position: u64,
     },
-    /// Asks for the task's cursor. It is repeated until the answer is [`BrokerReply::Start`].
-    Ask,
+    /// Asks for a cursor. It is repeated until the answer has one.
+    Ask {
+        /// The earliest position that will do.
+        least: u64,
+    },
     /// A cursor that the task has found.
     Publish(Cursor),
 }
@@ -26,6 +29,8 @@ pub enum BrokerReply {
     Expected,
     /// No earlier task is at work, though one may be about to start.
     Unknown,
+    /// The latest cursor before the task's own, which is as near as it asked for.
+    Near(Cursor),
     /// The task's own cursor or, if waiting for that is pointless, the latest before it.
     Start(Cursor),
 }

@@ -248,7 +248,8 @@ impl Job {
     pub fn reported(&self, field: &str) -> f64 {
         let report = fs::read(self.state().join("report.json")).unwrap();
         let report: Value = serde_json::from_slice(&report).unwrap();
-        report[field].as_f64().unwrap_or_else(|| panic!("no number `{field}` in {report}"))
+        let number = report.pointer(&format!("/{field}")).and_then(Value::as_f64);
+        number.unwrap_or_else(|| panic!("no number `{field}` in {report}"))
     }
 
     /// Lets the first `attempts` map attempts of a paced job finish, and holds up the rest.

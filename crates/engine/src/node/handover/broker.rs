@@ -1,6 +1,6 @@
 //! Serves a [`Broker`] over links.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use logstep_api::{Cursor, SequenceId};
@@ -20,7 +20,8 @@ const UNWRITTEN_CURSORS: usize = 64;
 
 pub struct Server {
     broker: Mutex<Broker>,
-    published: Notify,
+    /// Wakes each task's link. One cursor ends few waits, and thousands may go on.
+    bells: Mutex<BTreeMap<Claim, Arc<Notify>>>,
     unwritten: mpsc::Sender<(SequenceId, Cursor)>,
     started: Instant,
 }
@@ -44,7 +45,8 @@ impl Server {
             }
         };
         let broker = Mutex::new(Broker::new(memory_bytes, patience));
-        let server = Self { broker, published: Notify::new(), unwritten, started: Instant::now() };
+        let bells = Mutex::new(BTreeMap::new());
+        let server = Self { broker, bells, unwritten, started: Instant::now() };
         (Arc::new(server), store)
     }
 
@@ -56,17 +58,20 @@ impl Server {
             bail!("a task did not say which it is");
         };
         let claim = self.broker.lock().handle_join(sequence, position);
-        let _joined = Joined(&self, claim);
+        let (_joined, bell, mut least) = (Joined(&self, claim), Arc::new(Notify::new()), 0);
+        self.bells.lock().insert(claim, bell.clone());
         loop {
             let request = tokio::select! {
                 frame = receiver.recv() => postcard::from_bytes(&frame?)?,
-                () = self.until_due(claim) => Request::Ask,
+                () = bell.notified() => Request::Ask { least },
             };
             match request {
                 Request::Join { .. } => bail!("a task joined twice"),
                 Request::Publish(cursor) => self.publish(sequence, cursor),
-                Request::Ask => {
-                    let answer = self.broker.lock().handle_ask(claim, self.started.elapsed());
+                Request::Ask { least: asked } => {
+                    least = asked;
+                    let answer =
+                        self.broker.lock().handle_ask(claim, least, self.started.elapsed());
                     // Ignore errors: the task may have left already, and its last cursor must still
                     // be read from the link.
                     let _ = sender.send(&postcard::to_stdvec(&answer)?).await;
@@ -76,19 +81,12 @@ impl Server {
     }
 
     fn publish(&self, sequence: SequenceId, cursor: Cursor) {
-        if self.broker.lock().handle_publish(sequence, &cursor) {
-            self.published.notify_waiters();
-            let _ = self.unwritten.try_send((sequence, cursor));
-        }
-    }
-
-    async fn until_due(&self, claim: Claim) {
-        loop {
-            let published = self.published.notified();
-            if self.broker.lock().is_due(claim) {
-                return;
+        let (mut broker, bells) = (self.broker.lock(), self.bells.lock());
+        if broker.handle_publish(sequence, &cursor) {
+            while let Some(claim) = broker.poll_due(sequence, cursor.position) {
+                bells.get(&claim).inspect(|bell| bell.notify_one());
             }
-            published.await;
+            let _ = self.unwritten.try_send((sequence, cursor));
         }
     }
 }
@@ -96,5 +94,6 @@ impl Server {
 impl Drop for Joined<'_> {
     fn drop(&mut self) {
         self.0.broker.lock().handle_leave(self.1);
+        self.0.bells.lock().remove(&self.1);
     }
 }

@@ -24,7 +24,7 @@ use tokio::sync::{
 
 use super::{MAX_FRAME_BYTES, archive::Archive, label};
 
-/// How often a waiting task asks again, and a broken link is opened again. The broker sends a
+/// How soon a waiting task first asks again, and a broken link is opened again. The broker sends a
 /// cursor as soon as it has it, so this delays only recovery from failures.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -56,16 +56,22 @@ pub fn new(
 }
 
 impl Handover for Client {
-    fn wait(&mut self, cx: &Context) -> Result<Cursor> {
-        let (mut heard, mut searched) = (Instant::now(), false);
+    fn wait_for(&mut self, least: u64, cx: &Context) -> Result<Cursor> {
+        let (began, least) = (Instant::now(), least.min(self.position));
+        let (mut heard, mut searched) = (began, false);
         let known = loop {
             cx.check_wanted()?;
             if self.position == 0 || heard.elapsed() > self.patience {
                 break Cursor::default();
             }
-            let Some(answer) = self.ask() else { continue };
+            // Thousands of tasks may wait for one broker, most of them for long.
+            let pause = (began.elapsed() / 16).min(self.patience / 8).max(RETRY);
+            let Some(answer) = self.ask(least, pause) else { continue };
             heard = Instant::now();
             match answer {
+                BrokerReply::Near(cursor) if (least..self.position).contains(&cursor.position) => {
+                    return Ok(cursor);
+                }
                 BrokerReply::Start(cursor) if cursor.position <= self.position => break cursor,
                 // No earlier task is running. It may have been saved long ago, so look in the
                 // archive.
@@ -87,16 +93,19 @@ impl Handover for Client {
 }
 
 impl Client {
-    /// Asks the broker. Returns at once on [`BrokerReply::Start`], and otherwise with the last answer
-    /// that comes within [`RETRY`].
-    fn ask(&mut self) -> Option<BrokerReply> {
-        let _ = self.requests.send(Request::Ask);
-        let (deadline, mut last) = (Instant::now() + RETRY, None);
+    /// Asks the broker. Returns at once with a cursor that ends the wait, and otherwise with the
+    /// last answer that comes within `pause`.
+    fn ask(&mut self, least: u64, pause: Duration) -> Option<BrokerReply> {
+        let _ = self.requests.send(Request::Ask { least });
+        let (deadline, mut last) = (Instant::now() + pause, None);
         while let Ok(answer) =
             self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
         {
-            if let BrokerReply::Start(_) = last.insert(answer) {
-                break;
+            match last.insert(answer) {
+                BrokerReply::Start(_) => break,
+                // An earlier one is a second answer to an earlier question.
+                BrokerReply::Near(cursor) if cursor.position >= least => break,
+                _ => {}
             }
         }
         last

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Cursor, Read, Take},
+    io,
     num::NonZero,
     ops::Range,
     os::unix::fs::FileExt,
@@ -12,7 +12,6 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, FileStamp};
 use logstep_compressed::Reader;
-use memmap2::MmapMut;
 use rustix::fs::{Advice, fadvise};
 
 /// The room in which [`Source::read`] is quickest: one BGZF block.
@@ -30,11 +29,12 @@ pub struct Source<'a> {
 
 pub enum Text<'a> {
     /// The rest of a file, on its way from storage.
-    Unread { reader: Reader, requested: u64, cx: &'a Context },
-    /// So many bytes that have just been read, and are to be decoded again from the kernel's cache.
-    Cached { reader: Reader, left: u64 },
-    /// Bytes that were kept.
-    Kept(Take<Cursor<MmapMut>>),
+    Unread {
+        reader: Reader,
+        requested: u64,
+        cx: &'a Context,
+    },
+    Skimmed(logstep_compressed::Text),
 }
 
 impl<'a> Source<'a> {
@@ -69,14 +69,7 @@ impl<'a> Text<'a> {
                 cx.count_read(reader.take_read_bytes());
                 Ok(bytes)
             }
-            Self::Cached { left: 0, .. } => Ok(0),
-            Self::Cached { reader, left } => {
-                let room = (*left).min(out.len() as u64) as usize;
-                let bytes = reader.read(&mut out[..room])?;
-                *left -= bytes as u64;
-                Ok(bytes)
-            }
-            Self::Kept(text) => Ok(text.read(out)?),
+            Self::Skimmed(text) => text.read(out),
         }
     }
 }

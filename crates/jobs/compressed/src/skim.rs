@@ -1,0 +1,200 @@
+//! Finds where a slice of a file ends, and does most of the work before its start is known.
+//!
+//! First the slice is *scouted*: decoded from wherever a block seems to start, in stretches. Once its
+//! start is known it is *walked*. The walk decodes as any reader does, but leaps over each stretch at
+//! whose very start it arrives. So a wrong guess costs only time, and all errors come from the walk.
+
+mod scout;
+mod text;
+
+use std::{collections::BTreeMap, fs::File, ops::Range};
+
+use anyhow::{Result, ensure};
+use memchr::memchr_iter;
+
+use self::scout::Stretch;
+pub use self::text::Text;
+use crate::{
+    Bookmark, Format,
+    decoder::{Decoder, LEAST_ROOM},
+};
+
+/// About what a stretch takes, without its text.
+const STRETCH_BYTES: usize = 256 << 10;
+const MOST_STRETCHES: usize = 48;
+
+/// Where a slice ends.
+#[derive(Clone, Copy, Debug)]
+pub enum End {
+    /// Before the first record that starts in a block at or past this file offset.
+    Offset(u64),
+    /// After this many records.
+    Records(u64),
+}
+
+/// One slice of a file whose records have a fixed number of lines.
+pub struct Skim<'a> {
+    file: &'a File,
+    size: u64,
+    /// Fails if the work should stop.
+    check_wanted: &'a dyn Fn() -> Result<()>,
+    /// By the file offset of their first block.
+    stretches: BTreeMap<u64, Stretch>,
+    most_stretches: usize,
+    /// The bytes in which blocks have been looked for.
+    scouted: Option<Range<u64>>,
+    /// Those that have been read.
+    read: Option<Range<u64>>,
+    text: Text,
+}
+
+/// What a walk has found.
+pub struct Skimmed {
+    /// How many records the slice has.
+    pub records: u64,
+    /// Where the next slice starts.
+    pub end: Bookmark,
+    /// The records.
+    pub text: Text,
+    /// How much of the file was read.
+    pub read_bytes: u64,
+    /// How much of the text was leapt over.
+    pub scouted_bytes: u64,
+}
+
+impl<'a> Skim<'a> {
+    /// For a file of `size` bytes. It keeps `memory_bytes` at most, and takes 2 MB more while it
+    /// scouts. Text for which there is no room is decoded again when it is read.
+    pub fn new(
+        file: &'a File,
+        size: u64,
+        memory_bytes: usize,
+        check_wanted: &'a dyn Fn() -> Result<()>,
+    ) -> Result<Self> {
+        let most_stretches = match memory_bytes / STRETCH_BYTES {
+            ..4 => 0,
+            most => most.min(4 + most / 4).min(MOST_STRETCHES),
+        };
+        let room = memory_bytes - most_stretches * STRETCH_BYTES;
+        let (text, stretches) = (Text::new(file.try_clone()?, size, room), BTreeMap::new());
+        let (scouted, read) = (None, None);
+        Ok(Self { file, size, check_wanted, stretches, most_stretches, scouted, read, text })
+    }
+
+    /// Goes from `start`, which is that of a record, to `end`.
+    pub fn walk(mut self, start: &Bookmark, end: End, record_lines: u64) -> Result<Skimmed> {
+        let mut decoder = Decoder::new(self.file.try_clone()?, self.size, start.unpack()?)?;
+        let (mut buffer, mut scouted_bytes) = (vec![0; 2 * LEAST_ROOM], 0);
+        let mut lines = Lines { end, record_lines, count: 0, is_mid_line: false };
+        let text_offset = loop {
+            (self.check_wanted)()?;
+            let before = decoder.text_offset;
+            if before >= start.text_offset && self.leap(&mut decoder, &mut lines)? {
+                scouted_bytes += decoder.text_offset - before;
+                continue;
+            }
+            let offset = decoder.input.offset();
+            let next_stretch = self.stretches.range(offset + 1..).next().map(|(&at, _)| at);
+            let slice_end = match lines.end {
+                End::Offset(end) => Some(end),
+                End::Records(_) => self.scouted.as_ref().map(|scouted| scouted.end),
+            };
+            let stop = [next_stretch, slice_end].into_iter().flatten().filter(|&at| at > offset);
+            decoder.input.expected_end = stop.min().or(slice_end).unwrap_or(self.size);
+            let Some(bytes) = decoder.decode_some(&mut buffer)? else {
+                ensure!(before >= start.text_offset, "its text ends before a bookmark");
+                break before;
+            };
+            let skipped = start.text_offset.saturating_sub(before).min(bytes as u64);
+            let text = &buffer[skipped as usize..bytes];
+            let wanted = &text[..lines.take(text, decoder.block.file_offset)];
+            self.text.push_decoded(&decoder.block, before + skipped, wanted);
+            if wanted.len() < text.len() {
+                break before + skipped + wanted.len() as u64;
+            }
+        };
+        self.note_read(start.file_offset()..decoder.input.filled_to());
+        let mut block = decoder.block.clone();
+        if decoder.format() == Format::Plain {
+            (block.file_offset, block.text_offset) = (text_offset, text_offset);
+        }
+        Ok(Skimmed {
+            // The file's last line may lack its newline.
+            records: lines.count.div_ceil(record_lines),
+            end: Bookmark::new(block, text_offset),
+            text: self.text,
+            read_bytes: self.read.map_or(0, |read| read.end.saturating_sub(read.start)),
+            scouted_bytes,
+        })
+    }
+
+    /// Leaps over a stretch, if one starts here and lies wholly within the slice.
+    fn leap(&mut self, decoder: &mut Decoder, lines: &mut Lines) -> Result<bool> {
+        let offset = decoder.input.offset();
+        let Some(stretch) = self.stretches.get(&offset) else { return Ok(false) };
+        let Some(first) = decoder.block_here() else { return Ok(false) };
+        let Some(leap) = stretch.leap(&first) else { return Ok(false) };
+        if !lines.take_stretch(leap.newlines, leap.last_byte, stretch.limit) {
+            return Ok(false);
+        }
+        self.text.push_stretch(first, leap.next.text_offset, stretch.kept.clone());
+        self.stretches.remove(&offset);
+        decoder.restart(leap.next)?;
+        Ok(true)
+    }
+
+    fn note_read(&mut self, bytes: Range<u64>) {
+        self.read = Some(span(self.read.take(), bytes));
+    }
+}
+
+fn span(first: Option<Range<u64>>, second: Range<u64>) -> Range<u64> {
+    first.map_or(second.clone(), |first| first.start.min(second.start)..first.end.max(second.end))
+}
+
+/// Counts a slice's lines, and says where it ends.
+struct Lines {
+    end: End,
+    record_lines: u64,
+    count: u64,
+    is_mid_line: bool,
+}
+
+impl Lines {
+    /// Takes text of the block at `file_offset`, and says how much of it belongs to the slice.
+    fn take(&mut self, text: &[u8], file_offset: u64) -> usize {
+        let Some(&last_byte) = text.last() else { return 0 };
+        if matches!(self.end, End::Offset(end) if file_offset >= end) {
+            let begun = self.count + u64::from(self.is_mid_line);
+            self.end = End::Records(begun.div_ceil(self.record_lines));
+        }
+        let (left, present) = (self.left(), memchr_iter(b'\n', text).count() as u64);
+        self.count += present.min(left);
+        self.is_mid_line = last_byte != b'\n';
+        match left.checked_sub(1) {
+            None => 0,
+            Some(last) if last >= present => text.len(),
+            Some(last) => memchr_iter(b'\n', text).nth(last as usize).map_or(0, |at| at + 1),
+        }
+    }
+
+    /// Takes the text of blocks that start before `limit`, if the slice goes on after it.
+    fn take_stretch(&mut self, newlines: u64, last_byte: Option<u8>, limit: u64) -> bool {
+        let fits = match self.end {
+            End::Offset(end) => limit <= end,
+            End::Records(_) => newlines < self.left(),
+        };
+        if fits {
+            self.count += newlines;
+            self.is_mid_line = last_byte.map_or(self.is_mid_line, |byte| byte != b'\n');
+        }
+        fits
+    }
+
+    fn left(&self) -> u64 {
+        match self.end {
+            End::Offset(_) => u64::MAX,
+            End::Records(records) => records.saturating_mul(self.record_lines) - self.count,
+        }
+    }
+}

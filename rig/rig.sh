@@ -16,6 +16,7 @@
 #   rig.sh throttle DIR MBIT       sets the server's link, each way; 800 Mbit/s at first
 #   rig.sh throttle DIR MBIT HOST  sets a host's link, which has no limit at first
 #   rig.sh served DIR              prints the bytes that the server has sent so far
+#   rig.sh received DIR            prints those that it has received
 #   rig.sh down DIR                kills all that runs in the rig, and deletes DIR
 #
 # If RIG_OWNER is a process ID, the rig goes down by itself when that process ends. For example:
@@ -118,6 +119,10 @@ rig_served() {
   on fs awk '$1 == "eth0:" { print $10 }' /proc/net/dev
 }
 
+rig_received() {
+  on fs awk '$1 == "eth0:" { print $2 }' /proc/net/dev
+}
+
 rig_down() {
   local member pids
   for member in $(members); do
@@ -189,7 +194,7 @@ address() { if [[ $1 == fs ]]; then echo 10.213.0.254; else echo "10.213.0.$(($1
 fail() { echo "rig: $*" >&2; exit 1; }
 
 case ${1:-}:$# in
-up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | lose:4 | choke:4 | stall:2 | heal:2 | throttle:[34] | served:2 | down:2) ;;
+up:[34] | exec:[4-9] | exec:??* | cut:4 | mute:4 | lose:4 | choke:4 | stall:2 | heal:2 | throttle:[34] | served:2 | received:2 | down:2) ;;
 *) sed -n '2,/^[^#]/s/^# \?//p' "$self" >&2; exit 2 ;;
 esac
 ((EUID == 0)) || fail "namespaces and mounts need root"

@@ -65,6 +65,10 @@ class Hosts:
             time.sleep(0.05)
         return result
 
+    def has_ended(self):
+        """Whether any host has exited."""
+        return any(host.poll() is not None for host in self.running.values())
+
     def finish(self):
         """Every host that runs must exit with 0."""
         for index, host in list(self.running.items()):

@@ -33,7 +33,7 @@ pub struct Monitor {
     host_name: String,
     host: HostLine,
     timeout: Option<Duration>,
-    /// Whether a wave or a save has moved anything since the last report.
+    /// Whether a wave has moved a pair since the last report.
     has_moved: AtomicBool,
     state: Mutex<State>,
 }
@@ -48,6 +48,8 @@ struct State {
     has_worked: bool,
     last_report: Option<Instant>,
     last_move: Option<Instant>,
+    /// When bytes last went to or from storage, for whatever work.
+    last_traffic: Option<Instant>,
     harmless_silence: Duration,
     /// For the next report.
     failures: Vec<Failure>,
@@ -99,12 +101,22 @@ impl Monitor {
         watched
     }
 
-    /// Notes that a wave or a save has moved a pair or a byte.
+    /// Notes that a wave has moved a pair.
     #[inline]
     pub fn note_progress(&self) {
         // Mostly a read, so that threads do not fight over the cache line.
         if !self.has_moved.load(Relaxed) {
             self.has_moved.store(true, Relaxed);
+        }
+    }
+
+    /// Notes that bytes have gone to or from storage. They show that a reducer is at work only if no map
+    /// task or save can have moved them, or those would hide a reducer that has hung.
+    pub fn note_traffic(&self) {
+        let state = &mut *self.state.lock();
+        state.last_traffic = Some(Instant::now());
+        if !state.running.values().any(|it| matches!(it.attempt.work, Work::Map(_) | Work::Save)) {
+            state.end_silence();
         }
     }
 
@@ -245,7 +257,8 @@ impl Monitor {
 
 impl State {
     fn silence_of(&self, entry: &Entry) -> Duration {
-        self.last_move.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+        let traffic = self.last_traffic.filter(|_| !matches!(entry.attempt.work, Work::Reduce(_)));
+        self.last_move.max(traffic).map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
     }
 
     fn end_silence(&mut self) {
@@ -298,7 +311,11 @@ impl Watched {
 impl Drop for Watched {
     fn drop(&mut self) {
         let mut state = self.monitor.state.lock();
-        if state.running.get(&self.serial).is_some_and(|it| !it.attempt.work.is_map()) {
+        if state
+            .running
+            .get(&self.serial)
+            .is_some_and(|it| !matches!(it.attempt.work, Work::Map(_) | Work::Save | Work::Commit))
+        {
             state.end_silence();
         }
         state.running.remove(&self.serial);

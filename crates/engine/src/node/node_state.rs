@@ -183,7 +183,7 @@ impl NodeState {
         let [read, written] =
             [&self.traffic.read, &self.traffic.written].map(|it| it.swap(0, Relaxed));
         if read + written > 0 {
-            self.monitor.note_progress();
+            self.monitor.note_traffic();
         }
         usage.storage_read_bytes += by_job + read;
         usage.peak_command_memory_bytes = job.map_or(0, NodeContext::peak_command_bytes);

@@ -159,9 +159,10 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
         workload.shared_bytes(),
     )?;
     log_client.learn_names(&placement);
-    let is_alone = placement.roster.len() == 1;
-    let secret =
-        secret::obtain(if is_alone { workload.state() } else { workload.meeting_place() })?;
+    let mut secret = secret::obtain(workload.state())?;
+    if placement.roster.len() > 1 && workload.meeting_place() != workload.state() {
+        secret = secret::obtain(workload.meeting_place())?;
+    }
     // The state folder exists by now, and is the one whose secret this host has.
     log_client.anchor.settle();
     // Until there is a log, the secret is all that marks the folder as a job's. If a crash kept a

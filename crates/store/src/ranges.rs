@@ -1,10 +1,13 @@
 //! Sets of numbers that come in stretches, such as the tasks that are done.
 
-use std::{cmp::Reverse, num::NonZeroUsize, ops::Range};
+use std::{cmp::Reverse, mem, num::NonZeroUsize, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 /// A set of numbers, whose size in memory and on the wire follows its stretches, not its members.
+///
+/// The leader's sets have a gap for each running task, and each tick changes a few. So an operation
+/// on two sets compares only where they interleave, and copies what lies between in bulk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Steps", try_from = "Steps")]
 pub struct RangeSet {
@@ -50,9 +53,28 @@ impl RangeSet {
         self.ranges.get(at).is_some_and(|range| range.start <= number)
     }
 
+    /// The lowest member of both.
+    pub fn first_within(&self, other: &Self) -> Option<u64> {
+        if self.ranges.len() > other.ranges.len() {
+            return other.first_within(self);
+        }
+        self.ranges.iter().find_map(|ours| Some(other.touching(ours).next()?.start.max(ours.start)))
+    }
+
+    /// Counts the numbers from `start` on that are not members, and gives the one after the first `n`.
+    pub fn nth_missing(&self, mut start: u64, mut n: u64) -> u64 {
+        for range in self.touching(&(start..u64::MAX)) {
+            match n.checked_sub(range.start.saturating_sub(start)) {
+                Some(left) => (start, n) = (range.end, left),
+                None => break,
+            }
+        }
+        start.saturating_add(n)
+    }
+
     /// Whether the two share a member.
     pub fn meets(&self, other: &Self) -> bool {
-        self.overlaps(other).next().is_some()
+        self.first_within(other).is_some()
     }
 
     /// Whether every member of `other` is one of ours.
@@ -63,30 +85,47 @@ impl RangeSet {
     /// The members of either.
     #[must_use]
     pub fn plus(&self, other: &Self) -> Self {
-        self.ranges.iter().chain(&other.ranges).cloned().collect()
+        let mut ranges = Vec::with_capacity(self.ranges.len() + other.ranges.len());
+        let (mut early, mut late) = (&self.ranges[..], &other.ranges[..]);
+        let start = |ranges: &[Range<u64>]| ranges.first().map_or(u64::MAX, |range| range.start);
+        while !early.is_empty() || !late.is_empty() {
+            let mut next = split_while(&mut early, |range| range.start <= start(late));
+            if let Some(Range { end, .. }) = ranges.last_mut() {
+                let touching = split_while(&mut next, |range| range.start <= *end);
+                *end = touching.last().map_or(*end, |range| range.end.max(*end));
+            }
+            ranges.extend_from_slice(next);
+            mem::swap(&mut early, &mut late);
+        }
+        Self { ranges }
     }
 
     /// The members of both.
     #[must_use]
     pub fn within(&self, other: &Self) -> Self {
-        Self { ranges: self.overlaps(other).collect() }
+        let (mut inner, mut outer, mut ranges) = (&self.ranges[..], &other.ranges[..], Vec::new());
+        while let (Some(_), Some(frame)) = (inner.first(), outer.first()) {
+            split_while(&mut inner, |range| range.end <= frame.start);
+            let inside = split_while(&mut inner, |range| range.end <= frame.end);
+            extend_from(&mut ranges, inside, frame.start);
+            mem::swap(&mut inner, &mut outer);
+        }
+        Self { ranges }
     }
 
     /// Our members that `other` lacks.
     #[must_use]
     pub fn minus(&self, other: &Self) -> Self {
+        let (mut ours, mut holes, mut from) = (&self.ranges[..], &other.ranges[..], 0);
         let mut ranges = Vec::new();
-        for range in &self.ranges {
-            let mut start = range.start;
-            for hole in other.touching(range) {
-                if start < hole.start {
-                    ranges.push(start..hole.start);
-                }
-                start = hole.end;
-            }
-            if start < range.end {
-                ranges.push(start..range.end);
-            }
+        while let Some(first) = ours.first() {
+            split_while(&mut holes, |hole| hole.end <= first.start.max(from));
+            let hole = holes.first().unwrap_or(&(u64::MAX..u64::MAX));
+            extend_from(&mut ranges, split_while(&mut ours, |it| it.end <= hole.start), from);
+            let cut_short = ours.first().map(|range| range.start.max(from)..hole.start);
+            ranges.extend(cut_short.filter(|range| !range.is_empty()));
+            from = hole.end;
+            split_while(&mut ours, |range| range.end <= from);
         }
         Self { ranges }
     }
@@ -129,17 +168,34 @@ impl RangeSet {
         Self { ranges }
     }
 
-    fn overlaps(&self, other: &Self) -> impl Iterator<Item = Range<u64>> {
-        self.ranges.iter().flat_map(move |ours| {
-            other
-                .touching(ours)
-                .map(|theirs| ours.start.max(theirs.start)..ours.end.min(theirs.end))
-        })
-    }
-
     fn touching(&self, range: &Range<u64>) -> impl Iterator<Item = &Range<u64>> {
         let first = self.ranges.partition_point(|ours| ours.end <= range.start);
         self.ranges[first..].iter().take_while(|ours| ours.start < range.end)
+    }
+}
+
+/// Takes the ranges that pass `test` off the front. They must all come before those that fail it. The
+/// steps double, so the cost is the logarithm of how many are taken.
+#[inline]
+pub fn split_while<'a>(
+    ranges: &mut &'a [Range<u64>],
+    test: impl Fn(&Range<u64>) -> bool,
+) -> &'a [Range<u64>] {
+    let (mut passed, mut step) = (0, 1);
+    while ranges.get(passed + step - 1).is_some_and(&test) {
+        (passed, step) = (passed + step, 2 * step);
+    }
+    let unknown = &ranges[passed..ranges.len().min(passed + step - 1)];
+    let (taken, rest) = ranges.split_at(passed + unknown.partition_point(test));
+    *ranges = rest;
+    taken
+}
+
+/// Appends ranges that all end after `from`, less any part before it.
+fn extend_from(ranges: &mut Vec<Range<u64>>, more: &[Range<u64>], from: u64) {
+    if let Some((first, rest)) = more.split_first() {
+        ranges.push(first.start.max(from)..first.end);
+        ranges.extend_from_slice(rest);
     }
 }
 
@@ -184,7 +240,7 @@ struct Steps(Vec<(u64, u64)>);
 impl From<RangeSet> for Steps {
     fn from(set: RangeSet) -> Self {
         let step = |end: &mut u64, range: Range<u64>| {
-            Some((range.start - std::mem::replace(end, range.end), range.end - range.start))
+            Some((range.start - mem::replace(end, range.end), range.end - range.start))
         };
         Self(set.ranges.into_iter().scan(0, step).collect())
     }
@@ -235,7 +291,9 @@ mod tests {
             prop_assert_eq!(a.plus(&b), set_of(plain_a.union(&plain_b)));
             prop_assert_eq!(a.within(&b), set_of(plain_a.intersection(&plain_b)));
             prop_assert_eq!(a.minus(&b), set_of(plain_a.difference(&plain_b)));
+            prop_assert_eq!(a.first_within(&b), plain_a.intersection(&plain_b).next().copied());
             prop_assert_eq!(a.contains(n), plain_a.contains(&n));
+            prop_assert_eq!(Some(a.nth_missing(n, 3)), (n..).filter(|&it| !a.contains(it)).nth(3));
             prop_assert_eq!(RangeSet::try_from(Steps::from(a.clone())), Ok(a.clone()));
             let mut rest = a;
             prop_assert_eq!(rest.take(n), set_of(plain_a.iter().take(n as usize)));

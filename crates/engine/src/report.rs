@@ -22,7 +22,7 @@ use serde::Serialize;
 use crate::state::{commit_log::CommitLog, plans};
 
 /// What `report.json` holds.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct JobReport {
     /// What the last launch took, which is the whole job unless it was resumed.
     #[serde(flatten)]
@@ -72,7 +72,7 @@ pub struct JobReport {
 }
 
 /// What some launches took.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Totals {
     /// From the start of the command to its last record.
     pub wall_seconds: f64,
@@ -100,6 +100,12 @@ pub struct Totals {
     pub storage_written_bytes: u64,
     /// The part of that which was written for lack of memory.
     pub spilled_bytes: u64,
+    /// The nodes' own calls to storage, which leaves out the job's reading of its input.
+    pub storage_requests: u64,
+    /// The largest report or orders that a node sent.
+    pub largest_message_bytes: u64,
+    /// The most processor time that one tick took on any node.
+    pub slowest_tick_seconds: f64,
     /// The most peers that a node sent to.
     pub max_peers: u32,
     /// The most private memory that a node was seen with.
@@ -111,7 +117,7 @@ pub struct Totals {
 }
 
 /// One record of the log.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Event {
     /// When it was written, in milliseconds since 1970.
     pub unix_ms: u64,
@@ -123,7 +129,7 @@ pub struct Event {
 }
 
 /// What a record says.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum EventKind {
     /// The job was started or resumed. Its first epoch follows.
@@ -157,7 +163,8 @@ pub enum EventKind {
 /// whatever cannot be written gets a warning and no more.
 pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
     let complain = |error| warn(&[format!("the report is incomplete: {error:#}")]);
-    let Ok(report) = JobReport::of(state, commit_log, Some(sealed)).map_err(complain) else {
+    let Ok(report) = Reader::default().report(state, commit_log, Some(sealed)).map_err(complain)
+    else {
         return;
     };
     let files = [
@@ -173,10 +180,11 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
 }
 
 /// Writes the HTML page of a job that is running, or has stopped or failed. Errors are only traced.
-pub(crate) fn write_so_far(state: &Path) {
-    let attempt = || {
+/// The `reader` is kept from call to call, so that each record is read once.
+pub(crate) fn write_so_far(state: &Path, reader: &mut Reader) {
+    let mut attempt = || {
         let commit_log = CommitLog::open(state, "reporter")?;
-        let page = html::page(&JobReport::of(state, &commit_log, None)?);
+        let page = html::page(&reader.report(state, &commit_log, None)?);
         replace(&state.join("report.html"), page.into_bytes())?;
         // The job may have ended meanwhile, and this page may have replaced its final one.
         if let Record::Sealed(sealed) = commit_log.read(commit_log.count()?.saturating_sub(1))? {
@@ -199,8 +207,10 @@ fn replace(path: &Path, bytes: Vec<u8>) -> Result<()> {
 }
 
 /// A report in the making.
-#[derive(Default)]
-struct Reader {
+#[derive(Clone, Default)]
+pub(crate) struct Reader {
+    /// How many records it has taken in.
+    records: u64,
     report: JobReport,
     opening: Option<EpochRecord>,
     /// Of the latest record.
@@ -212,17 +222,7 @@ struct Reader {
 }
 
 impl JobReport {
-    fn of(state: &Path, commit_log: &CommitLog, sealed: Option<&Sealed>) -> Result<Self> {
-        let mut reader = Reader::default();
-        commit_log.replay(0..commit_log.count()?, |record| match record {
-            Record::Epoch(opening) => reader.epoch(opening),
-            Record::Phase(phase) => reader.phase(phase),
-            Record::Halt(halt) => {
-                let failure = halt.cause().map(str::to_owned);
-                reader.event(reader.unix_ms, EventKind::Halt { failure });
-            }
-            Record::Sealed(sealed) => reader.add_usage(&sealed.usage),
-        })?;
+    fn of(mut reader: Reader, state: &Path, sealed: Option<&Sealed>) -> Result<Self> {
         if let Some(sealed) = sealed {
             reader.event(sealed.unix_ms, EventKind::Sealed);
             reader.progress = sealed.progress.clone();
@@ -266,6 +266,29 @@ impl JobReport {
 }
 
 impl Reader {
+    fn report(
+        &mut self,
+        state: &Path,
+        log: &CommitLog,
+        sealed: Option<&Sealed>,
+    ) -> Result<JobReport> {
+        log.replay(self.records..log.count()?, |record| self.take(record))?;
+        JobReport::of(self.clone(), state, sealed)
+    }
+
+    fn take(&mut self, record: Record) {
+        self.records += 1;
+        match record {
+            Record::Epoch(opening) => self.epoch(opening),
+            Record::Phase(phase) => self.phase(phase),
+            Record::Halt(halt) => {
+                let failure = halt.cause().map(str::to_owned);
+                self.event(self.unix_ms, EventKind::Halt { failure });
+            }
+            Record::Sealed(sealed) => self.add_usage(&sealed.usage),
+        }
+    }
+
     fn epoch(&mut self, opening: EpochRecord) {
         let before = self.opening.take().filter(|before| before.launch.id == opening.launch.id);
         if before.is_none() {
@@ -343,6 +366,11 @@ impl Reader {
             totals.storage_read_bytes += usage.storage_read_bytes;
             totals.storage_written_bytes += usage.storage_written_bytes;
             totals.spilled_bytes += usage.spilled_bytes;
+            totals.storage_requests += usage.storage_requests;
+            totals.largest_message_bytes =
+                totals.largest_message_bytes.max(usage.largest_message_bytes);
+            totals.slowest_tick_seconds =
+                totals.slowest_tick_seconds.max(usage.slowest_tick.as_secs_f64());
             totals.max_peers = totals.max_peers.max(usage.max_peers);
             totals.peak_node_memory_bytes =
                 totals.peak_node_memory_bytes.max(usage.peak_node_memory_bytes);

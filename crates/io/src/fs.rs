@@ -142,6 +142,11 @@ pub fn symlink(target: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<(
     machine::current().files.symlink(target.as_ref(), link.as_ref())
 }
 
+/// See [`FileSystem::take_request_count`](crate::traits::FileSystem::take_request_count).
+pub fn take_request_count() -> u64 {
+    machine::current().files.take_request_count()
+}
+
 /// Describes the mount that a path lies on.
 pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
     machine::current().files.volume(path.as_ref())

@@ -44,6 +44,11 @@ pub fn uptime() -> Duration {
     machine::current().clock.uptime()
 }
 
+/// The processor time that this thread has used.
+pub fn thread_time() -> Duration {
+    machine::current().clock.thread_time()
+}
+
 /// Waits for some time, counted from this call.
 pub fn sleep(time: Duration) -> impl Future<Output = ()> + Send + Sync {
     sleep_until(Instant::now() + time.min(FOR_EVER))

@@ -74,14 +74,14 @@ impl Tree {
         self.place.parent.into_iter().chain(self.children().iter().map(|ranks| Rank(ranks.start)))
     }
 
-    /// Queues a message for the parent, if there is one.
-    pub fn send_up(&self, message: &impl Serialize) {
-        self.to_parent.iter().for_each(|outbox| queue(outbox, message));
+    /// Queues a message for the parent, if there is one, and gives its size.
+    pub fn send_up(&self, message: &impl Serialize) -> usize {
+        self.to_parent.as_ref().map_or(0, |outbox| queue(outbox, message))
     }
 
-    /// Queues a message for the child with this index.
-    pub fn send_down(&self, child: usize, message: &impl Serialize) {
-        queue(&self.to_children[child], message);
+    /// Queues a message for the child with this index, and gives its size.
+    pub fn send_down(&self, child: usize, message: &impl Serialize) -> usize {
+        queue(&self.to_children[child], message)
     }
 
     /// Waits for the next message, or for a link to break. The other links go on working after
@@ -136,16 +136,19 @@ impl Tree {
     ) -> Result<T, BrokenLink> {
         let below = self.gather().await?.into_iter().fold(own, add);
         let sum = self.ask_parent(&below).await?.unwrap_or(below);
-        (0..self.to_children.len()).for_each(|child| self.send_down(child, &sum));
+        (0..self.to_children.len()).for_each(|child| _ = self.send_down(child, &sum));
         // Yield so that the messages go out now, and not after whatever the caller does next.
         task::yield_now().await;
         Ok(sum)
     }
 }
 
-fn queue(outbox: &Outbox, message: &impl Serialize) {
+fn queue(outbox: &Outbox, message: &impl Serialize) -> usize {
+    let bytes = postcard::to_stdvec(message).expect("a message can always be encoded");
+    let size = bytes.len();
     // A broken link takes no more, and has been reported.
-    let _ = outbox.send(postcard::to_stdvec(message).expect("a message can always be encoded"));
+    let _ = outbox.send(bytes);
+    size
 }
 
 fn start_link(

@@ -71,6 +71,7 @@ impl Recorder {
 fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
     let (mut batch, mut batch_due) = (Vec::new(), Instant::now());
     let mut report_due = Instant::now() + PROGRESS.first;
+    let mut reader = report::Reader::default();
     // A launch that is refused before its first epoch, must leave nothing behind.
     let mut is_job = false;
     loop {
@@ -90,7 +91,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
                 if is_job && (at_once || Instant::now() >= report_due) =>
             {
                 let started = Instant::now();
-                report::write_so_far(&state);
+                report::write_so_far(&state, &mut reader);
                 report_due =
                     Instant::now() + PROGRESS.first.max(GAP_PER_REPORT_TIME * started.elapsed());
             }

@@ -7,7 +7,7 @@ use logstep_api::{Counters, Stage};
 use logstep_collective::view::{Epoch, Rank, View};
 use logstep_io::{
     process, task,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, thread_time},
 };
 use logstep_net::{Endpoint, LinkError, Received, Tree};
 use logstep_protocol::{
@@ -173,14 +173,17 @@ impl Member<'_> {
                     if !process::shows_its_files(self.node_state.host_pid) {
                         return;
                     }
+                    let start = thread_time();
                     let sum = self.aggregator.combine(own, self.started.elapsed());
                     match &mut self.leader {
                         Some(leader) => {
                             let orders = leader.decide(sum);
                             self.pass_down(ToChild::Orders(orders), tree);
                         }
-                        None => tree.send_up(&sum),
+                        None => self.note_message(tree.send_up(&sum)),
                     }
+                    let slowest_tick = thread_time().saturating_sub(start);
+                    self.node_state.usage().add(Usage { slowest_tick, ..Usage::default() });
                 }
                 () = self.node_state.news.notified(), if deadline.is_some() => {}
             }
@@ -195,7 +198,7 @@ impl Member<'_> {
         let mut shares = self.aggregator.split(message, now).into_iter();
         let own = shares.next().flatten();
         for (child, share) in shares.enumerate() {
-            share.inspect(|share| tree.send_down(child, share));
+            share.inspect(|share| self.note_message(tree.send_down(child, share)));
         }
         let (sequence, commands) = match own {
             Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
@@ -211,6 +214,12 @@ impl Member<'_> {
         };
         self.obey(commands);
         self.seen = sequence;
+    }
+
+    fn note_message(&self, bytes: usize) {
+        self.node_state
+            .usage()
+            .add(Usage { largest_message_bytes: bytes as u64, ..Usage::default() });
     }
 
     /// Whether nothing more can happen here before the next orders.

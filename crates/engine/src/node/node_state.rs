@@ -188,6 +188,7 @@ impl NodeState {
         usage.storage_read_bytes += by_job + read;
         usage.peak_command_memory_bytes = job.map_or(0, NodeContext::peak_command_bytes);
         usage.storage_written_bytes += written;
+        usage.storage_requests += logstep_io::fs::take_request_count();
         usage
     }
 }

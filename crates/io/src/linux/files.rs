@@ -11,6 +11,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -33,8 +34,15 @@ use crate::traits::{
 const LOCAL_KINDS: [u32; 6] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
 
+static REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+fn count_request() {
+    REQUESTS.fetch_add(1, Relaxed);
+}
+
 impl FileSystem for Linux {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
+        count_request();
         let mut options = File::options();
         options.read(flags.read).write(flags.write).append(flags.append).truncate(flags.truncate);
         options.create(flags.create).create_new(flags.create_new).mode(flags.mode.unwrap_or(0o666));
@@ -42,35 +50,43 @@ impl FileSystem for Linux {
     }
 
     fn metadata(&self, path: &Path, follow: bool) -> io::Result<Metadata> {
+        count_request();
         let found = if follow { fs::metadata(path) } else { fs::symlink_metadata(path) };
         Ok((&found?).into())
     }
 
     fn list(&self, path: &Path) -> io::Result<Names> {
+        count_request();
         Ok(Box::new(fs::read_dir(path)?.map(|entry| Ok(entry?.file_name()))))
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
+        count_request();
         fs::create_dir(path)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        count_request();
         fs::remove_file(path)
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        count_request();
         fs::remove_dir(path)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        count_request();
         fs::rename(from, to)
     }
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        count_request();
         fs::hard_link(original, link)
     }
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
+        count_request();
         std::os::unix::fs::symlink(target, link)
     }
 
@@ -92,6 +108,10 @@ impl FileSystem for Linux {
         Ok((Box::new(memfd), path.into()))
     }
 
+    fn take_request_count(&self) -> u64 {
+        REQUESTS.swap(0, Relaxed)
+    }
+
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         fs::create_dir_all(path)
     }
@@ -103,6 +123,7 @@ impl FileSystem for Linux {
 
 impl OpenFile for File {
     fn read(&self, buffer: &mut [u8], offset: Option<u64>) -> io::Result<usize> {
+        count_request();
         match offset {
             Some(offset) => self.read_at(buffer, offset),
             None => Read::read(&mut &*self, buffer),
@@ -110,6 +131,7 @@ impl OpenFile for File {
     }
 
     fn write(&self, bytes: &[u8], offset: Option<u64>) -> io::Result<usize> {
+        count_request();
         match offset {
             Some(offset) => self.write_at(bytes, offset),
             None => Write::write(&mut &*self, bytes),
@@ -117,6 +139,7 @@ impl OpenFile for File {
     }
 
     fn sync(&self) -> io::Result<()> {
+        count_request();
         self.sync_all()
     }
 

@@ -16,6 +16,12 @@ pub trait Clock: Sync {
     /// The date, which may differ from machine to machine.
     fn date(&self) -> SystemTime;
 
+    /// The processor time that the calling thread has used. It is only reported, so a simulated
+    /// machine need not keep it.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// A future that is ready from `deadline` on. It is made and polled on an event loop.
     fn timer(&self, deadline: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
 

@@ -54,6 +54,12 @@ pub trait FileSystem: Sync {
     /// machine's other processes can open it, for as long as this one has it open.
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;
 
+    /// How many calls this process has made since it last asked that may have to reach a file server.
+    /// It is only reported, so a simulated machine need not count.
+    fn take_request_count(&self) -> u64 {
+        0
+    }
+
     /// Makes a folder and its parents, unless they exist.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         let created = match (self.create_dir(path), path.parent()) {

@@ -18,6 +18,12 @@ pub struct Usage {
     pub storage_written_bytes: u64,
     /// The part of that which was written for lack of memory.
     pub spilled_bytes: u64,
+    /// The nodes' own calls to storage, which leaves out the job's reading of its input.
+    pub storage_requests: u64,
+    /// The largest report or orders that a node sent.
+    pub largest_message_bytes: u64,
+    /// The most processor time that a node took to add up reports, decide, and pass on orders.
+    pub slowest_tick: Duration,
     /// Time in map tasks, over all threads.
     pub mapping: Duration,
     /// Time in reducers, over all threads.
@@ -53,6 +59,9 @@ impl Usage {
         self.storage_written_bytes =
             self.storage_written_bytes.saturating_add(other.storage_written_bytes);
         self.spilled_bytes = self.spilled_bytes.saturating_add(other.spilled_bytes);
+        self.storage_requests = self.storage_requests.saturating_add(other.storage_requests);
+        self.largest_message_bytes = self.largest_message_bytes.max(other.largest_message_bytes);
+        self.slowest_tick = self.slowest_tick.max(other.slowest_tick);
         self.mapping = self.mapping.saturating_add(other.mapping);
         self.reducing = self.reducing.saturating_add(other.reducing);
         add_counters(&mut self.counters, other.counters);

@@ -30,6 +30,7 @@ mod reducer;
 mod runtime;
 mod saved_pieces;
 mod steps;
+mod subranges;
 mod trial;
 
 use std::{

@@ -21,6 +21,7 @@ use logstep_store::ranges::RangeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::{
+    answer::Answers,
     orders::{Assignment, Orders, ToChild},
     report::Report,
 };
@@ -86,10 +87,13 @@ impl Aggregator {
         self.due = None;
         self.branches[0].turn = Turn::Reported(Box::new(own));
         let mut sum = self.branches[0].take_report(now, self.patience);
+        let mut answers = Vec::from_iter(sum.step.take());
         for branch in &mut self.branches[1..] {
-            sum.add(branch.take_report(now, self.patience), branch.ranks.start.into());
+            let mut report = branch.take_report(now, self.patience);
+            answers.extend(report.step.take());
+            sum.add(report, branch.ranks.start.into());
         }
-        sum
+        Report { step: Answers::sum(answers, self.branches[0].ranks.start.into()), ..sum }
     }
 
     /// Splits a message from the parent into the node's own share, followed by each child's, if

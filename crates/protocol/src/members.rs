@@ -11,6 +11,9 @@ use logstep_store::ranges::RangeSet;
 
 use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
 
+/// With more threads than this, the leader leaves it to each node to cut its keys among its threads.
+const MOST_RANGES: u64 = 4096;
+
 /// The nodes of an epoch.
 pub struct Members {
     epoch: Epoch,
@@ -174,10 +177,14 @@ impl Members {
         &self.slow
     }
 
-    /// A rank for each thread that is to reduce, ascending.
-    pub(crate) fn reducers(&self) -> Vec<Rank> {
-        let threads = |rank: Rank| std::iter::repeat_n(rank, self.threads[rank.index()].into());
-        self.able().flat_map(threads).collect()
+    /// Those that get a range of keys each, as a rank and a number of its threads, ascending. They
+    /// are single threads, unless that would be too many. Then they are whole nodes.
+    pub(crate) fn reducers(&self) -> Vec<(Rank, u16)> {
+        let nodes = self.able().map(|rank| (rank, self.threads[rank.index()]));
+        if self.all_threads > MOST_RANGES {
+            return nodes.collect();
+        }
+        nodes.flat_map(|(rank, threads)| std::iter::repeat_n((rank, 1), threads.into())).collect()
     }
 
     /// Gives each part of the output to the node that wrote it, which can check it from its page

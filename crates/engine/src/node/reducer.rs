@@ -16,7 +16,7 @@ use logstep_store::{
 
 use super::{
     collector::Collector, local_runs, map_output::LocalRuns, monitor::Call,
-    pair_reader::PairReader, runtime::JobRuntime,
+    pair_reader::PairReader, runtime::JobRuntime, subranges,
 };
 use crate::{
     attempt,
@@ -65,6 +65,15 @@ impl Delivery {
         self.pieces.iter().map(|piece| piece.run.bytes()).sum()
     }
 
+    /// Gives each thread a range, if the leader has given the node only one. They share its index.
+    fn subdivide(&mut self, runtime: &JobRuntime) -> Result<()> {
+        if let ([(place, whole)], 2..) = (&self.ranges[..], runtime.node_state.budget.threads) {
+            let ranges = subranges::of(whole, &self.pieces, runtime)?;
+            self.ranges = ranges.into_iter().map(|keys| (*place, keys)).collect();
+        }
+        Ok(())
+    }
+
     fn bound_fan_in(&mut self, runtime: &JobRuntime) -> Result<()> {
         let limits = self.limits(runtime);
         Ok(runtime.bound_fan_in(&mut self.pieces, &KeyRange::ALL, limits)?)
@@ -85,6 +94,7 @@ impl Reduction<'_> {
     pub fn run(&self, mut delivery: Delivery) -> Result<Answer> {
         let Self { runtime, epoch, write_id, .. } = *self;
         let (mut saved_runs, mut parts) = Default::default();
+        delivery.subdivide(runtime)?;
         if delivery.ranges.is_empty() || delivery.pieces.is_empty() && !self.even_if_empty {
             // This node has nothing to reduce.
         } else if runtime.plan.shape.is_last(delivery.stage) {
@@ -171,8 +181,9 @@ impl Reduction<'_> {
         let runtime = self.runtime;
         let (place, pack) = (delivery.ranges[0].0, runtime.pack(self.epoch, self.write_id));
         // Past so many parts the output's files are joined, so a file for each would gain nothing.
-        let has_own_files =
-            runtime.plan.layout == Layout::Parts && (place as usize) < MOST_PART_FILES;
+        let parts_a_place = delivery.ranges.iter().filter(|(it, _)| *it == place).count();
+        let has_own_files = runtime.plan.layout == Layout::Parts
+            && place as usize * parts_a_place < MOST_PART_FILES;
         let reduced = self.on_each_range(delivery, |pair_reader, cx| {
             if pair_reader.next_group()?.is_none() && !self.even_if_empty {
                 return Ok(None);

@@ -3,6 +3,8 @@
 use logstep_collective::view::Rank;
 use logstep_store::run::Sketch;
 
+use crate::message::splitters::cut;
+
 /// The first key that no longer fits a wave of `capacity` bytes, if there is one.
 ///
 /// A key heavier than `heavy` will be spilled in any case, so its weight counts as only `heavy`.
@@ -20,6 +22,9 @@ pub fn wave_end(sketch: &Sketch, capacity: u64, heavy: u64) -> Option<Vec<u8>> {
 
 /// The keys that weigh more than `bytes`.
 pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
+    if sketch.weights().all(|weight| weight <= bytes) {
+        return Vec::new();
+    }
     let (mut samples, mut keys) = (sketch.reader(), Vec::new());
     while let Some(weight) = samples.advance() {
         keys.extend((weight > bytes).then(|| samples.key().to_vec()));
@@ -27,42 +32,16 @@ pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
     keys
 }
 
-/// The first key of each range from `from` on, with the rank that reduces it.
-///
-/// A key is never split, so a heavy one gets a range to itself. A binary search makes the heaviest
-/// of the other ranges as light as possible.
-pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[Rank]) -> Vec<(Vec<u8>, Rank)> {
-    let mut samples = sketch.reader();
-    let weights: Vec<u64> = std::iter::from_fn(|| samples.advance()).collect();
-    let (mut too_light, mut limit) = (0, sketch.weight());
-    while too_light + 1 < limit {
-        let middle = too_light + (limit - too_light) / 2;
-        match openings(&weights, middle).count() < reducers.len() {
-            true => limit = middle,
-            false => too_light = middle,
-        }
-    }
-
-    let count = openings(&weights, limit).count() + 1;
-    let rank = |range: usize| reducers[range * reducers.len() / count];
-    let (mut samples, mut passed) = (sketch.reader(), 0);
-    let later = openings(&weights, limit).zip(1..).map(|(opening, range)| {
-        (passed..=opening).for_each(|_| _ = samples.advance());
-        passed = opening + 1;
-        (samples.key().to_vec(), rank(range))
-    });
-    std::iter::once((from.to_vec(), rank(0))).chain(later).collect()
-}
-
-/// The indexes of the samples that start the second and later ranges, if each range is filled up to
-/// `limit`.
-fn openings(weights: &[u64], limit: u64) -> impl Iterator<Item = usize> {
-    let mut load = 0u64;
-    (0..weights.len()).filter(move |&at| {
-        let opens = load > 0 && load.saturating_add(weights[at]) > limit;
-        load = if opens { weights[at] } else { load.saturating_add(weights[at]) };
-        opens
-    })
+/// The first key of each range from `from` on, with the rank that reduces it. Each of the `reducers`
+/// is a rank and some of its threads.
+pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[(Rank, u16)]) -> Vec<(Vec<u8>, Rank)> {
+    let threads: Vec<_> = reducers.iter().map(|&(_, threads)| threads).collect();
+    let starts = cut(sketch, from, &threads);
+    // Fewer ranges than reducers are spread over the cluster, unless they were cut to fit.
+    let are_alike = threads.iter().all(|&it| it == threads[0]);
+    let (count, room) = (starts.len(), if are_alike { reducers.len() } else { starts.len() });
+    let ranks = (0..count).map(|range| reducers[range * room / count].0);
+    starts.into_iter().zip(ranks).collect()
 }
 
 #[cfg(test)]
@@ -74,7 +53,8 @@ mod tests {
     }
 
     fn splitters(weights: &[u64], reducers: u32) -> Vec<(Vec<u8>, u32)> {
-        let list = ranges(&sketch(weights), &[], &(0..reducers).map(Rank).collect::<Vec<_>>());
+        let list =
+            ranges(&sketch(weights), &[], &Vec::from_iter((0..reducers).map(|it| (Rank(it), 1))));
         list.into_iter().map(|(key, rank)| (key, rank.0)).collect()
     }
 
@@ -82,6 +62,12 @@ mod tests {
     fn a_giant_key_gets_a_reducer_to_itself_and_the_rest_are_even() {
         let expected = [(vec![], 0), (vec![3], 1), (vec![4], 2), (vec![6], 3)];
         assert_eq!(splitters(&[5, 5, 500, 5, 5, 5, 5], 4), expected);
+    }
+
+    #[test]
+    fn a_node_with_more_threads_gets_more() {
+        let list = ranges(&sketch(&[5; 8]), &[], &[(Rank(0), 1), (Rank(1), 2), (Rank(2), 1)]);
+        assert_eq!(list, [(vec![], Rank(0)), (vec![3], Rank(1)), (vec![7], Rank(2))]);
     }
 
     #[test]

@@ -223,10 +223,12 @@ impl Wave {
     /// otherwise part of the first. Returns the next step.
     fn narrow(&mut self, survey: &Survey, ledger: &Ledger, members: &Members) -> Step {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
-        let reducers = members.reducers().len() as u64;
+        let reducers = members.reducers();
+        let threads: u64 = reducers.iter().map(|&(_, threads)| u64::from(threads)).sum();
+        let reducers = reducers.len() as u64;
         let share = members.bytes_a_reducer();
         let limit = self.limit.map_or(u64::MAX, |limit| limit.of(survey.sketch.weight()));
-        if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(reducers * share), share) {
+        if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(threads * share), share) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
             if whole.is_empty() {

@@ -1,6 +1,6 @@
 //! The nodes' answers to a step or a save, added up on their way to the leader.
 
-use std::{cmp::Ordering, fmt, path::PathBuf};
+use std::{cmp::Ordering, fmt, iter, path::PathBuf};
 
 use logstep_collective::{router::Audit, view::HostId};
 use logstep_store::{
@@ -132,6 +132,24 @@ impl Answers {
     /// One node's.
     pub fn one(answer: Answer) -> Self {
         Self { nodes: 1, sum: answer }
+    }
+
+    /// Adds up several. Fine sketches are large, so they are added in one pass.
+    pub fn sum(all: Vec<Self>, seed: u64) -> Option<Self> {
+        let sketches = all.iter().map(|answers| match &answers.sum {
+            Answer::Sampled(sketch, _) => Some(sketch),
+            _ => None,
+        });
+        if let (Some(sketches), [Self { sum: Answer::Sampled(_, resolution), .. }, _, ..]) =
+            (sketches.collect::<Option<Vec<_>>>(), &all[..])
+        {
+            let nodes = all.iter().fold(0, |sum: u32, it| sum.saturating_add(it.nodes));
+            let sketch = Sketch::sum(&sketches, *resolution, seed);
+            return Some(Self { nodes, sum: Answer::Sampled(sketch, *resolution) });
+        }
+        let mut sum = None;
+        iter::zip(all, 0..).for_each(|(more, at)| Self::add(&mut sum, Some(more), seed << 8 | at));
+        sum
     }
 
     /// Adds `more` to `all`. `seed` decides which samples a sketch keeps.

@@ -1,6 +1,6 @@
 //! Which node reduces which keys of a wave.
 //!
-//! The whole list has a range for every reducer in the cluster. A node gets only its own, and those
+//! The whole list has a range for every reducing thread or, in a large cluster, node. A node gets only its own, and those
 //! that meet the groups that it has pairs of.
 
 #[cfg(test)]
@@ -11,7 +11,7 @@ use std::ops::Range;
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
-    run::{KeyList, KeyRange, KeyReader, KeyWriter},
+    run::{KeyList, KeyRange, KeyReader, KeyWriter, Sketch},
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,49 @@ impl Writer {
         let step = owner.map(|Rank(rank)| rank - std::mem::replace(&mut self.rank, rank));
         self.starts.push(key, step.map_or(0, |step| u64::from(step) + 1));
     }
+}
+
+/// The first keys of ranges from `from` on, at most one for each entry of `threads`, and about as
+/// heavy as that is large.
+///
+/// A key is never split, so a heavy one gets a range to itself. A binary search makes the heaviest
+/// of the other ranges as light as possible, to within a hundredth.
+pub fn cut(sketch: &Sketch, from: &[u8], threads: &[u16]) -> Vec<Vec<u8>> {
+    let weights: Vec<u64> = sketch.weights().collect();
+    let fits = |limit| openings(&weights, limit, threads).count() < threads.len().max(1);
+    let total = weights.iter().fold(0, |sum: u64, &weight| sum.saturating_add(weight));
+    let (mut too_light, mut limit) =
+        (0, total / threads.iter().map(|&it| u64::from(it)).sum::<u64>().max(1));
+    while !fits(limit) {
+        (too_light, limit) = (limit, limit.saturating_add(limit / 4 + 1));
+    }
+    while limit - too_light > (limit >> 7).max(1) {
+        let middle = too_light + (limit - too_light) / 2;
+        *(if fits(middle) { &mut limit } else { &mut too_light }) = middle;
+    }
+
+    let (mut samples, mut passed) = (sketch.reader(), 0);
+    let later = openings(&weights, limit, threads).map(|opening| {
+        (passed..=opening).for_each(|_| _ = samples.advance());
+        passed = opening + 1;
+        samples.key().to_vec()
+    });
+    std::iter::once(from.to_vec()).chain(later).collect()
+}
+
+/// The indexes of the samples that start the second and later ranges, if each range is filled up to
+/// `limit` for each of its threads.
+fn openings(weights: &[u64], limit: u64, threads: &[u16]) -> impl Iterator<Item = usize> {
+    let mut rooms = threads.iter().map(move |&it| limit.saturating_mul(it.max(1).into()));
+    let (mut load, mut room) = (0u64, rooms.next().unwrap_or(u64::MAX));
+    (0..weights.len()).filter(move |&at| {
+        let opens = load > 0 && load.saturating_add(weights[at]) > room;
+        if opens {
+            (load, room) = (0, rooms.next().unwrap_or(u64::MAX));
+        }
+        load = load.saturating_add(weights[at]);
+        opens
+    })
 }
 
 /// The group that a splitter key falls in. A key shorter than a group prefix is padded with zeros.

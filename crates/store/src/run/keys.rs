@@ -66,6 +66,16 @@ impl KeyList {
         all.finish()
     }
 
+    /// The numbers alone, which is quicker than reading the keys too.
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let (_shared, fresh) = (varint::get(&mut rest)?, varint::get(&mut rest)?);
+            rest.split_off(..usize::try_from(fresh).ok()?)?;
+            varint::get(&mut rest)
+        })
+    }
+
     /// Its size in memory.
     pub fn bytes(&self) -> usize {
         self.bytes.len()

@@ -5,7 +5,11 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::keys::{KeyList, KeyReader, KeyWriter};
+use super::{
+    Error, Merge,
+    keys::{KeyList, KeyReader, KeyWriter},
+    record::Prefix,
+};
 
 /// A record weighs its bytes, but at least this. However well it is coded, it takes its reducer's
 /// time, and it grows when it is merged with the records of other units.
@@ -40,15 +44,34 @@ pub(super) struct Sampler {
 }
 
 impl Sketch {
+    /// Reads some records to draw their sketch. Each weighs as much as its key and its value.
+    pub fn of_records(
+        mut records: Merge,
+        resolution: Resolution,
+        seed: u64,
+    ) -> Result<Self, Error> {
+        let mut sampler = Sampler::new(resolution, seed);
+        while records.advance()?
+            && let Some(record) = records.current()
+        {
+            sampler.add(record.key, (record.key.len() + record.value.len()) as u64);
+        }
+        Ok(sampler.finish())
+    }
+
     /// Starts before the first sample, whose number is its weight.
     pub fn reader(&self) -> KeyReader<'_> {
         self.0.reader()
     }
 
+    /// The weight of each sample, in the order of their keys.
+    pub fn weights(&self) -> impl Iterator<Item = u64> {
+        self.0.numbers()
+    }
+
     /// The bytes that it stands for.
     pub fn weight(&self) -> u64 {
-        let mut samples = self.reader();
-        std::iter::from_fn(|| samples.advance()).fold(0, u64::saturating_add)
+        self.weights().fold(0, u64::saturating_add)
     }
 
     /// Its size in memory.
@@ -77,22 +100,28 @@ impl Sketch {
     /// drawn apart and added later should have different seeds.
     #[must_use]
     pub fn plus(&self, other: &Self, resolution: Resolution, seed: u64) -> Self {
-        let mut sum = Sampler::new(resolution, seed ^ (self.bytes() + other.bytes()) as u64);
-        let (mut ours, mut theirs) = (self.reader(), other.reader());
-        let (mut our_weight, mut their_weight) = (ours.advance(), theirs.advance());
+        Self::sum(&[self, other], resolution, seed)
+    }
+
+    /// The sum of a few sketches, in one pass. See [`plus`](Self::plus).
+    pub fn sum(sketches: &[&Self], resolution: Resolution, seed: u64) -> Self {
+        let bytes: usize = sketches.iter().map(|sketch| sketch.bytes()).sum();
+        let mut sum = Sampler::new(resolution, seed ^ bytes as u64);
+        let mut readers: Vec<_> = sketches.iter().map(|sketch| sketch.reader()).collect();
+        let advance = |reader: &mut KeyReader| match reader.advance() {
+            Some(weight) => (Prefix::of(reader.key()), weight),
+            None => (Prefix::END, 0),
+        };
+        let mut heads: Vec<_> = readers.iter_mut().map(advance).collect();
         loop {
-            let ours_first = their_weight.is_none() || ours.key() <= theirs.key();
-            match (our_weight, their_weight) {
-                (Some(weight), _) if ours_first => {
-                    sum.add(ours.key(), weight);
-                    our_weight = ours.advance();
-                }
-                (_, Some(weight)) => {
-                    sum.add(theirs.key(), weight);
-                    their_weight = theirs.advance();
-                }
-                _ => return sum.finish(),
-            }
+            let order = |&a: &usize, &b: &usize| {
+                let (ours, theirs) = (heads[a].0, heads[b].0);
+                ours.cmp(&theirs).then_with(|| readers[a].key().cmp(readers[b].key()))
+            };
+            let first = (0..heads.len()).min_by(order).filter(|&at| heads[at].0 != Prefix::END);
+            let Some(first) = first else { return sum.finish() };
+            sum.add(readers[first].key(), heads[first].1);
+            heads[first] = advance(&mut readers[first]);
         }
     }
 }
@@ -142,14 +171,15 @@ impl Sampler {
 
     fn draw(&mut self, key: &[u8], beyond: u64) {
         let stride = self.resolution.stride;
-        let weight = beyond.div_ceil(stride).saturating_mul(stride);
+        let weight =
+            if beyond <= stride { stride } else { beyond.div_ceil(stride).saturating_mul(stride) };
         self.until_next = weight - beyond;
         match &mut self.open {
             Some((open, total)) if open == key => *total = total.saturating_add(weight),
-            open => {
-                if let Some((key, weight)) = open.replace((key.to_vec(), weight)) {
-                    self.closed.push(&key, weight);
-                }
+            None => self.open = Some((key.to_vec(), weight)),
+            Some((open, total)) => {
+                self.closed.push(open, mem::replace(total, weight));
+                key.clone_into(open);
                 // A few long keys must always fit, or halving would leave nothing.
                 if self.closed.bytes() > self.resolution.max_bytes as usize + 4 * key.len() {
                     self.halve();

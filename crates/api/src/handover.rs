@@ -13,6 +13,17 @@ use crate::Context;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SequenceId(pub u128);
 
+/// How many threads a sequence can keep busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Width {
+    /// About ten, because a task has to skim all its input before the next can start. Threads are
+    /// spread over several such sequences, so several groups are open at a time.
+    Narrow,
+    /// Any number, because a task does nearly all its work before or after the moment for which the
+    /// next one waits. Its tasks are dealt in order, so few groups are open at a time.
+    Wide,
+}
+
 /// Where one task of a sequence starts. That place must depend on the input alone. The default is
 /// the cursor of the first task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ pub use checksum::Checksum;
 pub use context::{Context, Counters, LargePair, NodeContext};
 #[doc(hidden)]
 pub use handover::Handovers;
-pub use handover::{Cursor, Handover, SequenceId};
+pub use handover::{Cursor, Handover, SequenceId, Width};
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};

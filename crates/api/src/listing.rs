@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, FileStamp, TaskId};
+use crate::{Context, FileStamp, TaskId, Width};
 
 /// Somewhere to look for tasks, such as a folder or a pattern. One process lists it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +46,8 @@ pub struct Item {
     pub files: Vec<(PathBuf, FileStamp)>,
     /// How many tasks read them.
     pub tasks: u64,
-    /// Whether the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
-    pub is_sequence: bool,
+    /// Set if the tasks are one of [`Plan::sequences`](crate::Plan::sequences).
+    pub sequence: Option<Width>,
     /// Any bytes that the job needs to run its tasks. The engine does not look at them.
     pub data: Vec<u8>,
 }
@@ -73,7 +73,7 @@ impl Item {
     /// One task that reads one file.
     pub fn file(path: PathBuf) -> Result<Self> {
         let stamp = FileStamp::at_a_glance(&path)?;
-        Ok(Self { files: vec![(path, stamp)], tasks: 1, is_sequence: false, data: Vec::new() })
+        Ok(Self { files: vec![(path, stamp)], tasks: 1, sequence: None, data: Vec::new() })
     }
 
     /// The size of its files.

@@ -16,7 +16,7 @@ use logstep_io::{
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use super::{Checksum, Layout, Source};
+use super::{Checksum, Layout, Source, Width};
 
 /// The shape of a job. It must depend on the input alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Plan {
     pub groups: Vec<u64>,
     /// Runs of tasks, ascending, in which each starts where the one before ends. See
     /// [`Handover`](super::Handover). They are scheduled so that they seldom wait for each other.
-    pub sequences: Vec<Range<u64>>,
+    pub sequences: Vec<(Range<u64>, Width)>,
     /// Where to find the tasks, for a job that leaves that to [`Job::list`](super::Job::list). The
     /// engine then works out `tasks` and `groups`, and adds each file that is found to `inputs`.
     pub sources: Vec<Source>,

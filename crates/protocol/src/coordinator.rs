@@ -26,7 +26,6 @@ mod pacing;
 mod planner;
 mod saves;
 mod scheduler;
-mod sequences;
 mod splitters;
 #[cfg(test)]
 mod tests;

@@ -22,6 +22,7 @@ pub mod message;
 pub mod probation;
 pub mod run_set;
 pub mod saved;
+pub mod sequences;
 pub mod shape;
 pub mod snapshot;
 pub mod task_queue;

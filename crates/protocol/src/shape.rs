@@ -5,12 +5,20 @@
 //! apart from those of other groups. Only the first stage can have more than one group, and only if
 //! it is not also the last, whose keys must come out in order.
 
-use std::ops::Range;
+use std::{num::NonZeroUsize, ops::Range};
 
 use anyhow::{Result, ensure};
 use logstep_api::{Plan, Source, Stage};
-use logstep_store::{ranges::RangeSet, run::KeyRange};
+use logstep_store::{
+    ranges::{RangeSet, split_while},
+    run::KeyRange,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::sequences::Sequences;
+
+/// The size of the summary of a plan's own sequences.
+const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 /// The numbering of a job's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +26,7 @@ pub struct Shape {
     tasks: u64,
     /// The first task of each group of the first stage.
     group_starts: Vec<u64>,
-    sequences: Vec<Range<u64>>,
+    sequences: Sequences,
     stages: u8,
     /// How many sources the nodes list. Most task numbers are then set aside, and never used.
     sources: u32,
@@ -40,11 +48,12 @@ impl Shape {
                 && groups.len() < u32::MAX as usize,
             "the groups of the job's plan do not ascend from task 0 to at most {tasks}"
         );
-        let sequences = plan.sequences.clone();
+        let borders = plan.sequences.iter().flat_map(|(run, _)| [run.start, run.end]);
         ensure!(
-            sequences.iter().flat_map(|run| [run.start, run.end]).chain([tasks]).is_sorted(),
+            borders.chain([tasks]).is_sorted(),
             "the sequences of the job's plan overlap, or do not ascend to at most task {tasks}"
         );
+        let sequences = Sequences::summary(&plan.sequences, SEQUENCE_RANGES);
         let group_starts = if stages == 1 || groups.is_empty() { vec![0] } else { groups.clone() };
         let sources = plan.sources.len().try_into()?;
         Ok(Self { tasks, group_starts, sequences, stages, sources })
@@ -53,8 +62,8 @@ impl Shape {
     /// Whether a shape that was read from storage is one that a plan could have.
     pub fn is_well_formed(&self) -> bool {
         let Self { tasks, group_starts: groups, sequences, stages, sources } = self.clone();
-        let planned = Self::of(&Plan { groups, sequences, stages, ..Plan::new(tasks) });
-        planned.is_ok_and(|it| Self { sources, ..it } == *self)
+        let planned = Self::of(&Plan { groups, stages, ..Plan::new(tasks) });
+        planned.is_ok_and(|it| Self { sequences, sources, ..it } == *self)
             && (sources == 0 || reserved_for(sources).start == tasks)
     }
 
@@ -79,7 +88,7 @@ impl Shape {
     }
 
     /// See [`Plan::sequences`].
-    pub fn sequences(&self) -> &[Range<u64>] {
+    pub fn sequences(&self) -> &Sequences {
         &self.sequences
     }
 
@@ -106,8 +115,19 @@ impl Shape {
 
     /// The groups of a stage that any of these units feed, with any empty groups between.
     pub fn groups_fed_by(&self, stage: Stage, units: &RangeSet) -> RangeSet {
-        let group = |unit| if stage == Stage::FIRST { self.group_of(unit) } else { 0 };
-        units.ranges().iter().map(|units| group(units.start)..group(units.end - 1) + 1).collect()
+        if stage != Stage::FIRST {
+            return (0..u64::from(!units.is_empty())).into();
+        }
+        let mut rest = units.ranges();
+        let next = || {
+            let units = rest.split_off_first()?;
+            let groups = self.group_of(units.start)..self.group_of(units.end - 1) + 1;
+            // A group may have thousands of ranges, which add nothing.
+            let end = self.tasks_of(groups.clone()).end;
+            split_while(&mut rest, |units| units.end <= end);
+            Some(groups)
+        };
+        std::iter::from_fn(next).collect()
     }
 
     /// The group of a map task.

@@ -36,8 +36,8 @@ impl Job for Spec {
             None => Plan {
                 groups: self.groups.clone(),
                 sequences: sources::stretches(self)
-                    .map(|(_, tasks)| tasks)
-                    .filter(|tasks| self.has_sequences && !tasks.is_empty())
+                    .filter(|(_, tasks)| !tasks.is_empty())
+                    .filter_map(|(_, tasks)| Some((tasks, self.sequence_width()?)))
                     .collect(),
                 inputs: self.input_files().map(input).collect::<Result<_>>()?,
                 ..Plan::new(self.tasks)

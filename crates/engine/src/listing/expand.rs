@@ -89,14 +89,14 @@ fn list_all(job: &dyn Job, mut sources: &[Source], tally: &Tally) -> Result<Vec<
 }
 
 fn number_items(plan: &mut Plan, listings: Vec<Vec<Item>>) -> Result<Expanded> {
-    let (sources, mut writer) = (std::mem::take(&mut plan.sources), Writer::new());
+    let (sources, mut writer) = (std::mem::take(&mut plan.sources), Writer::after(0));
     for (place, items) in listings.into_iter().enumerate() {
         plan.groups.extend(starts_group(&sources, place).then_some(plan.tasks));
         for item in items {
             let tasks = plan.tasks..plan.tasks + item.tasks;
             let files = item.files.iter();
             plan.inputs.extend(files.map(|(path, stamp)| Input::file(path, *stamp, tasks.clone())));
-            plan.sequences.extend(item.is_sequence.then(|| tasks.clone()));
+            plan.sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
             plan.tasks = tasks.end;
             writer.add(tasks, item)?;
         }

@@ -37,9 +37,11 @@ pub enum Stored<'a> {
 }
 
 impl Writer {
-    pub fn new() -> Self {
-        let compressor = Compressor::new(CompressionLvl::fastest());
-        Self { bytes: Vec::new(), taken: 0, page: Vec::new(), directory: Vec::new(), compressor }
+    /// For a file that already has so many bytes.
+    pub fn after(taken: u64) -> Self {
+        // The level that the crate calls fastest is 0, which does not compress.
+        let compressor = Compressor::new(CompressionLvl::new(1).unwrap_or_default());
+        Self { bytes: Vec::new(), taken, page: Vec::new(), directory: Vec::new(), compressor }
     }
 
     /// Adds the next item of a listing.
@@ -64,6 +66,11 @@ impl Writer {
         std::mem::take(&mut self.bytes)
     }
 
+    /// The offset of the next byte.
+    pub fn end(&self) -> u64 {
+        self.taken + self.bytes.len() as u64
+    }
+
     fn end_page(&mut self) -> Result<()> {
         let Some(first) = self.page.first().map(|(tasks, _)| tasks.start) else { return Ok(()) };
         let plain = postcard::to_stdvec(&std::mem::take(&mut self.page))?;
@@ -75,7 +82,7 @@ impl Writer {
     }
 
     fn append(&mut self, bytes: &[u8]) -> Extent {
-        let extent = Extent::of(bytes, self.taken + self.bytes.len() as u64);
+        let extent = Extent::of(bytes, self.end());
         self.bytes.extend_from_slice(bytes);
         extent
     }

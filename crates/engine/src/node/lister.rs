@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
-use logstep_io::sync::mpsc;
-use logstep_protocol::saved::listing::{Batch, BatchResult, Listing};
+use logstep_io::sync::{Mutex, mpsc};
+use logstep_protocol::{
+    saved::listing::{Batch, BatchId, BatchResult, Listing, SEQUENCE_RANGES},
+    sequences::Sequences,
+};
+use logstep_store::run::Appender;
 
 use super::{
     blocking::blocking,
@@ -21,20 +25,30 @@ pub struct Lister {
     launch: u64,
     finished: mpsc::Sender<BatchResult>,
     results: mpsc::Receiver<BatchResult>,
+    /// Files that no batch is writing. A node has only as many as it has listed batches at once.
+    idle: Arc<Mutex<Vec<ListingFile>>>,
+}
+
+/// A file of listings, all durable.
+struct ListingFile {
+    id: BatchId,
+    file: Appender,
+    bytes: u64,
 }
 
 impl Lister {
     pub fn new(launch: u64) -> Self {
         let (finished, results) = mpsc::channel();
-        Self { launch, finished, results }
+        Self { launch, finished, results, idle: Arc::default() }
     }
 
     /// Starts on a batch as soon as the node has the plan. The leader sends only a few at a time.
     pub fn start(&self, batch: Batch, node_state: Arc<NodeState>, runtime: RuntimeSlot) {
-        let (launch, finished) = (self.launch, self.finished.clone());
+        let (launch, finished, idle) = (self.launch, self.finished.clone(), self.idle.clone());
         drop(blocking(move || {
             let runtime = logstep_io::thread::block_on(runtime.wait());
-            let listings = list(&batch, launch, runtime).map_err(|error| format!("{error:#}"));
+            let listings =
+                list(&batch, launch, &idle, runtime).map_err(|error| format!("{error:#}"));
             node_state.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });
             node_state.news.notify_one();
@@ -47,11 +61,20 @@ impl Lister {
     }
 }
 
-/// Lists the sources into one file, and makes it durable.
-fn list(batch: &Batch, launch: u64, runtime: &JobRuntime) -> Result<Vec<Listing>> {
-    let (name, state) = (batch.id.file(), &runtime.node_state.spec.state);
-    let file = runtime.folders.listings.write_from(name.clone(), 0)?;
-    let (mut writer, mut listings) = (Writer::new(), Vec::new());
+/// Lists the sources into one file, and makes it durable. After a failure the file is not added to.
+fn list(
+    batch: &Batch,
+    launch: u64,
+    idle: &Mutex<Vec<ListingFile>>,
+    runtime: &JobRuntime,
+) -> Result<Vec<Listing>> {
+    let (reused, state) = (idle.lock().pop(), &runtime.node_state.spec.state);
+    let begin = || runtime.folders.listings.write_from(batch.id.file(), 0);
+    let ListingFile { id, file, bytes: start } = match reused {
+        Some(file) => file,
+        None => ListingFile { id: batch.id, file: begin()?, bytes: 0 },
+    };
+    let (mut writer, mut listings) = (Writer::after(start), Vec::new());
     let write = |bytes: Vec<u8>| if bytes.is_empty() { Ok(0) } else { file.append(&bytes) };
     let sources = runtime.sources.select(batch.sources.iter().map(|(place, _)| *place))?;
     for (place, expected) in &batch.sources {
@@ -60,16 +83,20 @@ fn list(batch: &Batch, launch: u64, runtime: &JobRuntime) -> Result<Vec<Listing>
         let (job, expected) = (runtime.job(), expected.as_ref());
         changes::list_checked(job, (*place, source), expected, state, |tasks, item| {
             (count, bytes) = (count + item.tasks, bytes + item.bytes());
-            sequences.extend(item.is_sequence.then(|| tasks.clone()));
+            sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
             writer.add(tasks, item)?;
             Ok(write(writer.take_bytes(WRITE_BYTES)).map(drop)?)
         })?;
         let (source, directory) = (*place, writer.end_listing()?);
-        let (batch, tasks) = (batch.id, count);
+        let sequences = Sequences::summary(&sequences, SEQUENCE_RANGES);
+        let (batch, tasks) = (id, count);
         listings.push(Listing { source, launch, batch, directory, tasks, bytes, sequences });
     }
     write(writer.take_bytes(0))?;
     file.sync()?;
-    runtime.folders.sync_names([&name].into_iter())?;
+    if id == batch.id {
+        runtime.folders.sync_names([&id.file()].into_iter())?;
+    }
+    idle.lock().push(ListingFile { id, file, bytes: writer.end() });
     Ok(listings)
 }

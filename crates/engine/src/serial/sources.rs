@@ -15,7 +15,7 @@ pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<Ra
         None => return Ok((0..plan.tasks).into()),
         Some(Expanded::Listed { pages, directory }) => (pages, vec![(0..plan.tasks, directory)]),
         Some(Expanded::Deferred { .. }) => {
-            let (mut writer, mut listings) = (Writer::new(), Vec::new());
+            let (mut writer, mut listings) = (Writer::after(0), Vec::new());
             for (place, source) in (0..).zip(&plan.sources) {
                 let first = reserved_for(place).start;
                 let mut end = first;

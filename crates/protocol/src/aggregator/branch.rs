@@ -110,9 +110,9 @@ impl Branch {
     pub fn pass(&mut self, command: &Command) -> Command {
         match command {
             Command::Settle { saved, consumed } => {
-                let saved = self.tasks.within(saved);
-                self.tasks.remove(&saved);
-                Command::Settle { saved, consumed: consumed.clone() }
+                let own = self.tasks.within(saved);
+                self.tasks.remove(saved);
+                Command::Settle { saved: own, consumed: consumed.clone() }
             }
             Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Health(orders) => {

@@ -319,13 +319,14 @@ impl Health {
 
     fn tend_tasks(&mut self, scheduler: &mut Scheduler, members: &Members, now: Duration) {
         let (done, failing) = (scheduler.done(), &mut self.judge.failing);
-        self.orphans.handle_done(&done);
-        self.tasks.settle(&done, self.orphans.suspects(), failing, members, now);
+        self.orphans.handle_done(done);
+        self.tasks.settle(done, self.orphans.suspects(), failing, members, now);
         scheduler.withhold(&self.tasks.failed());
         let retries = self.tasks.poll_retries(scheduler, &mut self.orphans, failing, members, now);
 
         let is_explained = |task, host| self.tasks.has_failed_elsewhere(task, host);
-        let findings = failing.review(&done, scheduler.held(), is_explained, members, now);
+        let findings =
+            failing.review(scheduler.done(), scheduler.held(), is_explained, members, now);
         self.orders.retries.extend(retries.into_iter().chain(findings.trials));
         self.orders.standing.drained = findings.drained;
         self.orders.standing.watched = self.tasks.watched().clone();

@@ -89,7 +89,7 @@ impl Map {
 
     /// The task numbers that are not done, including those of sources that are still to be listed.
     pub fn unfinished(&self) -> RangeSet {
-        self.planner.unfinished(&self.scheduler.done())
+        self.planner.unfinished(self.scheduler.done())
     }
 
     /// Whether every task is done, or is `bad`.

@@ -18,13 +18,14 @@ use crate::{
         ledger::Ledger,
         listing::{Batch, BatchId, BatchResult, Listing},
     },
+    sequences::Sequences,
     shape::reserved_for,
 };
 
 /// Batches under way in the whole cluster, so that thousands of nodes do not swamp the file server.
 const MOST_BATCHES: usize = 256;
 
-/// Small sources are put together in batches of about this many tasks, since each costs a file.
+/// Small sources are put together in batches of about this many tasks, since each costs a sync.
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
@@ -55,8 +56,8 @@ pub struct Planner {
     tasks: RangeSet,
     /// The task numbers that are set aside for the other sources.
     unlisted: RangeSet,
-    /// The sequences among the committed sources' tasks, ascending.
-    sequences: Vec<Range<u64>>,
+    /// The sequences among the committed sources' tasks.
+    sequences: Sequences,
     next_serial: u32,
     next_rank: u32,
     experience: Experience,
@@ -95,7 +96,7 @@ impl Planner {
             retries: Vec::new(),
             found: Vec::new(),
             last_commit: None,
-            sequences: ledger.shape().sequences().to_vec(),
+            sequences: ledger.shape().sequences().clone(),
             next_serial: 0,
             next_rank: 0,
             experience: Experience::default(),
@@ -108,7 +109,7 @@ impl Planner {
     }
 
     /// The sequences among them.
-    pub fn sequences(&self) -> &[Range<u64>] {
+    pub fn sequences(&self) -> &Sequences {
         &self.sequences
     }
 
@@ -135,8 +136,7 @@ impl Planner {
         }
         self.tasks.add(&new.iter().map(Listing::task_range).collect());
         self.unlisted = numbers_of(&self.uncommitted);
-        self.sequences.extend(new.iter().flat_map(|listing| listing.sequences.clone()));
-        self.sequences.sort_by_key(|sequence| sequence.start);
+        self.sequences.extend(new.iter().map(|listing| &listing.sequences));
         new
     }
 

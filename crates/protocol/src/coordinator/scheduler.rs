@@ -7,10 +7,8 @@ use std::{mem, ops::Range, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
-
 use logstep_timing::{LONGEST_TICK, SHORTEST_TICK};
 
-use super::sequences::Sequences;
 use crate::{
     ages::Ages,
     members::Members,
@@ -18,6 +16,7 @@ use crate::{
         orders::{Assignment, Pace, Supply},
         report::{Claims, Demand},
     },
+    sequences::Sequences,
     shape::Shape,
 };
 
@@ -29,6 +28,8 @@ pub struct Scheduler {
     /// Tasks that are accepted but not saved, so that their pairs exist only on the nodes that made
     /// them.
     held: RangeSet,
+    /// The saved and the held.
+    done: RangeSet,
     /// How long the held tasks have waited to be saved.
     ages: Ages,
     /// To be dealt.
@@ -55,6 +56,7 @@ impl Scheduler {
         Self {
             tasks: RangeSet::default(),
             pending: RangeSet::default(),
+            done: saved.clone(),
             saved,
             held: RangeSet::default(),
             ages: Ages::default(),
@@ -71,13 +73,13 @@ impl Scheduler {
     }
 
     /// Tasks with an attempt that counts.
-    pub fn done(&self) -> RangeSet {
-        self.saved.plus(&self.held)
+    pub fn done(&self) -> &RangeSet {
+        &self.done
     }
 
     /// A run of tasks that have succeeded.
     pub fn some_done(&self) -> Range<u64> {
-        let done = self.done().within(&self.tasks);
+        let done = self.done.within(&self.tasks);
         done.ranges().iter().max_by_key(|run| run.end - run.start).cloned().unwrap_or(0..1)
     }
 
@@ -97,8 +99,10 @@ impl Scheduler {
 
     pub fn handle_claims(&mut self, claims: Claims, now: Duration) {
         self.let_go(&claims.lost);
-        self.accepted = claims.finished.minus(&self.done());
+        self.done.remove(&claims.lost.minus(&self.saved));
+        self.accepted = claims.finished.minus(&self.done);
         self.held.add(&self.accepted);
+        self.done.add(&self.accepted);
         self.ages.add(&self.accepted, claims.waited, now);
 
         self.contested.add(&claims.inherited);
@@ -109,7 +113,7 @@ impl Scheduler {
         if self.pending.len() < self.demand.now {
             self.second(&claims.overdue, now);
         }
-        self.pending = self.pending.minus(&self.done());
+        self.pending = self.pending.minus(&self.done);
 
         let (tasks, seconds) = (claims.timed.0 as f64, claims.timed.1.as_secs_f64());
         let kept = 1.0 / (1.0 + tasks / (8 * self.threads) as f64);
@@ -123,6 +127,7 @@ impl Scheduler {
         self.pending = self.pending.plus(&new).plus(&once_saved).minus(saved);
         (self.tasks, self.saved) = (tasks.clone(), saved.clone());
         self.let_go(saved);
+        self.done = saved.plus(&self.held);
     }
 
     /// Keeps these tasks from being dealt, once no node has them.
@@ -141,7 +146,7 @@ impl Scheduler {
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
-        sequences: &[Range<u64>],
+        sequences: &Sequences,
         closed: bool,
     ) -> Assignment {
         let task_time = self.task_time();
@@ -153,11 +158,10 @@ impl Scheduler {
             _ => Supply::Plenty,
         };
         let demand = if closed { Demand::default() } else { self.demand };
-        let begun = shape.groups_fed_by(Stage::FIRST, &self.held.plus(&self.contested));
-        let begun = shape.units_of(Stage::FIRST, &begun);
-        let sequences = Sequences(sequences);
-        let startable = sequences.startable(&self.pending, &self.done(), demand.now);
-        let now = lowest(&startable, demand.now, &begun);
+        let [held, contested] =
+            [&self.held, &self.contested].map(|tasks| shape.groups_fed_by(Stage::FIRST, tasks));
+        let begun = shape.units_of(Stage::FIRST, &held.plus(&contested));
+        let now = sequences.choose(&self.pending, &begun, &self.done, demand.now);
         self.pending.remove(&now);
         // If tasks are long, keep the last ones out of the queues, so that they go to whichever
         // threads come free first. That costs each a tick's delay.
@@ -175,9 +179,9 @@ impl Scheduler {
         let reserve = self.last_pending(if closed { 0 } else { reserve });
         // Tasks of sequences are never in the reserve, since a node that is out of touch could not
         // get their cursors.
-        let reserve = reserve.minus(&sequences.tasks());
+        let reserve = reserve.minus(sequences.tasks());
 
-        let decided = self.contested.within(&self.done());
+        let decided = self.contested.within(&self.done);
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
         Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }

@@ -1,13 +1,16 @@
 //! Listing a job's sources on the nodes: what the leader asks for, and what it gets.
 
-use std::ops::Range;
+use std::{num::NonZeroUsize, ops::Range};
 
 use logstep_api::Source;
 use logstep_collective::view::Epoch;
 use logstep_store::{ranges::RangeSet, run::Extent};
 use serde::{Deserialize, Serialize};
 
-use crate::shape::reserved_for;
+use crate::{sequences::Sequences, shape::reserved_for};
+
+/// The size of the summary of one source's sequences.
+pub const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// Points at the items of one source, and sums them up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +19,7 @@ pub struct Listing {
     pub source: u32,
     /// The launch that listed it. A later one lists it again, to see what has changed.
     pub launch: u64,
-    /// The batch whose file holds the items.
+    /// The batch that began the file which holds the items. A node adds its later batches to it.
     pub batch: BatchId,
     /// Where their directory lies in that file.
     pub directory: Extent,
@@ -24,11 +27,11 @@ pub struct Listing {
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
-    /// The tasks of each item that is a sequence.
-    pub sequences: Vec<Range<u64>>,
+    /// The items that are sequences.
+    pub sequences: Sequences,
 }
 
-/// Names one attempt at listing some sources, and the file that it writes.
+/// Names one attempt at listing some sources, and the file that it may begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BatchId {
     /// The epoch that asked for it.

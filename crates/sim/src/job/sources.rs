@@ -37,11 +37,11 @@ pub fn all(spec: &Spec) -> Result<Vec<Source>> {
 /// job's own counting.
 pub fn list(spec: &Spec, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
     let stretch: Range<u64> = postcard::from_bytes(&source.data)?;
-    let is_sequence = spec.has_sequences;
-    let tasks = if is_sequence { (stretch.end - stretch.start).max(1) } else { 1 };
+    let sequence = spec.sequence_width();
+    let tasks = if sequence.is_some() { (stretch.end - stretch.start).max(1) } else { 1 };
     for task in stretch.step_by(tasks as usize) {
         let data = postcard::to_stdvec(&task)?;
-        let mut item = Item { data, tasks, is_sequence, ..Item::file(spec.input_of(task).0)? };
+        let mut item = Item { data, tasks, sequence, ..Item::file(spec.input_of(task).0)? };
         if task == 0 && spec.lister == Some(Lister::Nodes) {
             let ballast = (<_>::default(), FileStamp { bytes: 0, modified_ns: 0 });
             item.files.resize(1 + BALLAST_FILES, ballast);

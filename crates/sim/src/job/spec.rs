@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, ops::Range, path::PathBuf, time::Duration};
 
-use logstep_api::Layout;
+use logstep_api::{Layout, Width};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::chance;
@@ -70,6 +70,12 @@ pub struct Item {
 pub type Pair = (u64, u64, Item);
 
 impl Spec {
+    /// How wide its sequences are, if it has any.
+    pub fn sequence_width(&self) -> Option<Width> {
+        let width = if self.seed.is_multiple_of(2) { Width::Narrow } else { Width::Wide };
+        self.has_sequences.then_some(width)
+    }
+
     /// A job for the current seed.
     pub fn draw() -> Self {
         let tasks =

@@ -33,6 +33,6 @@ pub fn allow(mut ledger: Ledger, bad: &RangeSet, old: &Dependencies, new: &Depen
 }
 
 fn is_sequence(tasks: &Range<u64>, plan: &Dependencies) -> bool {
-    let sequences = plan.shape.sequences();
-    sequences.get(sequences.partition_point(|it| it.start < tasks.start)) == Some(tasks)
+    let tasks = RangeSet::from(tasks.clone());
+    tasks.len() > 1 && plan.shape.sequences().tasks().covers(&tasks)
 }

@@ -83,7 +83,12 @@ fn a_large_file_may_be_repaired_after_it_has_made_a_task_fail() {
     let large = |version, tasks| {
         let mut plan = dependencies(&[("a", "1", 10), ("b", version, tasks), ("c", "1", 10)]);
         let (groups, sequence) = (vec![0, 10, 10 + tasks], 10..10 + tasks);
-        let shape = Plan { groups, sequences: vec![sequence], stages: 2, ..Plan::new(20 + tasks) };
+        let shape = Plan {
+            groups,
+            sequences: vec![(sequence, logstep_api::Width::Narrow)],
+            stages: 2,
+            ..Plan::new(20 + tasks)
+        };
         plan.shape = Shape::of(&shape).unwrap();
         plan
     };

@@ -3,7 +3,7 @@
 use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::Result;
-use logstep_api::{FileStamp, Item};
+use logstep_api::{FileStamp, Item, Width};
 
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl Lane {
         let slices = self.first_slice(size).count;
         let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format))?;
-        Ok(Item { files: self.files, tasks, is_sequence: tasks > 1, data })
+        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(Width::Narrow), data })
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -52,7 +52,7 @@ impl Bench {
             directory: Extent::of(&[], 0),
             tasks: 5,
             bytes: 0,
-            sequences: Vec::new(),
+            sequences: Default::default(),
         };
         let listings = Ok(batch.sources.iter().map(listing).collect());
         self.now += COMMIT_EVERY;

@@ -36,7 +36,7 @@ pub mod internals {
             epoch_log::{EpochLog, LoggedEpoch, Next},
             messages,
         },
-        output::{Fate, checksums, finish_for_leader, is_withdrawn, publish},
+        output::{Fate, assembly, checksums, finish_for_leader, is_withdrawn, publish},
         state::{
             cleanup,
             commit_log::CommitLog,

@@ -28,6 +28,7 @@ mod mounts;
 mod named_outputs;
 mod python;
 mod reference;
+mod rehearsal;
 mod resume;
 mod reuse;
 mod saved_work;

@@ -1,214 +1,201 @@
-//! Measures the leader of a whole campaign: 8,000 hosts, ten million tasks and 1,000 waves.
+//! Measures the leader of a whole campaign, on 8,000 hosts of 32 threads.
 //!
-//!     cargo run --release -p logstep-sim --example large_leader -- /dev/shm/leader
+//!     cargo run --release -p logstep-sim --example large_leader -- /dev/shm/leader --shape lanes
 //!
-//! The simulator runs every node, and cannot reach this size. So here only the leader is real: its
-//! coordinator and aggregator, and the log, snapshots and manifests, in a real folder. Its branches
-//! of the tree are [models](branch), which answer at once and write nothing. Each epoch is led by a
-//! new process, which knows only what it reads from the folder.
+//! The simulator runs every process, and cannot reach this size. Here the control plane is the
+//! production code: the coordinator, every node's aggregator and task queue, the encoding of every
+//! message, and the log, snapshots and manifests, in a real folder. The work is a [model](worker),
+//! which takes its time on a clock of its own and writes nothing.
+//!
+//! The [`leader`] is a process apart, so that its memory can be measured. It is replaced every
+//! dozen records by one that knows only what the folder and the nodes tell it.
 
-mod branch;
+mod leader;
+mod tree;
+mod worker;
 
 use std::{
-    fs, iter,
+    fs,
+    io::{Read, Write},
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    sync::Arc,
-    time::{Duration, Instant},
+    thread,
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use branch::Branch;
-use clap::Parser;
-use logstep_api::{Plan, Source, Stage};
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum};
+use leader::{Cost, Reply, Tick};
+use logstep_api::Width;
 use logstep_collective::{
     tree::Place,
     view::{Epoch, Host, HostId, Node, Rank, View},
 };
-use logstep_engine::internals::{CommitLog, Folders, cleanup, manifests};
-use logstep_protocol::{
-    aggregator::Aggregator,
-    coordinator::{Coordinator, Effect, Memory, Outcome, Settings, Vigil},
-    message::{
-        orders::ToChild,
-        record::{EpochRecord, Launch, Record},
-    },
-    saved::ledger::Ledger,
-    shape::{Shape, reserved_for},
-    snapshot::{PhaseWriter, SNAPSHOT_EVERY},
-};
-use logstep_store::anchor::Anchor;
+use serde::{Serialize, de::DeserializeOwned};
+use tree::Subtree;
 
 const LAUNCH: u64 = 1;
-const TICK: Duration = Duration::from_millis(200);
-
-/// So that each new leader finds the longest tail that the log can have after its snapshot.
-const RECORDS_AN_EPOCH: u64 = 2 * SNAPSHOT_EVERY;
+const TICK: Duration = logstep_timing::LONGEST_TICK;
+const SUSPECT_AFTER: Duration = Duration::from_secs(15);
+const THREADS: u16 = 32;
+const MEMORY_BYTES: u64 = 100 << 30;
 
 #[derive(Clone, Parser)]
 struct Options {
-    /// A new folder. It takes about 100 bytes for each host and wave, and is removed at the end
+    /// A new folder. It takes about 100 bytes for each host and phase, and is removed at the end
     state: PathBuf,
+    #[arg(long, value_enum, default_value_t = Input::Lanes)]
+    shape: Input,
     #[arg(long, default_value_t = 8000)]
     hosts: u32,
-    /// Each is one group
-    #[arg(long, default_value_t = 1000)]
-    waves: u32,
-    #[arg(long, default_value_t = 10_000)]
-    tasks_a_wave: u64,
-    /// Lead just this epoch
+    /// Default: 10,000 with lanes, and otherwise 1,000
+    #[arg(long)]
+    samples: Option<u32>,
+    /// Be the leader of this epoch
     #[arg(long, hide = true)]
     epoch: Option<u32>,
 }
 
-/// What one leader cost.
-#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
-struct Cost {
-    peak_memory_bytes: u64,
-    /// From its start until it had orders with work in them.
-    takeover_seconds: f64,
-    takeover_read_bytes: u64,
-    largest_orders_bytes: u64,
-    /// Once the job is reduced to the end.
-    saved_tasks: Option<u64>,
+/// What each sample's reads come in.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Input {
+    /// A thousand lanes of 100 MB
+    Lanes,
+    /// One pair of 500 GB files, which any number of threads can read
+    Pairs,
+    /// The same in a format that only a few threads can read at once
+    NarrowPairs,
+}
+
+impl Options {
+    fn samples(&self) -> u32 {
+        self.samples.unwrap_or(if self.shape == Input::Lanes { 10_000 } else { 1000 })
+    }
+
+    fn tasks_a_sample(&self) -> u64 {
+        if self.shape == Input::Lanes { 1000 } else { 7451 }
+    }
+
+    fn width(&self) -> Option<Width> {
+        match self.shape {
+            Input::Lanes => None,
+            Input::Pairs => Some(Width::Wide),
+            Input::NarrowPairs => Some(Width::Narrow),
+        }
+    }
+
+    fn view(&self, epoch: Epoch) -> View {
+        let host = |number: u32| Host {
+            id: host_id(number),
+            address: (std::net::Ipv4Addr::from(0x0a00_0000 + number), 7000).into(),
+            build: Default::default(),
+            threads: THREADS,
+            memory_bytes: MEMORY_BYTES,
+            nodes: vec![Node { serial: 0, port: 7001 }],
+        };
+        View::new(epoch, (0..self.hosts).map(host).collect())
+    }
+}
+
+/// They ascend with the ranks, and take as many bytes as real ones.
+fn host_id(number: u32) -> HostId {
+    HostId(1 << 63 | u64::from(number))
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
     if let Some(epoch) = options.epoch {
-        println!("{}", serde_json::to_string(&lead(&options, Epoch(epoch))?)?);
-        return Ok(());
+        return leader::lead(&options, Epoch(epoch));
     }
     fs::create_dir(&options.state).context("the folder must be new")?;
-    let measured = lead_all_epochs(&options);
+    let measured = run(&options);
     fs::remove_dir_all(&options.state)?;
     measured
 }
 
-fn lead_all_epochs(options: &Options) -> Result<()> {
-    let (mut worst, mut epochs) = (Cost::default(), 0);
+fn run(options: &Options) -> Result<()> {
+    let children = Place::of(Rank::LEADER, options.hosts).children;
+    let mut branches: Vec<_> =
+        std::iter::once(0..1).chain(children).map(|ranks| Subtree::new(ranks, options)).collect();
+    let (mut worst, mut now, mut epochs) = (Cost::default(), Duration::ZERO, 0);
     while worst.saved_tasks.is_none() {
         epochs += 1;
-        let mut leader = Command::new(std::env::current_exe()?);
-        leader.args(std::env::args_os().skip(1)).arg(format!("--epoch={epochs}"));
-        let cost: Cost = serde_json::from_slice(&leader.stderr(Stdio::inherit()).output()?.stdout)?;
-        eprintln!("epoch {epochs}: {cost:?}");
-        worst = Cost {
-            peak_memory_bytes: worst.peak_memory_bytes.max(cost.peak_memory_bytes),
-            takeover_seconds: worst.takeover_seconds.max(cost.takeover_seconds),
-            takeover_read_bytes: worst.takeover_read_bytes.max(cost.takeover_read_bytes),
-            largest_orders_bytes: worst.largest_orders_bytes.max(cost.largest_orders_bytes),
-            ..cost
-        };
+        let cost = serve_epoch(&mut branches, Epoch(epochs), &mut now)?;
+        eprintln!("epoch {epochs}, until {now:?}: {cost:?}");
+        worst = worst.or_worse(cost);
     }
-    let tasks = u64::from(options.waves) * options.tasks_a_wave;
+    let tasks = u64::from(options.samples()) * options.tasks_a_sample();
     ensure!(worst.saved_tasks == Some(tasks), "{:?} of {tasks} tasks are saved", worst.saved_tasks);
-    eprintln!(
-        "the fullest folder has {} names; the worst of {epochs} leaders:",
-        fullest(&options.state)?
-    );
-    println!("{}", serde_json::to_string(&worst)?);
+    let largest_message = branches.iter().map(Subtree::largest_message).max().unwrap_or(0);
+    let records = sizes_in(&options.state.join("log"))?;
+    let milliseconds = |time: Duration| time.as_micros() as f64 / 1000.0;
+    let figures = serde_json::json!({
+        "tasks": tasks,
+        "epochs": epochs,
+        "largest_message_mib": (largest_message.max(worst.largest_orders_bytes) >> 10) as f64 / 1024.0,
+        "slowest_tick_ms": milliseconds(worst.slowest_tick),
+        "mean_tick_ms": milliseconds(worst.all_ticks.div_f64(now.div_duration_f64(TICK))),
+        "leader_mib": worst.peak_memory_bytes >> 20,
+        "takeover_ms": milliseconds(worst.takeover),
+        "records": records.len(),
+        "log_bytes": records.iter().sum::<u64>(),
+        "largest_record_bytes": records.iter().max(),
+        "leaders_files": sizes_in(&options.state)?.len(),
+    });
+    println!("{figures}");
     Ok(())
 }
 
-fn lead(options: &Options, epoch: Epoch) -> Result<Cost> {
-    let view = view_of(epoch, options.hosts);
-    let log = CommitLog::open(&options.state, &epoch.to_string())?;
-    let folders =
-        Folders::new(&Anchor::new(&options.state), &options.state.join("out"), Arc::default());
-    folders.create()?;
-    let opened_at = log.count()?;
-    ensure!(log.append(opened_at, &Record::Epoch(opening(view.clone())))?, "fenced");
-
-    let (began, read_before) = (Instant::now(), counter("/proc/self/io", "rchar:")?);
-    let ledger = log.ledger(opened_at + 1)?.unwrap_or(Ledger::new(LAUNCH, shape(options.waves)?));
-    cleanup::sweep(&view, &ledger, &folders);
-    let mut phases = PhaseWriter::new(ledger.clone());
-    let settings =
-        Settings { save_every: Duration::from_secs(3600), keep_going: false, task_bytes: 0 };
-    let vigil = Vigil::new(&view, &mut Memory::default(), Duration::ZERO);
-    let mut coordinator = Coordinator::new(vigil, ledger, settings);
-    let children = Place::of(Rank::LEADER, options.hosts).children;
-    let mut aggregator = Aggregator::new(Rank::LEADER, &children, Duration::from_secs(15));
-    let branch = |ranks| Branch::new(ranks, &view, options.tasks_a_wave);
-    let mut branches: Vec<_> = iter::once(0..1).chain(children).map(branch).collect();
-
-    let (mut cost, mut next, mut now) = (Cost::default(), opened_at + 1, Duration::ZERO);
-    while next <= opened_at + RECORDS_AN_EPOCH && cost.saved_tasks.is_none() {
-        now += TICK;
-        for (child, branch) in branches[1..].iter_mut().enumerate() {
-            aggregator.handle_report(child, branch.report());
-        }
-        coordinator.handle_report(aggregator.combine(branches[0].report(), now), now);
-        let orders = ToChild::Orders(coordinator.poll_orders(now));
-        for (branch, orders) in branches.iter_mut().zip(aggregator.split(orders, now)) {
-            let Some(ToChild::Orders(orders)) = orders else { bail!("a branch has no orders") };
-            let bytes = postcard::to_stdvec(&orders)?.len() as u64;
-            cost.largest_orders_bytes = cost.largest_orders_bytes.max(bytes);
-            if branch.obey(orders) && cost.takeover_seconds == 0.0 {
-                cost.takeover_seconds = began.elapsed().as_secs_f64();
-                cost.takeover_read_bytes = counter("/proc/self/io", "rchar:")? - read_before;
-            }
-        }
-        match coordinator.poll_effect() {
-            None => {}
-            Some(Effect::Commit { change, progress }) => {
-                let entry = manifests::entry_for(&change, epoch, phases.ledger(), &folders)?;
-                let (record, _) = phases.record(entry, progress, <_>::default(), 0);
-                ensure!(log.append(next, &record)?, "fenced");
-                next += 1;
-                coordinator.handle_outcome(Outcome::Committed(Box::new(phases.ledger().clone())));
-            }
-            Some(Effect::PrepareOutput { .. }) => {
-                let pieces = phases.ledger().manifests(Stage(1)).iter().map(|it| it.pieces);
-                let (pieces, parts) =
-                    (pieces.sum::<u64>(), manifests::parts(phases.ledger(), &folders)?);
-                eprintln!("{pieces} saved pieces were reduced to {} parts", parts.len());
-                cost.saved_tasks = Some(coordinator.progress().saved_tasks);
-            }
-            Some(effect) => bail!("the leader wants to {effect:?}"),
+/// Starts a leader, and ticks until it leaves.
+fn serve_epoch(branches: &mut [Subtree], epoch: Epoch, now: &mut Duration) -> Result<Cost> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1)).arg(format!("--epoch={}", epoch.0));
+    let mut leader = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let pipes = leader.stdin.take().zip(leader.stdout.take());
+    let (mut to_leader, mut from_leader) = pipes.context("the leader has no pipes")?;
+    branches.iter_mut().for_each(|branch| branch.handle_epoch(epoch));
+    let (start, mut orders) = (*now, vec![None; branches.len()]);
+    loop {
+        let time = *now;
+        let tick = |branch: &mut Subtree, orders: Option<Vec<u8>>| {
+            orders.map_or(Ok(()), |orders| branch.obey(&orders, time))?;
+            branch.report(time + TICK)
+        };
+        let reports = thread::scope(|scope| {
+            let work = branches.iter_mut().zip(orders);
+            let threads = work.map(|(branch, orders)| scope.spawn(move || tick(branch, orders)));
+            let threads: Vec<_> = threads.collect();
+            threads.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<_>>()
+        })?;
+        *now += TICK;
+        send(&mut to_leader, &Tick { now: *now - start, reports })?;
+        match receive(&mut from_leader)? {
+            Reply::Orders(next) => orders = next,
+            Reply::Leaving(cost) => return Ok(leader.wait().map(|_| cost)?),
         }
     }
-    Ok(Cost { peak_memory_bytes: counter("/proc/self/status", "VmHWM:")? << 10, ..cost })
 }
 
-/// Each epoch has lost its leader, and gained a host.
-fn view_of(epoch: Epoch, hosts: u32) -> View {
-    let host = |number: u32| Host {
-        id: HostId(u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
-        address: (std::net::Ipv4Addr::from(0x0a00_0000 + number), 7000).into(),
-        build: Default::default(),
-        threads: 1,
-        memory_bytes: 4 << 30,
-        nodes: vec![Node { serial: 0, port: 7001 }],
-    };
-    View::new(epoch, (epoch.0..epoch.0 + hosts).map(host).collect())
+fn send(pipe: &mut impl Write, message: &impl Serialize) -> Result<()> {
+    let bytes = postcard::to_stdvec(message)?;
+    pipe.write_all(&bytes.len().to_le_bytes())?;
+    pipe.write_all(&bytes)?;
+    Ok(pipe.flush()?)
 }
 
-fn opening(view: View) -> EpochRecord {
-    let launch =
-        Launch { id: LAUNCH, unix_ms: 0, settings: Vec::new(), tasks: 0, shared: Vec::new() };
-    let (missing, excluded, unix_ms) = Default::default();
-    EpochRecord { view, launch, missing, excluded, unix_ms }
+fn receive<T: DeserializeOwned>(pipe: &mut impl Read) -> Result<T> {
+    let mut size = [0; size_of::<usize>()];
+    pipe.read_exact(&mut size).context("the other process has ended")?;
+    let mut bytes = vec![0; usize::from_le_bytes(size)];
+    pipe.read_exact(&mut bytes)?;
+    Ok(postcard::from_bytes(&bytes)?)
 }
 
-/// A source and a group for each wave, as the nodes would list them.
-fn shape(waves: u32) -> Result<Shape> {
-    let groups = (0..waves).map(|source| reserved_for(source).start).collect();
-    let sources = vec![Source::default(); waves as usize];
-    Shape::of(&Plan { groups, sources, stages: 2, ..Plan::new(reserved_for(waves).start) })
-}
-
-/// The number after a label, in a file of `/proc`.
-fn counter(file: &str, label: &str) -> Result<u64> {
-    let text = fs::read_to_string(file)?;
-    let number = text.split_whitespace().skip_while(|word| *word != label).nth(1);
-    Ok(number.with_context(|| format!("{file} has no {label}"))?.parse()?)
-}
-
-/// The most names in any folder below this one.
-fn fullest(folder: &Path) -> Result<usize> {
-    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    let mut below = paths.iter().filter(|path| path.is_dir());
-    below.try_fold(paths.len(), |most, folder| Ok(most.max(fullest(folder)?)))
+/// The size of each file below a path.
+fn sizes_in(path: &Path) -> Result<Vec<u64>> {
+    if !path.is_dir() {
+        return Ok(vec![fs::metadata(path)?.len()]);
+    }
+    let below = fs::read_dir(path)?.map(|entry| sizes_in(&entry?.path()));
+    Ok(below.collect::<Result<Vec<_>>>()?.concat())
 }

@@ -1,0 +1,84 @@
+//! A small form of `bench/rehearsal`: no message, record or folder grows with the lanes.
+
+use std::{fs, path::Path, thread};
+
+use tempfile::TempDir;
+
+use crate::harness::{Job, ms};
+
+const PATIENTS: usize = 8;
+const NODES: usize = 2;
+
+/// What a run came to.
+#[derive(Debug)]
+struct Counts {
+    largest_message: usize,
+    largest_record: usize,
+    /// The most that the state folder held, apart from the log and the output.
+    files: usize,
+    phases: usize,
+    requests: usize,
+}
+
+/// Each patient has so many `whole` lanes of one read, and `sliced` lanes of twelve. With the whole
+/// ones there are too many for one host to list.
+fn rehearse(whole: usize, sliced: usize) -> Counts {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut job = Job::call(data.path(), "--patients 1 --genome-size 30000 --depth 2");
+    let reference = fs::read_to_string(data.path().join("ref.fa")).unwrap();
+    let bases: String = reference.lines().filter(|line| !line.starts_with('>')).collect();
+    let read = |number: usize| {
+        let start = number * 7919 % (bases.len() - 100);
+        format!("@r{number}\n{}\n+\n{}\n", &bases[start..start + 100], "F".repeat(100))
+    };
+    fs::create_dir(job.path("lanes")).unwrap();
+    (0..whole).for_each(|lane| job.write(&format!("lanes/w{lane}.fq"), read(lane)));
+    for lane in 0..sliced {
+        let reads: String = (0..12).map(|at| read(whole + 12 * lane + at)).collect();
+        job.write(&format!("lanes/s{lane}.fq"), reads);
+    }
+    let mut sheet = String::from("patient,sample,lane,fastq_1,fastq_2\n");
+    for name in (0..PATIENTS).map(|number| format!("p{number}")) {
+        std::os::unix::fs::symlink("lanes", job.path(&name)).unwrap();
+        sheet += &format!("{name},{name},1,{name}/s*.fq,\n{name},{name},2,{name}/w*.fq,\n");
+    }
+    job.write("sheet.csv", sheet);
+    job.set("--samples", "sheet.csv");
+
+    let mut host =
+        job.start(&format!("--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4"));
+    let mut files = 0;
+    while !host.has_exited() {
+        let folders = ["listings", "manifests", "runs", "scratch"];
+        files = files.max(folders.iter().map(|it| sizes_in(&job.state().join(it)).len()).sum());
+        thread::sleep(ms(50));
+    }
+    host.wait().assert_success();
+    let reads = format!("{}\n", whole + 12 * sliced).repeat(PATIENTS);
+    assert_eq!(job.sh("tail -n +2 out/qc.tsv | cut -f2"), reads);
+    assert_eq!(job.reported("total_tasks") as usize, PATIENTS * (whole + 3 * sliced));
+    let [largest_message, phases, requests] =
+        ["largest_message_bytes", "phases", "storage_requests"].map(|it| job.reported(it) as usize);
+    let largest_record = sizes_in(&job.state().join("log")).into_iter().max().unwrap();
+    Counts { largest_message, largest_record, files, phases, requests }
+}
+
+/// The size of each file below a path, which may be changing.
+fn sizes_in(path: &Path) -> Vec<usize> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| sizes_in(&entry.path())).collect(),
+        Err(_) => fs::metadata(path).iter().map(|file| file.len() as usize).collect(),
+    }
+}
+
+#[test]
+fn no_message_record_or_folder_grows_with_the_lanes() {
+    let (few, many) = (rehearse(4200, 10), rehearse(12_600, 300));
+    println!("{few:?}\n{many:?}");
+    // The largest is a sketch of keys. There are as many keys in both runs.
+    assert!(many.largest_message < 2 * few.largest_message + 2048);
+    assert!(many.largest_record < few.largest_record + 1024);
+    assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
+    // A page of a listing serves dozens of lanes, and a slice's cursor takes a few requests.
+    assert!(many.requests < few.requests + PATIENTS * (8400 / 4 + 290 * 3 * 12));
+}

@@ -1,0 +1,258 @@
+//! A model of one node's work, with answers as large as `logstep call --cram --gvcf` gives.
+//!
+//! Tasks take random times, so they finish out of order, and the sets of tasks are as ragged as real
+//! ones.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use logstep_api::{Source, Stage};
+use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_engine::internals::pack_name;
+use logstep_protocol::{
+    file_names::WriteId,
+    message::{
+        answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
+        evidence::{Direction, Links},
+        orders::{AssemblyOp, Command, Orders, Scope, Step},
+        report::Report,
+    },
+    saved::{
+        files::{Body, Content, InPack, SavedPart, SavedPiece, SavedRuns},
+        listing::{Batch, BatchResult, Listing, SEQUENCE_RANGES},
+    },
+    sequences::Sequences,
+    shape::{prefix, reserved_for},
+    task_queue::{self, TaskQueue},
+};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Extent, Sketch, StoredRun},
+    sum::Sum,
+};
+
+use crate::{LAUNCH, Options, SUSPECT_AFTER, THREADS, TICK, host_id};
+
+/// The pairs of one task, and all that a node has for the last stage.
+const TASK_BYTES: u64 = 30 << 20;
+const EVIDENCE_BYTES: u64 = 10 << 30;
+
+/// How long a shuffle takes, and a reduce.
+const STEP_TIME: Duration = Duration::from_secs(3);
+
+pub struct Worker {
+    me: Rank,
+    options: Options,
+    epoch: Epoch,
+    dice: fastrand::Rng,
+    queue: TaskQueue,
+    /// Each with the time at which it ends.
+    running: Vec<(Duration, task_queue::Batch)>,
+    /// The tasks whose pairs it has made, until their groups are reduced.
+    mapped: RangeSet,
+    /// Those of them that are in the current wave.
+    in_wave: RangeSet,
+    scope: Option<Scope>,
+    /// The groups whose keys it has received.
+    received: RangeSet,
+    /// The answer to the step under way, and when it is ready.
+    step: Option<(Duration, Answer)>,
+    next: Report,
+}
+
+impl Worker {
+    pub fn new(me: Rank, options: &Options) -> Self {
+        let (running, mapped, in_wave, scope, received, step, next) = Default::default();
+        let (options, dice) = (options.clone(), fastrand::Rng::with_seed(me.0.into()));
+        let (epoch, queue) = (Epoch(0), TaskQueue::new(THREADS.into(), SUSPECT_AFTER));
+        Self {
+            me,
+            options,
+            epoch,
+            dice,
+            queue,
+            running,
+            mapped,
+            in_wave,
+            scope,
+            received,
+            step,
+            next,
+        }
+    }
+
+    pub fn handle_epoch(&mut self, epoch: Epoch) {
+        (self.epoch, self.step, self.next) = (epoch, None, Report::default());
+        self.queue.handle_epoch();
+    }
+
+    pub fn report(&mut self, now: Duration) -> Report {
+        for (end, batch) in self.running.extract_if(.., |(end, _)| *end <= now) {
+            self.queue.handle_batch_end(batch.id, &batch.tasks, end);
+        }
+        self.start_tasks(now);
+        let mut report = mem::take(&mut self.next);
+        self.next.seen = report.seen;
+        report.evidence.tasks.extend(self.queue.poll_sample(now).map(|timed| (self.me, timed)));
+        report.claims = self.queue.poll_claims(true, now);
+        report.step = self.step.take_if(|(end, _)| *end <= now).map(|(_, it)| Answers::one(it));
+        if let Some((_, Answer::Shuffled(_))) = self.step {
+            let (best_rate, total_rate) = (1e9, 1e10);
+            let links = Links { strained: 9, best_rate, total_rate, least_loss: 0.0, busy: TICK };
+            report.evidence.add_links((self.me, Direction::Out), links);
+            for distance in [1, 8, 64, 512, 1024, 2048, 4096] {
+                let peer = Rank((self.me.0 + distance) % self.options.hosts);
+                report.evidence.add_links((peer, Direction::In), links);
+            }
+        }
+        report
+    }
+
+    pub fn obey(&mut self, Orders { sequence, assignment, commands }: Orders, now: Duration) {
+        self.queue.handle_assignment(&assignment, now);
+        self.mapped.add(&assignment.accepted);
+        self.next.seen = sequence;
+        for command in commands {
+            match command {
+                Command::Settle { saved, consumed } => {
+                    self.queue.handle_saved(&saved);
+                    self.mapped.remove(&consumed[0]);
+                }
+                Command::List(batches) => {
+                    self.next.listed = batches.iter().map(|(_, batch)| self.list(batch)).collect();
+                }
+                Command::Save(id) => {
+                    let held = self.queue.held().clone();
+                    let saved = Ok((held.clone().into(), self.save(held, id)));
+                    self.next.save = Some(SaveAnswers { id, nodes: 1, saved });
+                }
+                Command::Step(step) => {
+                    let is_slow = matches!(step, Step::Shuffle { .. } | Step::Reduce { .. });
+                    self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
+                }
+                _ => {}
+            }
+        }
+        self.start_tasks(now);
+    }
+
+    fn start_tasks(&mut self, now: Duration) {
+        while self.running.len() < THREADS.into()
+            && let Some(batch) = self.queue.poll_batch(now)
+        {
+            self.running.push((now + Duration::from_millis(self.dice.u64(4000..12_000)), batch));
+        }
+    }
+
+    fn list(&self, batch: &Batch) -> BatchResult {
+        let tasks = self.options.tasks_a_sample();
+        let listing = |&(source, _): &(u32, _)| {
+            let first = reserved_for(source).start;
+            let sequence = self.options.width().map(|width| (first..first + tasks, width));
+            let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
+            let (launch, batch, directory, bytes) = (LAUNCH, batch.id, extent(), 1 << 40);
+            Listing { source, launch, batch, directory, tasks, bytes, sequences }
+        };
+        BatchResult { id: batch.id, listings: Ok(batch.sources.iter().map(listing).collect()) }
+    }
+
+    fn take(&mut self, step: Step) -> Answer {
+        match step {
+            Step::Survey { stage, keys, unsaved, manifests, .. } => {
+                let (all, hosts) = (manifests.iter().map(|it| it.pieces), self.options.hosts);
+                let pieces = (all.sum::<u64>() + u64::from(self.me.0)) / u64::from(hosts);
+                let unsaved = self.queue.held().within(&unsaved);
+                let saved: RangeSet = manifests.iter().map(|it| &it.units).collect();
+                self.in_wave = self.mapped.within(&saved).plus(&unsaved);
+                let groups = match stage {
+                    Stage::FIRST => {
+                        self.in_wave.iter().map(group_of).map(|it| it..it + 1).collect()
+                    }
+                    _ => RangeSet::from(0),
+                };
+                let scope = Scope { stage, groups: groups.clone(), keys };
+                let sketch = self.sketch(&scope, TASK_BYTES * 16);
+                Answer::Surveyed(Survey { tasks: unsaved.into(), pieces, groups, sketch })
+            }
+            Step::Sample(scope, resolution) => {
+                let sketch = self.sketch(&scope, resolution.stride);
+                self.scope = Some(scope);
+                Answer::Sampled(sketch, resolution)
+            }
+            Step::Shuffle { splitters, .. } => {
+                let Some(scope) = &self.scope else { return Answer::Mismatched };
+                let group = |key: &[u8]| key.first_chunk().map_or(0, |it| u32::from_be_bytes(*it));
+                let ranges = splitters.ranges_of(self.me, &scope.keys).into_iter();
+                let groups = ranges.map(|(_, keys)| u64::from(group(&keys.from)));
+                self.received = groups.map(|group| group..group + 1).collect();
+                Answer::Shuffled(Shuffled { loads: vec![EVIDENCE_BYTES], ..Shuffled::default() })
+            }
+            Step::Reduce { write_id, .. } => match self.scope.take().map(|scope| scope.stage) {
+                Some(Stage::FIRST) => {
+                    let saved_runs = self.save(self.received.clone(), write_id);
+                    Answer::Reduced { saved_runs, parts: Vec::new() }
+                }
+                _ => {
+                    Answer::Reduced { saved_runs: <_>::default(), parts: vec![self.part(write_id)] }
+                }
+            },
+            Step::Assemble { assembly, .. } => {
+                let done = assembly.into_iter().map(|(_, operation)| match operation {
+                    AssemblyOp::Link { name, .. } | AssemblyOp::Copy { name, .. } => content(name),
+                });
+                Answer::Assembled(done.collect())
+            }
+            Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
+        }
+    }
+
+    /// One random key for each `stride` bytes of its pairs.
+    fn sketch(&mut self, scope: &Scope, stride: u64) -> Sketch {
+        let groups = self.in_wave.iter().map(group_of).filter(|&it| scope.groups.contains(it));
+        let pairs: Vec<_> = match scope.stage {
+            Stage::FIRST => groups.map(|group| (prefix(group).repeat(2), TASK_BYTES)).collect(),
+            _ => vec![(Vec::new(), EVIDENCE_BYTES)],
+        };
+        let mut samples = BTreeMap::new();
+        for (start, bytes) in pairs {
+            for _ in 0..(bytes + self.dice.u64(..stride.max(1))) / stride.max(1) {
+                let key = [&start[..], &self.dice.u32(..1 << 24).to_be_bytes()].concat();
+                *samples.entry(key).or_default() += stride;
+            }
+        }
+        samples.into_iter().collect()
+    }
+
+    fn save(&self, units: RangeSet, write_id: WriteId) -> SavedRuns {
+        let writer = NodeId { host: host_id(self.me.0), serial: 0 };
+        let file = pack_name(self.epoch, write_id, writer.host);
+        let run = StoredRun { file, index: extent(), bytes: 1 << 30 };
+        let pieces =
+            Vec::from_iter((!units.is_empty()).then_some(SavedPiece { run, units, writer }));
+        SavedRuns { pieces, large: Vec::new() }
+    }
+
+    /// A stretch of the VCF, and the files of its share of the samples.
+    fn part(&self, write_id: WriteId) -> SavedPart {
+        let (place, host) = (self.me.0, host_id(self.me.0));
+        let table = InPack { pack: pack_name(self.epoch, write_id, host), extent: extent() };
+        let samples = (place..self.options.samples()).step_by(self.options.hosts as usize);
+        let kinds = ["cram", "cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "evidence"];
+        let names = samples.flat_map(|it| kinds.map(|kind| format!("samples/HBG-{it:08}.{kind}")));
+        let file = |serial| content(format!("{}-{host}.0-{serial}.part", self.epoch));
+        let named = names.zip((1000..).map(file)).collect();
+        let (note, bodies) = (Some(table.clone()), vec![Body::Packed { table, bytes: 300 << 20 }]);
+        SavedPart { place, bodies, note, named }
+    }
+}
+
+fn group_of(task: u64) -> u64 {
+    task / Source::MAX_TASKS
+}
+
+fn content(file: String) -> Content {
+    Content { file, offset: 0, sum: Sum { bytes: 1 << 36, ..Sum::of(&[1]) } }
+}
+
+fn extent() -> Extent {
+    Extent { offset: 1 << 30, bytes: 1 << 16, checksum: fastrand::u64(..) }
+}

@@ -131,6 +131,8 @@ proptest! {
         let mut records: Vec<_> = records
             .iter()
             .map(|&(ref key, [order, unit, sequence], ref value)| {
+                // Units are numbered from 0 and counted in a `u64`, so none has the last number.
+                let unit = unit.min(u64::MAX - 1);
                 Record { key, order, unit, sequence, large: false, value: std::slice::from_ref(value) }
             })
             .collect();

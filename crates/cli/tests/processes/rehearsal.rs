@@ -37,6 +37,8 @@ fn rehearse(whole: usize, sliced: usize) -> Counts {
         let reads: String = (0..12).map(|at| read(whole + 12 * lane + at)).collect();
         job.write(&format!("lanes/s{lane}.fq"), reads);
     }
+    // Files that were written in the last minute would each be opened when they are listed.
+    job.sh("find lanes -type f -exec touch -d yesterday {} +");
     let mut sheet = String::from("patient,sample,lane,fastq_1,fastq_2\n");
     for name in (0..PATIENTS).map(|number| format!("p{number}")) {
         std::os::unix::fs::symlink("lanes", job.path(&name)).unwrap();
@@ -75,10 +77,11 @@ fn sizes_in(path: &Path) -> Vec<usize> {
 fn no_message_record_or_folder_grows_with_the_lanes() {
     let (few, many) = (rehearse(4200, 10), rehearse(12_600, 300));
     println!("{few:?}\n{many:?}");
-    // The largest is a sketch of keys. There are as many keys in both runs.
-    assert!(many.largest_message < 2 * few.largest_message + 2048);
+    // Sketches and sets of tasks vary by some kilobytes with the timing. This allows one byte for
+    // every eight further lanes.
+    assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
     assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
     // A page of a listing serves dozens of lanes, and a slice's cursor takes a few requests.
-    assert!(many.requests < few.requests + PATIENTS * (8400 / 4 + 290 * 3 * 12));
+    assert!(many.requests < few.requests + PATIENTS * (8400 / 4 + 290 * 3 * 5));
 }

@@ -18,7 +18,9 @@ def start(tmp_path):
     scripts = []
 
     def start(text, *arguments):
-        (tmp_path / "job.py").write_text("import logstep, os, sys, time\n" + dedent(text))
+        # A script that was started a moment ago may be reading the file, and must not find it empty.
+        (tmp_path / "job.new").write_text("import logstep, os, sys, time\n" + dedent(text))
+        (tmp_path / "job.new").replace(tmp_path / "job.py")
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         scripts.append(subprocess.Popen([sys.executable, "job.py", *arguments], **pipes))
         return scripts[-1]

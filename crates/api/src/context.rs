@@ -7,10 +7,10 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::Duration,
 };
 
 use logstep_io::sync::{Condvar, Mutex};
+use logstep_timing::CANCELLATION;
 
 use crate::{
     Item, Items, NamedOutputs, OutputFile, TaskId,
@@ -269,14 +269,12 @@ impl NodeContext {
 }
 
 impl Gate {
-    /// A call that keeps its turn this long after being cancelled has hung, and loses the turn.
-    const GRACE: Duration = Duration::from_secs(5);
-
     fn enter(self: &Arc<Self>, call: &Arc<Call>) -> LargePair {
         let mut holder = self.holder.lock();
         while let Some(other) = holder.clone() {
             let was_cancelled = other.cancelled.load(Ordering::Relaxed);
-            holder = self.freed.wait_timeout_while(holder, Self::GRACE, |it| other.is(it));
+            // A call that keeps its turn this long after being cancelled has hung, and loses the turn.
+            holder = self.freed.wait_timeout_while(holder, CANCELLATION, |it| other.is(it));
             if was_cancelled && other.is(&holder) {
                 break;
             }

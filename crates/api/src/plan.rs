@@ -13,6 +13,7 @@ use logstep_io::{
     fs::{self, Metadata},
     thread, time,
 };
+use logstep_timing::{CACHE_LIFE, DATE_LAG};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
@@ -161,7 +162,7 @@ impl FileStamp {
     /// written. Otherwise a change within the same second would go unseen. MooseFS also sets a
     /// file's final time up to a second after it is closed.
     pub fn of(path: &Path) -> Result<Self> {
-        const SETTLING: Duration = Duration::from_secs(3);
+        const SETTLING: Duration = DATE_LAG.saturating_add(Duration::from_secs(1));
         let stamp = Self::at_once(path)?;
         let is_coarse = stamp.modified_ns % 1_000_000_000 == 0;
         match (stamp.modified() + SETTLING).duration_since(time::date()) {
@@ -185,7 +186,7 @@ impl FileStamp {
     pub fn if_settled(metadata: impl Into<Metadata>) -> Option<Self> {
         let metadata = metadata.into();
         let stamp = Self::from(metadata);
-        let is_old = time::age(stamp.modified()) > Duration::from_secs(60);
+        let is_old = time::age(stamp.modified()) > CACHE_LIFE;
         (metadata.is_file() && stamp.bytes > 0 && is_old && is_readable(metadata)).then_some(stamp)
     }
 

@@ -187,7 +187,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             }
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
             (Local::Admission(admission), Role::Member(member)) => {
-                member.handle_admission(admission, self.host_state.now)
+                member.handle_admission(admission)
             }
             (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
                 if let Some(view) = view.filter(|view| view.epoch == epoch) {
@@ -304,6 +304,12 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// Whether this host is in the latest view that it knows.
     pub fn is_member(&self) -> bool {
         matches!(self.role, Role::Member(_))
+    }
+
+    /// Whether this host leads, and will propose a new epoch as soon as its leader's [`Admission`]
+    /// allows. Waves may follow each other with no gap, so the leader has to be asked to leave one.
+    pub fn is_epoch_due(&self) -> bool {
+        matches!(&self.role, Role::Member(member) if member.is_epoch_due())
     }
 
     /// What holds this host up, for people.

@@ -72,6 +72,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
         match message {
             Some(ToNode::Epoch { opening, position }) => {
                 endpoint.retire_before(opening.view.epoch);
+
                 // No copy of the state folder that was made before this epoch has its record.
                 node_state.anchor.expect(Log::anchored(&node_state.anchor, "").path(position));
                 node_state.handovers.enter(opening.clone());
@@ -101,6 +102,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                     node_state.tell_host(ToHost::Tried(took.ok()));
                 });
             }
+            Some(ToNode::EpochDue(is_due)) => node_state.memory.lock().is_epoch_due = is_due,
             Some(ToNode::Stop) => node_state.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.pending_writes.handle_answer(request_id, answer)

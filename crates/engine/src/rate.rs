@@ -3,9 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use logstep_io::time::Instant;
+use logstep_timing::PROGRESS;
 
-/// The rate is that of about this much of the past.
-const WINDOW: Duration = Duration::from_secs(120);
+/// The rate is that since the last line of progress but one.
+const WINDOW: Duration = PROGRESS.limit.saturating_mul(2);
 
 /// Follows the number of tasks that are done.
 #[derive(Default)]

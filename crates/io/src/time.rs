@@ -10,10 +10,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::machine;
+use logstep_timing::FOR_EVER;
 
-/// Beyond any deadline, and yet within the clock's range.
-const FOR_EVER: Duration = Duration::from_secs(30 * 365 * 24 * 60 * 60);
+use crate::machine;
 
 /// A reading of the monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

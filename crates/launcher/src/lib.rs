@@ -21,11 +21,12 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::View;
+use logstep_timing::{POLL, RENDEZVOUS};
 use serde::{Deserialize, Serialize};
 
 use self::{local_ranks::LocalRanks, resources::Resources, task::LauncherRank};
@@ -180,18 +181,20 @@ fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
     LauncherRank::current().filter(|_| options.hosts.is_none())
 }
 
-/// Polls `look` at growing intervals. A launcher starts all of its tasks or none, so the limit can
-/// be generous.
+/// Polls `look` at growing intervals.
 fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
-    const LIMIT: Duration = Duration::from_secs(300);
     let began = Instant::now();
     loop {
         if let Some(found) = look()? {
             return Ok(found);
         }
         let waited = began.elapsed();
-        ensure!(waited < LIMIT, "waited {} in vain for {what}", humantime::format_duration(LIMIT));
-        thread::sleep((waited / 2).clamp(Duration::from_millis(10), Duration::from_secs(3)));
+        ensure!(
+            waited < RENDEZVOUS,
+            "waited {} in vain for {what}",
+            humantime::format_duration(RENDEZVOUS)
+        );
+        thread::sleep(POLL.having_waited(waited));
     }
 }
 

@@ -18,6 +18,7 @@ use std::{iter, mem, ops::Range, time::Duration};
 use branch::{Branch, Turn};
 use logstep_collective::{tree::FAN_OUT, view::Rank};
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{EPOCH_COST, HICCUP, LATE_REPORT};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::{
@@ -25,9 +26,6 @@ use crate::message::{
     orders::{Assignment, Orders, ToChild},
     report::Report,
 };
-
-/// The least time for which each level of the tree waits for a report that is due.
-const LEAST_SLACK: Duration = Duration::from_millis(50);
 
 /// One node's part of the tree, for one epoch. Times are counted from the epoch's start.
 #[derive(Debug)]
@@ -52,7 +50,7 @@ impl Aggregator {
         Self {
             branches: ranks.map(Branch::new).collect(),
             height: below.checked_ilog(FAN_OUT as usize).map_or(0, |levels| levels + 1),
-            patience: (suspect_after / 8).clamp(Duration::from_millis(250), Duration::from_secs(2)),
+            patience: (suspect_after / 8).clamp(HICCUP, EPOCH_COST),
             due: Some(Duration::ZERO),
             pause: Duration::ZERO,
         }
@@ -74,7 +72,7 @@ impl Aggregator {
             // Wait longer for an epoch's first report. It names the tasks that the branch already
             // has, which the leader would otherwise deal again.
             Turn::Unheard => self.patience * self.height,
-            Turn::Expected => due + self.pause.max(LEAST_SLACK) * self.height,
+            Turn::Expected => due + self.pause.max(LATE_REPORT) * self.height,
             Turn::Reported(_) => Duration::ZERO,
             Turn::Late(_) | Turn::Silent | Turn::Summed { .. } => due,
         };

@@ -14,12 +14,10 @@ use std::{
 
 use logstep_api::{Cursor, SequenceId};
 use logstep_collective::view::{Rank, View};
+use logstep_timing::HICCUP;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::handover::BrokerReply;
-
-/// Neighbouring tasks are assigned together, and reach the broker within about this time.
-const GRACE: Duration = Duration::from_millis(300);
 
 /// The sequences that one node brokers.
 pub struct Broker {
@@ -147,7 +145,8 @@ impl Broker {
         }
         let stalled = now.saturating_sub(claimant.outlook.get_or_insert((outlook, now)).1);
         let reply = match predecessor {
-            None if stalled < GRACE => BrokerReply::Unknown,
+            // Neighbouring tasks are dealt together, and reach the broker at about the same time.
+            None if stalled < HICCUP => BrokerReply::Unknown,
             // Only the first task in the line catches up. The others can use the result.
             Some(_) if is_in_line || stalled < self.patience => BrokerReply::Expected,
             _ => return BrokerReply::Start(latest()),

@@ -83,6 +83,8 @@ pub struct Coordinator {
     commits: Commits,
     health: Health,
     course: Course,
+    /// Whether hosts wait to join, so that no wave is to start.
+    is_epoch_due: bool,
     levels: Levels,
     next: NextOrders,
 }
@@ -149,6 +151,7 @@ impl Coordinator {
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
+            is_epoch_due: false,
             levels: Levels::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
@@ -164,6 +167,11 @@ impl Coordinator {
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
         self.map.throttle.handle_delay(delay, now);
+    }
+
+    /// Takes whether the hosts are about to open a new epoch.
+    pub fn handle_epoch_due(&mut self, is_due: bool) {
+        self.is_epoch_due = is_due;
     }
 
     /// Takes the sum of the reports that have come in time.

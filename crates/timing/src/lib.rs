@@ -1,7 +1,7 @@
 //! The engine's fixed durations, in one table.
 //!
-//! None of them decides an answer: a wrong value costs time, and never safety. Before you add one,
-//! look for the one that already does that job. Those that follow from `--suspect-after` and from
+//! Only [`DATE_LAG`] and [`CACHE_LIFE`] bear on what is believed of a file. With any other, a wrong
+//! value costs time and never safety. Before you add one, look for the one that already does that job. Those that follow from `--suspect-after` and from
 //! the number of hosts are in `logstep_collective::membership`.
 
 mod backoff;
@@ -29,6 +29,12 @@ pub const LONGEST_TICK: Duration = milliseconds(200);
 /// The least pause between the ticks of an idle cluster, which keeps them from spinning.
 pub const IDLE_TICK: Duration = milliseconds(1);
 
+/// The least time for which each level of the tree waits for a report that is due.
+pub const LATE_REPORT: Duration = milliseconds(50);
+
+/// About the processor time that one node adds to a tick.
+pub const TICK_COST: Duration = Duration::from_micros(25);
+
 // ---- Tasks and waves ----
 
 /// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
@@ -55,6 +61,19 @@ pub const SHORTEST_WAVE: Duration = seconds(2);
 
 /// An empty request that takes longer shows that the file server is congested.
 pub const CONGESTED: Duration = milliseconds(200);
+
+/// Only a local file system answers an empty request this fast.
+pub const LOCAL_REQUEST: Duration = Duration::from_micros(50);
+
+/// The least time between two syncs of packs in the whole cluster.
+pub const SYNC_GAP: Duration = milliseconds(2);
+
+/// How long a file server may take to show a file's new date. MooseFS was seen to take 0.65 s, and
+/// its clients cache a date for a second.
+pub const DATE_LAG: Duration = seconds(2);
+
+/// How long an NFS client may keep what it knows of a file or a folder.
+pub const CACHE_LIFE: Duration = seconds(60);
 
 /// The least time between two cuts in the number of tasks that may read, since a cut takes effect
 /// only once the server's queue has drained.
@@ -85,7 +104,8 @@ pub const HEARTBEAT: Duration = seconds(1);
 /// A heartbeat that stands still for this long has missed a few beats.
 pub const FALTERING: Duration = seconds(3);
 
-/// How often the outsider that would take over the job reads the heartbeat file.
+/// How often a sign of life is looked for: a node's by its host, and the heartbeat file by the outsider
+/// that would take over the job.
 pub const LOOK_OFTEN: Duration = milliseconds(500);
 
 /// The pause before a link that has failed is tried again.
@@ -94,6 +114,10 @@ pub const REDIAL: Backoff = Backoff { first: milliseconds(50), factor: 2, limit:
 /// How long to wait when testing whether a host is dead. Its machine refuses the connection within
 /// one round trip, or never answers.
 pub const KNOCK: Duration = seconds(2);
+
+/// How long the processes of `srun` or `mpirun` wait for each other. A launcher starts all or none,
+/// so it can be generous.
+pub const RENDEZVOUS: Duration = seconds(300);
 
 /// When a node dies, its links close. Its host normally starts another within this time, and one new
 /// epoch covers both changes, so nobody else reports the loss before then.

@@ -27,10 +27,12 @@ const FLAKY_STRIKES: u32 = 6;
 pub(super) struct Member {
     /// Since when some member has stood accused.
     accused_since: Option<Duration>,
-    /// Whether the leader, if it is here, lets hosts join, and since when it has said so.
-    admission: (Admission, Duration),
+    /// Whether the leader, if it is here, lets hosts join.
+    admission: Admission,
     /// What it said last, other than [`Admission::Closed`].
     between_waves: Admission,
+    /// Whether a new epoch would be proposed if no work were under way.
+    is_epoch_due: bool,
     index: usize,
     joined: Duration,
     epoch_start: Duration,
@@ -70,6 +72,7 @@ impl Member {
             accused_since: None,
             admission: Default::default(),
             between_waves: Admission::OnlyMany,
+            is_epoch_due: false,
             index,
             joined: host_state.now,
             epoch_start: host_state.now,
@@ -166,22 +169,17 @@ impl Member {
         self.speak(host_state, view);
         let is_accused = host_state.roll.member_statements().any(|(_, it)| !it.accused.is_empty());
         self.accused_since = is_accused.then(|| self.accused_since.unwrap_or(host_state.now));
-        // Waves may follow each other with no gap, which would keep joining hosts out for ever. So
-        // admission closes only a moment after a wave has started.
-        let admission = match self.admission {
-            (Admission::Closed, since) if host_state.now <= since + 3 * host_state.timing.idle => {
-                self.between_waves
-            }
-            (admission, _) => admission,
-        };
-        let verdict = || ViewPlanner::new(host_state, view).verdict(self.index, admission);
-        may_propose.then(verdict).flatten().map(Intent::Propose)
+        let verdict = |admission| ViewPlanner::new(host_state, view).verdict(self.index, admission);
+        self.is_epoch_due = self.index == 0 && verdict(self.between_waves).is_some();
+        may_propose.then(|| verdict(self.admission)).flatten().map(Intent::Propose)
     }
 
-    pub fn handle_admission(&mut self, admission: Admission, now: Duration) {
-        if admission != self.admission.0 {
-            self.admission = (admission, now);
-        }
+    pub fn is_epoch_due(&self) -> bool {
+        self.is_epoch_due
+    }
+
+    pub fn handle_admission(&mut self, admission: Admission) {
+        self.admission = admission;
         if admission != Admission::Closed {
             self.between_waves = admission;
         }

@@ -204,7 +204,11 @@ impl EventLoop {
         if let Some((nodes, settling)) = self.nodes.take_change(self.membership.is_member()) {
             self.tell(Local::Nodes { nodes, settling });
         }
+        let was_due = self.membership.is_epoch_due();
         self.membership.handle_timeout(self.started.elapsed());
+        if self.membership.is_epoch_due() != was_due {
+            self.nodes.tell_all(&ToNode::EpochDue(!was_due));
+        }
         self.share_slow_planning();
         self.start_trial();
         let speaks =
@@ -426,7 +430,7 @@ impl EventLoop {
             }
             Action::Stop => {
                 self.stopping = true;
-                self.nodes.stop();
+                self.nodes.tell_all(&ToNode::Stop);
             }
             Action::End(ending) => return Ok(Flow::Break(ending)),
         }
@@ -447,7 +451,7 @@ impl EventLoop {
         }
         self.follow(&opened)?;
         if self.stopping {
-            self.nodes.stop();
+            self.nodes.tell_all(&ToNode::Stop);
         }
         self.fitness.handle_member(&opening);
         self.tell(Local::Probation(false));

@@ -63,6 +63,9 @@ pub enum ToNode {
         /// Whether their time matters. Then every thread runs them, as it would in the job.
         is_timed: bool,
     },
+    /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
+    /// the leader started now.
+    EpochDue(bool),
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].

@@ -317,8 +317,8 @@ impl Nodes {
         }
     }
 
-    pub fn stop(&self) {
-        let frame = pipe::encode(&ToNode::Stop);
+    pub fn tell_all(&self, message: &ToNode) {
+        let frame = pipe::encode(message);
         let working = self.processes.values().filter(|process| process.is_working());
         working.for_each(|process| process.send(&frame));
     }

@@ -5,7 +5,6 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use logstep_collective::view::HostId;
@@ -14,7 +13,7 @@ use logstep_io::{
     sync::mpsc,
     time::{self, Instant},
 };
-use logstep_timing::{FAREWELL, PROGRESS};
+use logstep_timing::{FAREWELL, HEARTBEAT, PROGRESS};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -25,8 +24,8 @@ use crate::{
 
 const MOST_QUEUED: usize = 1024;
 
-/// Entries are written in batches: after this long, or once there are this many.
-const BATCH: (Duration, usize) = (Duration::from_secs(1), 64);
+/// Entries are written in batches: after a [`HEARTBEAT`], or once there are this many.
+const BATCH: usize = 64;
 
 const GAP_PER_REPORT_TIME: u32 = 100;
 
@@ -77,14 +76,14 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
     loop {
         let request = match batch.is_empty() {
             true => queue.recv().map(Some),
-            false => Ok(queue.recv_timeout(BATCH.0).ok()),
+            false => Ok(queue.recv_timeout(HEARTBEAT).ok()),
         };
         let Ok(request) = request else { return };
         is_job = is_job || fs::exists(state.join("log"));
         let mut flushed = None;
         match request {
             Some(Request::Log(entry)) => {
-                batch_due = if batch.is_empty() { Instant::now() + BATCH.0 } else { batch_due };
+                batch_due = if batch.is_empty() { Instant::now() + HEARTBEAT } else { batch_due };
                 batch.push(entry);
             }
             Some(Request::Report { at_once })
@@ -100,7 +99,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: PathBuf, mut writer: Writer) {
             // The wait is over, or the host has let go of the queue.
             None => batch_due = Instant::now(),
         }
-        if flushed.is_some() || batch.len() >= BATCH.1 || Instant::now() >= batch_due {
+        if flushed.is_some() || batch.len() >= BATCH || Instant::now() >= batch_due {
             if is_job
                 && !batch.is_empty()
                 && let Err(error) = writer.append(&batch)

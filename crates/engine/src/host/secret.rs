@@ -14,6 +14,7 @@ use logstep_io::{
 };
 use logstep_net::Secret;
 use logstep_store::{storage::create_dir_durably, stuck::write_until_it_returns};
+use logstep_timing::{DATE_LAG, LOG_RETRY};
 
 use crate::state::files;
 
@@ -21,18 +22,19 @@ use crate::state::files;
 pub(crate) fn obtain(state: &Path) -> Result<Secret> {
     let path = state.join("secret");
     // "Not found" can be stale, even just after our own link found the name taken.
-    for pause_ms in (0..10).map(|tries| (1 << tries) * 10 - 10) {
+    let pauses = (0..).map(|tries| LOG_RETRY.after(tries)).take_while(|it| *it < LOG_RETRY.limit);
+    for pause in [Duration::ZERO].into_iter().chain(pauses) {
         if let Some(secret) = find(state)? {
             return Ok(secret);
         }
-        thread::sleep(Duration::from_millis(pause_ms));
+        thread::sleep(pause);
         match files::check_state_is_free(state) {
             Ok(()) => offer(state, &path)
                 .with_context(|| format!("cannot write in the state folder {}", state.display()))?,
             // Another host has made the secret and much else meanwhile.
             Err(_) if files::is_listed(&path) => {}
             // This host's cache may still show a folder that was removed a moment ago.
-            Err(_) if pause_ms < 1000 => {}
+            Err(_) if pause < DATE_LAG / 2 => {}
             Err(refusal) => return find(state)?.ok_or(refusal),
         }
     }

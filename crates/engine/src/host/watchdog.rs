@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use logstep_io::process::Vitals;
+use logstep_timing::LOOK_OFTEN;
 
 /// A node that stirs may be silent for this many times `suspect_after`. After that it is taken to
 /// be in an endless loop.
@@ -22,7 +23,7 @@ pub(super) struct Watchdog {
 
 /// How often a node says that it is alive, and its host checks.
 pub(super) fn alive_period(suspect_after: Duration) -> Duration {
-    (suspect_after / 8).min(Duration::from_millis(500))
+    (suspect_after / 8).min(LOOK_OFTEN)
 }
 
 impl Watchdog {

@@ -17,6 +17,7 @@ use logstep_io::{
     time::{Instant, timeout_at},
 };
 use logstep_store::run::open_to_write;
+use logstep_timing::{ROUND, SYNC_GAP};
 use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -24,11 +25,6 @@ use super::{
     messages::{RequestId, Segment, ToNode, WriteRequest},
     pipe::{self, Frame},
 };
-
-/// The wait is this times the number of hosts, so that all hosts together sync at most 500 times a
-/// second.
-const WAIT_A_HOST: Duration = Duration::from_millis(2);
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct WriteCoalescer {
     /// The end of each file.
@@ -65,7 +61,7 @@ impl WriteCoalescer {
 
     /// An epoch of so many hosts has opened, with so many nodes on this one.
     pub fn enter(&mut self, hosts: usize, nodes: usize) {
-        let wait = (WAIT_A_HOST * hosts as u32).min(LONGEST_WAIT);
+        let wait = (SYNC_GAP * hosts as u32).min(ROUND);
         self.batching = Batching { shares: nodes, wait };
     }
 

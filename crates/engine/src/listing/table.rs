@@ -4,14 +4,17 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Item, Items, TaskId};
-use logstep_io::sync::{Condvar, Mutex};
+use logstep_io::{
+    sync::{Condvar, Mutex},
+    time::Instant,
+};
 use logstep_protocol::saved::listing::{BatchId, Listing};
 use logstep_store::run::{Extent, Folder};
+use logstep_timing::{OVERDUE, POLL};
 
 use super::pages::{self, Page, Stored};
 
@@ -77,12 +80,13 @@ impl ItemTable {
     /// stored the listing that it belongs to.
     fn await_location(&self, task: u64, cx: &Context) -> Result<Location> {
         let mut listings = self.listings.lock();
-        for _ in 0..100 {
+        let began = Instant::now();
+        while began.elapsed() < OVERDUE {
             match listings.range(..=task).next_back() {
                 Some((_, location)) if task < location.end => return Ok(location.clone()),
                 _ => cx.check_wanted()?,
             }
-            listings = self.has_grown.wait_timeout(listings, Duration::from_millis(50));
+            listings = self.has_grown.wait_timeout(listings, POLL.having_waited(began.elapsed()));
         }
         anyhow::bail!("task {task} is in no listing")
     }

@@ -180,6 +180,7 @@ impl Leading {
         if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
             self.coordinator.handle_storage_delay(delay, now);
         }
+        self.coordinator.handle_epoch_due(node_state.memory.lock().is_epoch_due);
         self.coordinator.handle_report(report, now);
         let orders = self.coordinator.poll_orders(now);
         for failure in self.coordinator.poll_findings() {

@@ -21,6 +21,7 @@ use logstep_store::{
     storage::is_local,
     sum::Sum,
 };
+use logstep_timing::DATE_LAG;
 
 use super::{
     checksums::{LIST, List},
@@ -29,10 +30,6 @@ use super::{
 
 /// A file that has changed at each of this many passes counts as damaged.
 const LOOKS: usize = 4;
-
-/// How long a file server may take to show a new date. MooseFS was seen to take 0.65 s, and its
-/// clients cache a date for a second.
-const DATE_LAG: Duration = Duration::from_secs(2);
 
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
 const FEW_FILES: usize = 1000;

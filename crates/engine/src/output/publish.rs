@@ -7,7 +7,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
@@ -18,7 +18,7 @@ use logstep_store::{
     run::{Error, Folder},
     storage::{is_local, refresh, sync_dir},
 };
-use logstep_timing::POLL;
+use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 
 use super::{
     checksums::{LIST, List},
@@ -32,12 +32,6 @@ use crate::{
         files::{self, Folders, is_listed},
     },
 };
-
-/// NFS clients may keep what they know of a folder for a minute.
-const CACHE_LIFE: Duration = Duration::from_secs(65);
-
-/// A local file system has no such cache, so a short wait is enough there.
-const LOCAL_CACHE_LIFE: Duration = Duration::from_secs(2);
 
 /// What has become of a sealed folder.
 #[derive(Debug, PartialEq, Eq)]
@@ -187,7 +181,7 @@ fn is_in_place(sealed: &Sealed) -> bool {
 /// it may have been published and then moved, so the job must never make a second output.
 fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     let Sealed { staging, output, .. } = sealed;
-    let patience = if is_local(parent(output)) { LOCAL_CACHE_LIFE } else { CACHE_LIFE };
+    let patience = if is_local(parent(output)) { DATE_LAG } else { CACHE_LIFE + OVERDUE };
     let (began, mut has_warned) = (Instant::now(), false);
     // Listing the parent often bypasses the cache of names. If that shows the output, it is sure to
     // appear, so keep waiting.
@@ -207,7 +201,7 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
                 staging.display()
             );
         }
-        if began.elapsed() > 2 * LOCAL_CACHE_LIFE && !std::mem::replace(&mut has_warned, true) {
+        if began.elapsed() > NOTABLE_WAIT && !std::mem::replace(&mut has_warned, true) {
             process::print_line(&format!(
                 "logstep: waiting for {} to show on this host",
                 output.display()

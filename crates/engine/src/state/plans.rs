@@ -5,7 +5,6 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -16,6 +15,7 @@ use logstep_io::{
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
 use logstep_store::{anchor::Anchor, run::Extent, storage};
+use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -144,9 +144,7 @@ fn write_checked(path: &Path, head: &impl Serialize, rest: &[u8]) -> Result<()> 
     bytes.rotate_right(8);
     // Backdate the file. Any later write then changes its time, so taking its stamp need not wait
     // for the clock to tick.
-    Ok(storage::replace(path, bytes, |file| {
-        file.set_modified(time::date() - Duration::from_secs(60))
-    })?)
+    Ok(storage::replace(path, bytes, |file| file.set_modified(time::date() - CACHE_LIFE))?)
 }
 
 fn read_head<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -19,6 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use logstep_timing::OVERDUE;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
 
 use super::{procfs, stderr_relay::StderrRelay};
@@ -28,9 +29,6 @@ use crate::traits::{Channel, Children, Exit, LineSink};
 /// keeps a `logstep` that a user's command runs from taking itself for a node. The child's commands
 /// inherit it, which also marks them as that child's.
 const NODE_VARIABLE: &str = "LOGSTEP_NODE";
-
-/// How long to wait for killed processes. One that hangs in a file call may take longer.
-const LAST_WAIT: Duration = Duration::from_secs(5);
 
 /// This process's descendants.
 pub struct Family {
@@ -112,7 +110,8 @@ impl Children for Family {
 
     fn kill_all(&mut self) {
         self.marks.keys().for_each(|&pid| _ = kill_process(pid, Signal::KILL));
-        let deadline = Instant::now() + LAST_WAIT;
+        // A process that hangs in a file call may take longer to die.
+        let deadline = Instant::now() + OVERDUE;
         while Instant::now() < deadline {
             while let Ok(Some((dead, _))) = wait(WaitOptions::NOHANG) {
                 self.marks.remove(&dead);

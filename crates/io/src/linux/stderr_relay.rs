@@ -4,13 +4,11 @@ use std::{
     io::{self, PipeReader, PipeWriter, Read, Write},
     sync::mpsc,
     thread,
-    time::Duration,
 };
 
-use crate::traits::LineSink;
+use logstep_timing::HICCUP;
 
-/// A process that survives its kill keeps the pipe open.
-const LAST_WAIT: Duration = Duration::from_millis(500);
+use crate::traits::LineSink;
 
 /// A longer line reaches the sink in pieces.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -40,7 +38,8 @@ impl StderrRelay {
     /// Waits for the last words of children that have ended.
     pub fn finish(self) {
         drop(self.pipe);
-        _ = self.done.recv_timeout(LAST_WAIT);
+        // A process that survives its kill keeps the pipe open.
+        _ = self.done.recv_timeout(HICCUP);
     }
 }
 

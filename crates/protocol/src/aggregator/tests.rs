@@ -167,9 +167,9 @@ fn a_late_child_is_waited_for_once_and_its_report_joins_a_later_sum() {
     let busy = Claims { outstanding: 4, ..Claims::default() };
     tick(&mut aggregator, [asking(0), asking(0), busy], Assignment::default());
     aggregator.handle_report(0, Report::default());
-    assert_eq!(aggregator.poll_deadline(true), Some(LEAST_SLACK));
+    assert_eq!(aggregator.poll_deadline(true), Some(LATE_REPORT));
 
-    let sum = aggregator.combine(Report::default(), LEAST_SLACK);
+    let sum = aggregator.combine(Report::default(), LATE_REPORT);
     assert!(sum.claims.outstanding == 4 && sum.silent.is_empty());
     assert_eq!(aggregator.poll_deadline(true), None);
     assert_eq!(answer(&mut aggregator, Assignment::default(), ms(60)).len(), 2);

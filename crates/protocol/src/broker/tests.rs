@@ -36,8 +36,8 @@ fn when_a_task_is_gone_only_the_next_catches_up() {
     broker.handle_leave(first);
     assert_eq!(broker.handle_ask(second, OWN, ZERO), BrokerReply::Unknown);
     assert_eq!(broker.handle_ask(third, OWN, ZERO), BrokerReply::Expected);
-    assert_eq!(broker.handle_ask(second, OWN, GRACE), BrokerReply::Start(cursor(4)));
-    assert_eq!(broker.handle_ask(third, OWN, GRACE), BrokerReply::Expected);
+    assert_eq!(broker.handle_ask(second, OWN, HICCUP), BrokerReply::Start(cursor(4)));
+    assert_eq!(broker.handle_ask(third, OWN, HICCUP), BrokerReply::Expected);
 }
 
 #[test]

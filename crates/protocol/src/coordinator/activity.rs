@@ -115,7 +115,9 @@ impl Coordinator {
                 self.commits.request(Effect::PrepareOutput { write_id });
                 self.activity = Activity::Staging(write_id);
             }
-            Activity::Idle if !self.is_stopping() && self.levels.silent == 0 => {
+            Activity::Idle
+                if !self.is_stopping() && !self.is_epoch_due && self.levels.silent == 0 =>
+            {
                 self.start_wave(now)
             }
             unchanged => self.activity = unchanged,

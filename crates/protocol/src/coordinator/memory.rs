@@ -14,6 +14,8 @@ use crate::judge::Speeds;
 pub struct Memory {
     /// The hosts of the latest epoch, by seniority.
     hosts: Vec<(HostId, SocketAddr)>,
+    /// Whether its host is about to end this epoch, to let others in.
+    pub is_epoch_due: bool,
     pub(super) losses: Losses,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,
@@ -22,6 +24,7 @@ pub struct Memory {
 impl Memory {
     /// Takes each epoch that the node is in. `now` is by the node's own clock.
     pub fn handle_epoch(&mut self, view: &View, now: Duration) {
+        self.is_epoch_due = false;
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =

@@ -7,7 +7,7 @@ use std::{mem, ops::Range, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{LONGEST_TICK, SHORTEST_TICK};
+use logstep_timing::{LONGEST_TICK, OVERDUE, SHORTEST_TICK, TICK_COST};
 
 use crate::{
     ages::Ages,
@@ -202,7 +202,7 @@ impl Scheduler {
     /// The pause between ticks: much shorter than a task, but much longer than the processor time
     /// that a tick costs.
     fn pause(&self) -> Duration {
-        let cost = Duration::from_micros(25) * self.nodes;
+        let cost = TICK_COST * self.nodes;
         let wanted = self.task_time().unwrap_or_default() / 16;
         wanted.max(cost).clamp(SHORTEST_TICK, LONGEST_TICK)
     }
@@ -219,7 +219,7 @@ impl Scheduler {
             return;
         }
         if seconded.is_empty() {
-            *again_at = now + (now / 2).max(Duration::from_secs(10));
+            *again_at = now + (now / 2).max(2 * OVERDUE);
         }
         seconded.add(&due);
         self.contested.add(&due);

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::{CONGESTED, THROTTLE_CUT};
+use logstep_timing::{CONGESTED, LOCAL_REQUEST, THROTTLE_CUT};
 
 use crate::message::report::Demand;
 
@@ -43,8 +43,8 @@ impl Throttle {
             let in_use = self.window.min(self.outstanding as f64);
             self.window = (in_use * strain.recip().clamp(0.6, 0.9)).max(LEAST_TASKS);
             self.last_cut = Some(now);
-        } else if delay < Duration::from_micros(50) {
-            // Only a local file system answers this fast, so there is no server to protect.
+        } else if delay < LOCAL_REQUEST {
+            // There is no server to protect.
             self.window = f64::INFINITY;
         } else if strain <= 1.0 && std::mem::take(&mut self.binding) {
             // A congested network with short queues drops requests instead of delaying them, so one

@@ -17,16 +17,13 @@ use logstep_protocol::{
         record::EpochRecord,
     },
 };
+use logstep_timing::{LONGEST_TICK, REDIAL};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     watch,
 };
 
 use super::{MAX_FRAME_BYTES, archive::Archive, label};
-
-/// How soon a waiting task first asks again, and a broken link is opened again. The broker sends a
-/// cursor as soon as it has it, so this delays only recovery from failures.
-const RETRY: Duration = Duration::from_millis(100);
 
 pub struct Client {
     sequence: SequenceId,
@@ -64,8 +61,9 @@ impl Handover for Client {
             if self.position == 0 || heard.elapsed() > self.patience {
                 break Cursor::default();
             }
-            // Thousands of tasks may wait for one broker, most of them for long.
-            let pause = (began.elapsed() / 16).min(self.patience / 8).max(RETRY);
+            // The broker sends a cursor as soon as it has it, so asking again only makes up for a
+            // failure. Thousands of tasks may wait for one broker, most of them for long.
+            let pause = (began.elapsed() / 16).min(self.patience / 8).max(LONGEST_TICK);
             let Some(answer) = self.ask(least, pause) else { continue };
             heard = Instant::now();
             match answer {
@@ -138,7 +136,7 @@ impl Session {
             if self.requests.is_closed() {
                 return;
             }
-            sleep(RETRY).await;
+            sleep(REDIAL.first).await;
         }
     }
 

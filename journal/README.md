@@ -14,7 +14,7 @@ a MooseFS file server on one machine.
 - [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Going on while a host is silent](silent-hosts.md): ticks that wait for nobody, and a reserve of tasks.
-- [Cells, and what a lost host destroys](cells.md): waves side by side, and reduces that outlive an epoch.
+- [Cells, and what a lost host destroys](cells.md): waves side by side, reduces that outlived an epoch, and why both went.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.
 - [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
@@ -22,7 +22,9 @@ a MooseFS file server on one machine.
 - [The output at the campaign's size](output-at-size.md): one checksum a file, and notes that are merged.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
-- [Slow hosts](sick-hosts.md): checks by comparison, and probation.
+- [One judge of hosts](sick-hosts.md): evidence from real work, what a slow host costs, and how it returns.
+- [Probes](probes.md): how hosts used to judge themselves.
+- [The shape of the control plane](control-plane.md): states as types, one table of timings, and what was deleted.
 - [Wrong mounts](mounts.md): no file counts, and none is missed, unless its handle lies on the shared mount.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.

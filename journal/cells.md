@@ -1,7 +1,7 @@
 # Cells, and what a lost host destroys
 
-Code: `cells.rs`, `coordinator/cell_waves.rs` and `coordinator/pacing.rs` in `crates/protocol`, and `node/resumable.rs` in
-`crates/engine`. Cells came with 73fd75f.
+*Cells and resumable reduces came with 73fd75f, and were [removed](#why-they-were-removed) in 4e10e45. Both can be built
+at 40ce9da. Short waves remain, in `crates/protocol/src/coordinator/pacing.rs`.*
 
 ## The problem
 
@@ -76,7 +76,7 @@ against 178 in the calm run, which is 1.10x. That stretch was chosen after the f
 With cells of 4, the same job took 289 s through 9 losses, and its VCF was right too. That is **1.07x** the calm run of one cell,
 though the load on the machine may have differed between the two.
 
-## Why one cell is still the default
+## Why they were removed
 
 In both comparisons under faults, cells of 4 lost less than one cell did. We have no run of cells without faults.
 But the right size depends on what the engine does not know when
@@ -88,4 +88,11 @@ half, so every cell would be in that position unless `--save-every` were raised 
 Cells also write more phases, and the leader commits one at a time, in two or three ticks each. By that count 64 cells would
 each wait half a minute for their turn on a large cluster. We have not run cells on more than 16 hosts.
 
-So cells are a setting, for campaigns of many small patients on clusters that lose hosts often.
+So cells were off by default, suited only campaigns of many small patients, and touched 22 files. Their case rested on
+single runs on a crowded machine. We did not run them again: a gain on 16 hosts would not have answered either objection
+above. Removing them, with resumable reduces, took out 1,080 lines. The same campaign, losing a host every 30 s, is
+[measured without them](sick-hosts.md#measured).
+
+One thing had leant on resumable reduces unnoticed. Waves can follow each other with no gap, so hosts that waited to join
+were let in just after a wave had started, and that wave was now lost. The leader's host now tells it that an epoch is due,
+and it starts no wave until then.

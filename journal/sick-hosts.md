@@ -1,60 +1,79 @@
-# Slow hosts
+# One judge of hosts
 
-Code: `crates/protocol/src/health_check.rs`, and `probes.rs` and `fitness.rs` in `crates/engine/src/host`.
-Tests: `crates/cli/tests/processes/slow_hosts.rs`. Benchmark: `bench/sick-hosts`.
+Code: `judge.rs`, `judge/` and `probation.rs` in `crates/protocol/src`, and `node/meter.rs` in `crates/engine/src`.
+Tests: `judge/tests.rs`, and `slow_hosts.rs` in `crates/cli/tests/processes`. Benchmark: `bench/sick-hosts`.
+Hosts on which work *fails* are judged here too, by [rules of their own](blame.md).
 
 ## The problem
-A host whose link has fallen to a hundredth answers every heartbeat, and finishes its tasks. But each shuffle
-passes through it, so the whole job runs at its pace. From outside, its neighbours look just as slow.
+A host whose link has fallen to a hundredth answers every heartbeat, and finishes its tasks. But each shuffle passes
+through it, so the whole job runs at its pace. On 8,000 hosts, dozens are like that at once.
 
-## Options
-Only the last was built.
+In 40ce9da each host [judged itself by a probe](probes.md). That worked for one sick host. Three slow processors among 16
+had not finished after 150 s and 16 epochs, where 13 sound hosts took 35 s. A review found five causes:
 
-| Option | Outcome |
+1. Slow nodes were spared only while they were an eighth of all.
+2. A probe counted the shuffle's bytes as its own, so a lossy host passed.
+3. An excluded host is idle, so it passed its probe and was back in 4 to 10 s.
+4. Hosts resigned one by one, and each destroyed a wave.
+5. Only a quarter could be excluded.
+
+All five come of one thing: nobody saw all the hosts at once.
+
+## The design
+Nodes measure their real work, and the measurements ride on the reports. The leader decides in three steps.
+
+**Is a measurement bad?** It is if it is four times worse than the median host's, and by more than a quarter of a second.
+Hosts of different ages differ by a factor of two, and are not sick. There are five gauges: the time of a task, the time
+of a write, a shuffle's links, the arrival of the shared files, and silences that end before membership acts on them.
+
+**Is that chance?** Tasks are uneven, so sound hosts get bad marks too. How often they do shows in the streaks of bad marks
+that a good one has ended. A host is sick once its streak is three long, and so long that chance would have given it to any
+host at all with a probability under 1%. So the same rule serves 16 hosts and 8,000, and even and uneven jobs.
+
+**Does it cost more than it gives?** A slow host is first spared its part in waves, and the last tasks. It then runs up a
+debt: the time for which the job waits for it, less its share of the work. It is excluded when the debt passes the cost of an
+epoch. All hosts in debt go in one verdict, which waits up to four times as long while others are in doubt. The verdict is
+carried out between waves, or once the wave has been held up for as long as it would take to do again.
+
+The leader's host is judged like any other. If it is excluded, the next in the view leads.
+
+### Links
+A link is as slow as the slower of its ends, and `TCP_INFO` gives the rate of each link while it had data to send. The
+difficulty is to say which end. None of the first three options was built.
+
+| Option | |
 | --- | --- |
-| Time each host in the shuffle | Back pressure makes every host wait alike, and a hot key looks like a slow link. |
-| Read retransmissions from `TCP_INFO` | It shows loss, at both ends, and says nothing of storage or of a low rate. |
-| Probe all the time | Thousands of hosts would load the file server for nothing. |
-| Probe when held up, and compare with other hosts | Chosen. |
+| Hold each link against the median link, and blame the fewest hosts that cover the slow ones | The leader would need every link, which is some hundred thousand. And a host with a hot range has slow links but is sound. |
+| Take each host's best link | A host that shares its capacity among many links looks slow. |
+| Time each host in the shuffle | Back pressure makes every host wait alike. |
+| Hold the *sum* of a host's rates, which is the most that it can have moved, against the median of the *best* links, which is the least that a usual host can | Chosen. Both errors favour the host, and the tree can add up the evidence. |
 
-A host that is held up sends a megabyte to a peer and back, and writes one. If that is slow, two witnesses do
-the same at once. It resigns if one of them does eight times as well, in three checks. So a congested network or
-file server is blamed on nobody. The host's other traffic counts as part of its rate, so that a busy link is not
-taken for a slow one.
+Two hosts share their only link, so it cannot tell them apart. If it crawls, the leader orders a save, and compares their writes.
 
-An excluded host is on probation. It must pass three checks in a row, at twice as strict a limit, and is let in
-between waves. Each relapse makes the wait four times as long.
+### Returning
+An excluded host does the kind of work that went badly, outside the view: real map tasks on all its threads, whose pairs
+are dropped, or a durable write, or a transfer to another host. It must do as well as half the median that convicted it,
+three times in a row. Each relapse keeps it out four times as long. Hosts that have passed are let in together, between
+waves, and not once the map is nearly done, unless they would add a quarter.
+
+| Option | |
+| --- | --- |
+| Let it back after a pause that grows | Not built. Each try of a host that is still sick costs two epochs, and a large cluster always has such hosts. |
+| Keep it in the view, with tasks but no range and no relaying | Not built. Its pairs must still cross its link in each wave, so it still holds the wave up. And the router, the tree and the swarm would each need a second kind of member. |
+| A trial outside the view | Chosen. A failure costs the job nothing. |
+
+The write and the transfer are a megabyte each, so they are probes in all but name. They differ from the old ones in that
+the standard comes from the other hosts' real work, and that no other traffic is counted.
 
 ## Wrong guesses
-- **That one good reading acquits.** A link that loses 5% is quick now and then, and kept its place for long.
-  It now takes two.
-- **That asking a witness is cheap.** Over the slow link each check took 1.1 s, and at 2 Mbit/s the answer
-  could miss a limit of 6 s altogether. One answer now serves several checks.
-- **That the job has begun before it matters.** The first host plans, and with a slow link it held up all
-  the others. It now checks itself after a second, and steps aside.
+- **That a write under way can be marked like one that has ended.** Early on it looked good, which cleared the debt of a
+  host whose write never returned. There is now a third mark, *unclear*.
+- **That old writes should be forgotten after 30 s.** A very slow write then outlived every write that it could be held
+  against, and one host of two was never found.
+- **That a stuck write convicts.** File servers leave a request hanging now and then, on any host. The first only ends the epoch.
+- **That each task is a measurement.** A host is dealt neighbouring tasks, which are alike, so a run of long ones looked
+  like a streak. Tasks of one deal now count as one.
+- **That hosts can be excluded as they are found.** In the model of 8,000 hosts with 80 sick, the first design took eight
+  epochs, since the gauges convict at different speeds. Hence the wait for those in doubt.
 
 ## Measured
-`bench/sick-hosts --repeats 2 --patients 160`, on a 32-core machine, before the planner could step aside. The
-run was cut off after 10 of its 12 campaigns, so the VCFs were not compared. The goal is 1.15x.
-
-| 16 hosts | Faults from the start | Faults after 10 s |
-| --- | --- | --- |
-| No faults | 65.5 s | 53.5 s |
-| A link at a hundredth | 74.8 s, 1.14x | 59.6 s, 1.11x |
-| 5% loss | 61.5 s, 0.94x | 63.5 s, **1.19x** |
-| A processor at a tenth | 64.8 s, 0.99x | 61.7 s, 1.15x |
-| 13 sound hosts | 63.3 s | |
-| All three, against those 13 | 99.6 s, **1.57x** | |
-
-The two calm runs differ by 22%, so only the last miss is beyond the noise.
-
-About 30 s of that miss were lost at the start, and we suspected the planner. With the planner stepping aside and
-the quicker checks, the slow leader was out after 3.9 s. That was one run with 24 patients, on four crowded cores,
-with the VCFs checked. All three faults then cost **1.29x** (40.7 s against 31.5 s), still a miss. The time was lost
-after the map. Neither the lossy host nor the slow processor was excluded in so short a job.
-
-That run flattered us. On the 32-core machine, with `--patients 120 --limit 90`, **neither run with all three faults
-finished in 90 s**, where 13 sound hosts took 56.0, 41.3 and 40.1 s. That is over 1.6x and over 2.1x. A third run was cut
-off, and no VCFs were compared. With faults from the start, hosts were excluded only after 64, 78 and 86 s. With faults
-after 10 s, one went at 15 s and the next at 68 s. So the planner was not the whole cause, and we have not found the rest.
-One guess: a witness may be sick too, or a host is examined only while few hold the others up.

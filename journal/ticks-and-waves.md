@@ -1,7 +1,7 @@
 # Ticks and waves
 
 Code: `coordinator` and `aggregator.rs` in `crates/protocol`. Ticks are no longer in lock step: see [silent
-hosts](silent-hosts.md). Waves can now also run side by side, in [cells](cells.md).
+hosts](silent-hosts.md). For a time waves could also run side by side, in [cells](cells.md).
 
 ## The problem
 

@@ -30,6 +30,8 @@ mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
 
+use logstep_timing::OVERDUE;
+
 pub use config::{Config, Roster, Seat};
 pub use interface::{Action, Admission, LinkEvent, Local, LogStatus, Reply, Waiting};
 pub use message::Message;
@@ -264,6 +266,13 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         let beat = now >= self.next_beat;
         if beat {
             self.next_beat = now + self.host_state.timing.beat;
+        }
+        if let Role::Outsider(outsider) = &mut self.role
+            && self.log_requests.under_way
+            && self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
+        {
+            // If another host overtakes its planning now, that says nothing about this one.
+            outsider.withdraw_own_exclusion();
         }
         self.play_role(beat);
         if let Some(ending) = self.refusal.take_if(|_| self.host_state.has_no_launcher()) {

@@ -31,6 +31,25 @@ fn a_call_that_always_panics_fails_the_job_with_its_message() {
 }
 
 #[test]
+fn an_error_that_is_bound_to_recur_ends_the_launch_with_its_cause_and_keeps_the_saved_work() {
+    for (fault, cause) in [
+        ("huge-report", "bytes is over the limit of"),
+        ("huge-error", "a record is wrong: xxx"),
+        ("merge-notes", "the notes do not add up"),
+        ("finish", "the job's `finish` panicked: there is no end to it"),
+    ] {
+        let job = Job::new().args(["doomed"]);
+        job.sh(&format!("seq 0 39 >expected; touch {fault}"));
+        let options = "--nodes 2 --threads 2 --memory 2GiB";
+        job.run(options).assert_refused(&[cause]);
+        job.assert_no_output();
+        assert_eq!(job.count("saved_tasks"), 40, "after {fault}");
+        job.sh(&format!("rm {fault}; touch map"));
+        job.finish([job.start(options)]);
+    }
+}
+
+#[test]
 fn a_job_fits_itself_to_its_address_space_or_says_what_it_needs() {
     let job = Job::grouping(&data::skewed(64 * MIB)).args(["--task-size", "1MiB", "--map", "cat"]);
     for limit in ["--as=4096000000", "--as=300000000", "--data=500000000"] {

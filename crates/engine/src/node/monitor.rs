@@ -240,7 +240,7 @@ impl Monitor {
             host_name: self.host_name.clone(),
             epoch: state.epoch,
             cause,
-            message,
+            message: Failure::abridge(message),
             has_worked: state.has_worked,
             has_recovered: false,
             age: Duration::ZERO,

@@ -16,7 +16,7 @@ use logstep_protocol::{
     budget::Budget,
     coordinator::Memory,
     file_names::{Own, own_name},
-    message::{record::Halt, usage::Usage},
+    message::{health::Failure, record::Halt, usage::Usage},
 };
 use logstep_store::{anchor::Anchor, run::Traffic};
 use tokio::sync::Notify;
@@ -162,7 +162,7 @@ impl NodeState {
 
     /// An error for the user, who needs to know where it happened.
     pub fn describe(&self, error: &anyhow::Error) -> String {
-        format!("node {} on {}: {error:#}", self.id.serial, self.host_name)
+        Failure::abridge(format!("node {} on {}: {error:#}", self.id.serial, self.host_name))
     }
 
     /// What is to be added to the next report.

@@ -9,6 +9,13 @@ use serde::{Deserialize, Serialize};
 /// A report names this many of the delays that have gone longest without progress.
 const DELAYS: usize = 8;
 
+/// The longest that the message of one failure may be.
+const MESSAGE_BYTES: usize = 16 << 10;
+
+/// How much text the failures in a sum of reports keep. A wrong command fails on every thread of the
+/// cluster at once, and a few of those messages are enough to show why.
+const TEXT_BYTES: usize = 2 << 20;
+
 /// Something that a node does, and that may fail or stall.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
@@ -63,7 +70,7 @@ pub struct Failure {
     pub epoch: Epoch,
     /// How it ended.
     pub cause: Cause,
-    /// The error, for people.
+    /// The error, for people. It is empty if too many others failed at the same time.
     pub message: String,
     /// Whether any task had succeeded on that host before.
     pub has_worked: bool,
@@ -233,6 +240,16 @@ impl fmt::Display for Attempt {
 }
 
 impl Failure {
+    /// Leaves out the middle of a message that is too long to be reported.
+    pub fn abridge(message: String) -> String {
+        if message.len() <= MESSAGE_BYTES {
+            return message;
+        }
+        let start = &message[..message.floor_char_boundary(MESSAGE_BYTES / 2)];
+        let end = &message[message.ceil_char_boundary(message.len() - MESSAGE_BYTES / 4)..];
+        format!("{start} [{} bytes left out] {end}", message.len() - start.len() - end.len())
+    }
+
     /// Identifies the failure, so that a repeated report of it is recognised.
     pub fn id(&self) -> (NodeId, u64) {
         (self.node, self.attempt.serial)
@@ -264,6 +281,13 @@ impl HealthReport {
     /// Takes in the report of other nodes.
     pub fn add(&mut self, other: Self) {
         self.failures.extend(other.failures);
+        let mut text_bytes = 0;
+        for Failure { message, attempt, .. } in &mut self.failures {
+            text_bytes += message.len() + attempt.input.as_ref().map_or(0, String::len);
+            if text_bytes > TEXT_BYTES {
+                (*message, attempt.input) = Default::default();
+            }
+        }
         self.recovered.add(&other.recovered);
         self.delays.add(other.delays);
     }

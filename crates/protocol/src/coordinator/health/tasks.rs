@@ -231,7 +231,8 @@ impl Case {
             let alike = self.failures.iter().filter(|it| it.message == message);
             alike.map(|it| it.node.host).collect::<BTreeSet<_>>().len()
         };
-        let last = self.failures.iter().max_by_key(|it| (hosts_saying(&it.message), it.epoch))?;
+        let merit = |it: &&Failure| (!it.message.is_empty(), hosts_saying(&it.message), it.epoch);
+        let last = self.failures.iter().max_by_key(merit)?;
         let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);
         let (times, hosts) = (self.failures.len(), self.host_names().join(", "));
         Some((

@@ -202,3 +202,24 @@ fn a_host_on_which_work_stalls_twice_is_excluded() {
     assert!(bench.gives_up(21));
     assert_eq!(bench.excluded(), 1);
 }
+
+#[test]
+fn a_command_that_fails_on_every_thread_of_8000_hosts_still_fits_a_report() {
+    let mut bench = Bench::new();
+    let mut of_host = |host: u64| {
+        let mut fail = |task: u64| Failure {
+            message: "e".repeat(2048),
+            ..bench.failure(host, Work::Map(task.into()), Cause::Error)
+        };
+        let failures = (32 * host..32 * (host + 1)).map(&mut fail).collect();
+        HealthReport { failures, ..HealthReport::default() }
+    };
+    let add = |mut sum: HealthReport, more| {
+        sum.add(more);
+        sum
+    };
+    let of_branch = |branch: u64| (100 * branch..100 * (branch + 1)).map(&mut of_host).reduce(add);
+    let sum = (0..80).filter_map(of_branch).reduce(add).unwrap();
+    assert_eq!((sum.failures.len(), sum.failures[0].message.len()), (256_000, 2048));
+    assert!(postcard::to_stdvec(&sum).unwrap().len() < 16 << 20);
+}

@@ -13,8 +13,9 @@ use logstep_io::sync::{Condvar, Mutex};
 use logstep_timing::CANCELLATION;
 
 use crate::{
-    Item, Items, NamedOutputs, OutputFile, TaskId,
+    AppendSink, Item, Items, NamedOutputs, OutputFile, TaskId,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
+    named_output::check_name,
 };
 
 /// What one call into a job can ask of the engine. Only the plan's data, the shared files and the
@@ -23,8 +24,17 @@ use crate::{
 pub struct Context {
     node: Arc<NodeContext>,
     call: Arc<Call>,
-    /// Present only in a call to reduce the last stage.
-    outputs: Option<Arc<NamedOutputs>>,
+    outputs: Outputs,
+}
+
+/// How a call may add files to the output.
+#[derive(Clone)]
+enum Outputs {
+    None,
+    /// It reduces the last stage.
+    Creates(Arc<NamedOutputs>),
+    /// It reduces the stage before.
+    Appends(Arc<dyn AppendSink>),
 }
 
 /// Sums that a job keeps, by name.
@@ -67,24 +77,43 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, call: Arc::default(), outputs: None }
+        Self { node, call: Arc::default(), outputs: Outputs::None }
     }
 
     /// The same call, allowed to make named outputs.
     #[must_use]
     pub fn with_outputs(&self, outputs: Arc<NamedOutputs>) -> Self {
-        Self { outputs: Some(outputs), ..self.clone() }
+        Self { outputs: Outputs::Creates(outputs), ..self.clone() }
+    }
+
+    /// The same call, allowed to append to files of the output.
+    #[must_use]
+    pub fn with_append_sink(&self, sink: Arc<dyn AppendSink>) -> Self {
+        Self { outputs: Outputs::Appends(sink), ..self.clone() }
     }
 
     /// Starts a file of the output folder, such as `samples/a.cram`. It appears with the rest of the
     /// output, and only if this attempt counts.
     ///
-    /// Only [`Job::reduce`](crate::Job::reduce) may call this, and a name only once in the job. To
-    /// build a file from the work of many nodes, emit its pieces under one key, in order.
+    /// Only [`Job::reduce`](crate::Job::reduce) may call this, and a name only once in the job. For
+    /// a file that is the work of many nodes, see [`append_output`](Self::append_output).
     pub fn create_output(&self, name: &str) -> anyhow::Result<OutputFile> {
         match &self.outputs {
-            Some(outputs) => outputs.create(name),
-            None => anyhow::bail!("only the last stage's reducer can create the output {name}"),
+            Outputs::Creates(outputs) => outputs.create(name),
+            _ => anyhow::bail!("only the last stage's reducer can create the output {name}"),
+        }
+    }
+
+    /// Adds bytes to a file of the output folder that many reducers write together. The file holds
+    /// what was appended for each key, in the order of the keys.
+    ///
+    /// Only [`Job::chain`](crate::Job::chain) may call this, in the stage before the last, and only
+    /// one group may use a name. If the group's pairs fit the cluster's memory, each byte is written
+    /// to storage once, where it will stay.
+    pub fn append_output(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
+        match &self.outputs {
+            Outputs::Appends(sink) => check_name(name).and_then(|()| sink.append(name, bytes)),
+            _ => anyhow::bail!("only the stage before the last can append to the output {name}"),
         }
     }
 
@@ -188,7 +217,7 @@ impl Context {
     #[doc(hidden)]
     pub fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
-        Self { node: self.node.clone(), call: Arc::new(call), outputs: None }
+        Self { node: self.node.clone(), call: Arc::new(call), outputs: Outputs::None }
     }
 
     /// Waits until no other reducer on this node has a large pair loaded.

@@ -35,7 +35,7 @@ pub use handover::{Cursor, Handover, SequenceId, Width};
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};
-pub use named_output::{FileSink, NamedOutputs, OutputFile};
+pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
@@ -73,7 +73,8 @@ pub trait Job: Send + Sync + 'static {
     }
 
     /// Reduces a range of keys of `stage`, all from one group, to pairs for the next stage. Called
-    /// for every stage but the last.
+    /// for every stage but the last. It can also add to files of the group's own, with
+    /// [`Context::append_output`].
     fn chain(
         &self,
         _stage: Stage,

@@ -32,6 +32,13 @@ pub trait FileSink: Write + Send {
     fn finish(self: Box<Self>) -> Result<()>;
 }
 
+/// Takes what [`Context::append_output`](crate::Context::append_output) is given. Jobs need this only
+/// for their own tests.
+pub trait AppendSink: Send + Sync {
+    /// Adds `bytes` to the file `name`.
+    fn append(&self, name: &str, bytes: &[u8]) -> Result<()>;
+}
+
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
 
 impl OutputFile {
@@ -79,11 +86,7 @@ impl NamedOutputs {
     }
 
     pub(crate) fn create(self: &Arc<Self>, name: &str) -> Result<OutputFile> {
-        ensure!(
-            name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255)
-                && !name.contains('\n'),
-            "{name:?} cannot name a file within the output folder"
-        );
+        check_name(name)?;
         let mut names = self.names.lock();
         ensure!(names.insert(name.into(), false).is_none(), "the job made two files named {name}");
         drop(names);
@@ -96,4 +99,13 @@ impl NamedOutputs {
             has_failed: false,
         })
     }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    ensure!(
+        name.split('/').all(|step| !matches!(step, "" | "." | "..") && step.len() <= 255)
+            && !name.contains('\n'),
+        "{name:?} cannot name a file within the output folder"
+    );
+    Ok(())
 }

@@ -9,6 +9,7 @@
 mod blocking;
 mod collector;
 mod communicator;
+mod fragments;
 mod handover;
 mod inbox;
 mod leader;

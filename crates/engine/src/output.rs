@@ -26,8 +26,7 @@ pub use inspection::{Dates, Verification, verify};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::orders::AssemblyOp,
-    saved::files::{Content, SavedPart},
+    appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
 };
 use logstep_store::{
     run::{Appender, Folder},
@@ -40,7 +39,10 @@ pub use publish::{
 };
 use writer::Writer;
 
-use crate::{panics, state::files::Folders};
+use crate::{
+    panics,
+    state::{files::Folders, manifests::SavedOutput},
+};
 
 /// A staging folder with the job's own small files in it.
 pub struct Staged {
@@ -53,8 +55,8 @@ pub struct Staged {
     subfolders: Vec<PathBuf>,
     /// The job's own files.
     files: Vec<Content>,
-    /// The names of those, and of the files that are joined from parts. All others are links.
-    written: BTreeSet<String>,
+    /// The names of the files that are joined from parts. All others are links.
+    joined: BTreeSet<String>,
 }
 
 /// A staging folder that is complete and durable.
@@ -63,7 +65,7 @@ pub struct Filled {
     pub list: Sum,
     /// The size of the files in that list.
     pub bytes: u64,
-    /// The stretches that were written in it, and that nobody has read back yet.
+    /// The stretches that were joined in it, and that nobody has read back yet.
     pub unread: Vec<Content>,
     /// How much will be read before it is published.
     pub bytes_to_read: u64,
@@ -85,17 +87,18 @@ impl Staged {
     /// files durable.
     pub fn complete(&self, mut assembled: Vec<Content>) -> Result<Filled> {
         // Ignore a file that cannot be opened. The last check will report it.
-        let date =
-            |name: &&String| self.folder.open(name).map(|it| it.set_date(self.dates.written));
-        parallel::map(&Vec::from_iter(&self.written), date);
-        assembled.extend_from_slice(&self.files);
+        let own = self.files.iter().map(|it| (&it.file, self.dates.written));
+        let dated: Vec<_> =
+            self.joined.iter().map(|it| (it, self.dates.joined)).chain(own).collect();
+        parallel::map(&dated, |(name, date)| self.folder.open(name).map(|it| it.set_date(*date)));
         let unread: Vec<_> =
-            assembled.iter().filter(|it| self.written.contains(&it.file)).cloned().collect();
+            assembled.iter().filter(|it| self.joined.contains(&it.file)).cloned().collect();
+        assembled.extend_from_slice(&self.files);
         let list = List::of(assembled)?;
         let bytes = list.bytes();
         let bytes_to_read = match inspection::is_small(&list) {
             true => bytes,
-            false => unread.iter().map(|it| it.sum.bytes).sum(),
+            false => unread.iter().chain(&self.files).map(|it| it.sum.bytes).sum(),
         };
         let list = write_file(&self.folder, LIST.to_owned(), &list.encode())?.sum;
         for folder in self.subfolders.iter().map(PathBuf::as_path).chain([self.folder.path()]) {
@@ -109,7 +112,7 @@ impl Staged {
 /// trailer go to the file that `pack` opens.
 pub fn stage(
     staging: Staging,
-    parts: Vec<SavedPart>,
+    SavedOutput { parts, appended }: SavedOutput,
     pack: impl FnOnce() -> Appender,
 ) -> Result<(Staged, Vec<AssemblyOp>)> {
     let Staging { job, cx, layout, folders, name, nodes } = staging;
@@ -130,7 +133,7 @@ pub fn stage(
     let dates = fs::create_dir(folder.path())
         .and_then(|()| Dates::before(folder.path()))
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
-    let names = named.iter().map(|(name, _)| &**name);
+    let names = named.iter().map(|(name, _)| &**name).chain(appended.iter().map(|it| &*it.name));
     let subfolders = named::subfolders(names.chain(finish.files.iter().map(|(name, _)| &**name)));
     let subfolders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
     for path in &subfolders {
@@ -151,24 +154,25 @@ pub fn stage(
             bodies.insert(0, write(&header)?);
             bodies.push(write(&finish.trailer)?);
             pack.sync()?;
-            assembly::copies(name, &bodies, nodes, assembly::STRIPE_BYTES)
+            assembly::copies(name, &bodies, nodes, STRIPE_BYTES)
         }
     };
     let link = |(name, part)| AssemblyOp::Link { part, name, date: dates.linked };
     assembly.extend(named.into_iter().map(link));
-    let mut written: Vec<_> = files.iter().map(|content| content.file.as_str()).collect();
-    let mut linked = Vec::new();
+    assembly.extend(assembly::appended_files(appended, dates.linked, nodes));
+    let (mut linked, mut joined) = (Vec::new(), Vec::new());
     for op in &assembly {
         match op {
             AssemblyOp::Link { name, .. } => linked.push(name.as_str()),
-            AssemblyOp::Copy { name, offset: 0, .. } => written.push(name),
+            AssemblyOp::Copy { name, offset: 0, .. } => joined.push(name.as_str()),
             AssemblyOp::Copy { .. } => {}
         }
     }
-    named::check_distinct(linked.into_iter().chain(written.iter().copied()).chain([LIST]))?;
-    let written = written.into_iter().map(str::to_owned).collect();
+    let own = files.iter().map(|content| content.file.as_str()).chain([LIST]);
+    named::check_distinct(linked.into_iter().chain(joined.iter().copied()).chain(own))?;
+    let joined = joined.into_iter().map(str::to_owned).collect();
     let (tables, warnings) = (finish.tables, finish.warnings);
-    Ok((Staged { tables, warnings, dates, folder, subfolders, files, written }, assembly))
+    Ok((Staged { tables, warnings, dates, folder, subfolders, files, joined }, assembly))
 }
 
 fn write_file(folder: &Folder, name: String, bytes: &[u8]) -> Result<Content> {

@@ -28,6 +28,7 @@ use logstep_io::sync::Mutex;
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_protocol::shape::Shape;
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
+use named_outputs::Appended;
 
 use crate::{JobSpec, allocator, attempt, launch, output, panics, report};
 
@@ -65,6 +66,8 @@ struct Serial<'a> {
     tasks: RangeSet,
     node: Arc<NodeContext>,
     threads: usize,
+    /// What the groups have appended to files of the output, by name.
+    appended: Mutex<Vec<(String, Vec<u8>)>>,
 }
 
 impl<'a> Serial<'a> {
@@ -93,7 +96,15 @@ impl<'a> Serial<'a> {
         let data = std::mem::take(&mut plan.data);
         let node = NodeContext::new(data, shared, threads, memory);
         let tasks = sources::list_all(job, &mut plan, &node)?;
-        Ok(Self { job, shape: Shape::of(&plan)?, tasks, plan, node, threads })
+        Ok(Self {
+            job,
+            shape: Shape::of(&plan)?,
+            tasks,
+            plan,
+            node,
+            threads,
+            appended: Mutex::default(),
+        })
     }
 
     /// Fills `staging`, and returns the job's warnings.
@@ -133,6 +144,7 @@ impl<'a> Serial<'a> {
             file.write_all(bytes)?;
             file.finish()
         };
+        self.appended.lock().iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         let list = list.lock().encode();
         write(output::checksums::LIST, &list)?;
@@ -190,12 +202,15 @@ impl<'a> Serial<'a> {
     fn chain(&self, stage: Stage, group: u64, pairs: &Heap) -> Result<Heap> {
         let cx = Context::new(self.node.clone());
         attempt::retry(&cx, || {
-            let mut chained = Heap::for_group(group);
+            let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
+            let may_append = self.shape.is_last(stage.next());
+            let cx = if may_append { cx.with_append_sink(files.clone()) } else { cx.clone() };
             if !pairs.is_empty() {
                 panics::catch("chain", || {
                     self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)
                 })?;
             }
+            self.appended.lock().extend(files.take());
             Ok(chained)
         })
         .with_context(|| format!("the reducer of group {group} failed"))

@@ -25,7 +25,7 @@ pub(crate) const JOINT: &[&str] = &[
 pub(crate) const CRAM: &[&str] = &[
     "logstep-cram/src/encoder",
     "logstep-cram/src/htslib/writer",
-    "logstep-cram/src/joiner",
+    "logstep-cram/src/layout",
     "logstep-genomics/src/cram",
 ];
 

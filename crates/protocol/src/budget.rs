@@ -21,13 +21,15 @@ pub struct Budget {
     pub merge: usize,
     /// Sketches, and the indexes of stored runs.
     pub plans: usize,
+    /// What the caps leave over. It holds what reducers append to files of the output.
+    pub spare: usize,
 }
 
 impl Budget {
     /// Divides `memory_bytes`. The working buffers have caps, beyond which they would gain nothing.
     pub fn new(memory_bytes: u64, threads: u16) -> Self {
         let (sixteenth, threads) = (memory_bytes as usize / 16, usize::from(threads.max(1)));
-        Self {
+        let shares = Self {
             threads,
             map_output: 5 * sixteenth,
             inbox: 4 * sixteenth,
@@ -35,7 +37,10 @@ impl Budget {
             sorter: (sixteenth / threads).min(16 << 20),
             merge: sixteenth.min(threads.max(16) * (4 << 20)),
             plans: sixteenth.min(16 << 20),
-        }
+            spare: 0,
+        };
+        let capped = shares.router + threads * shares.sorter + shares.merge + shares.plans;
+        Self { spare: 5 * sixteenth - capped, ..shares }
     }
 
     /// How many bytes a wave should plan to send to this node. It is less than the inbox holds,

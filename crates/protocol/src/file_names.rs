@@ -19,6 +19,8 @@ pub enum Own {
     Large,
     /// A part of the output.
     Part,
+    /// One wave's share of a file of the output, which will be joined with the others.
+    Section,
 }
 
 impl WriteId {
@@ -41,6 +43,7 @@ pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
         Own::Spill => "spill",
         Own::Large => "large",
         Own::Part => "part",
+        Own::Section => "section",
     };
     format!("{epoch}-{node}-{serial}.{extension}")
 }
@@ -53,4 +56,9 @@ pub fn writer_of(name: &str) -> Option<&str> {
 /// Whether a file is one that all nodes of a host wrote together, in one phase.
 pub fn is_pack(name: &str) -> bool {
     name.ends_with(".pack")
+}
+
+/// Whether a file lies beside the output, so that it can be linked into it.
+pub fn is_part(name: &str) -> bool {
+    name.ends_with(".part")
 }

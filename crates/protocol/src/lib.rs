@@ -11,6 +11,7 @@
 
 mod ages;
 pub mod aggregator;
+pub mod appended;
 pub mod attempt_history;
 pub mod broker;
 pub mod budget;

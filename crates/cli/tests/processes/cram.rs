@@ -95,6 +95,8 @@ fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
 
     job.run("--nodes 5 --threads 2").assert_success();
     job.sh("diff -r serial/samples out/samples");
+    let gzipped: f64 = job.sh("cat *.fq | gzip | wc -c").trim().parse().unwrap();
+    assert!(job.reported("shuffled_bytes") < gzipped);
     // The caller sees what it would without `--cram`.
     job.sh("logstep call --reference ref.fa --samples sheet.csv --serial --output plain");
     job.sh("cmp plain/cohort.vcf.gz out/cohort.vcf.gz && cmp plain/qc.tsv out/qc.tsv");

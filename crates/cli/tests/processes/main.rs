@@ -7,6 +7,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod answers;
+mod appending;
 mod bad_input;
 mod bad_tasks;
 mod bam_input;

@@ -1,5 +1,7 @@
 //! Reducing a node's ranges of keys, one on each thread, and making the result durable.
 
+use std::sync::Arc;
+
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
 use logstep_collective::view::Epoch;
@@ -10,13 +12,19 @@ use logstep_protocol::{
     saved::files::{Body, Content, SavedPart},
 };
 use logstep_store::{
-    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Run, Sorter, Ties},
+    run::{Appender, Extent, KeyRange, MergeLimits, Piece, Pool, Run, Sorter, Ties},
     sum::Summer,
 };
 
 use super::{
-    collector::Collector, local_runs, map_output::LocalRuns, monitor::Call,
-    pair_reader::PairReader, runtime::JobRuntime, subranges,
+    collector::Collector,
+    fragments::{Fragments, Gatherer},
+    local_runs,
+    map_output::LocalRuns,
+    monitor::Call,
+    pair_reader::PairReader,
+    runtime::JobRuntime,
+    subranges,
 };
 use crate::{
     attempt,
@@ -40,7 +48,7 @@ pub struct Delivery {
 
 /// One call to reduce a delivery.
 pub struct Reduction<'a> {
-    pub runtime: &'a JobRuntime,
+    pub runtime: &'a Arc<JobRuntime>,
     pub cx: &'a Context,
     pub epoch: Epoch,
     pub write_id: WriteId,
@@ -82,19 +90,31 @@ impl Delivery {
     /// The memory for each range's merge. It includes the unused part of the inbox, which may save
     /// a merge pass over spills.
     fn limits(&self, runtime: &JobRuntime) -> MergeLimits {
+        let bytes = self.unused_memory(runtime);
+        MergeLimits { bytes: bytes / self.ranges.len().max(1) }
+    }
+
+    /// The memory for what its reducers append to files. Merges need none unless they read spills.
+    fn fragment_bytes(&self, runtime: &JobRuntime) -> usize {
+        let is_in_memory = self.pieces.iter().all(|piece| piece.run.in_memory());
+        runtime.node_state.budget.spare + if is_in_memory { self.unused_memory(runtime) } else { 0 }
+    }
+
+    fn unused_memory(&self, runtime: &JobRuntime) -> usize {
         let runs = self.pieces.iter().map(|piece| &piece.run).filter(|run| run.in_memory());
         let (budget, held) =
             (runtime.node_state.budget, runs.map(Run::bytes).sum::<u64>() as usize);
-        let bytes = budget.merge + budget.inbox.saturating_sub(held);
-        MergeLimits { bytes: bytes / self.ranges.len().max(1) }
+        budget.merge + budget.inbox.saturating_sub(held)
     }
 }
 
 impl Reduction<'_> {
-    pub fn run(&self, mut delivery: Delivery) -> Result<Answer> {
+    /// Also gives what the reducers have appended to files, which is not durable yet.
+    pub fn run(&self, mut delivery: Delivery) -> Result<(Answer, Fragments)> {
         let Self { runtime, epoch, write_id, .. } = *self;
-        let (mut saved_runs, mut parts) = Default::default();
+        let (mut saved_runs, mut parts, mut appended) = <(_, _, Fragments)>::default();
         delivery.subdivide(runtime)?;
+        let place = delivery.ranges.first().map_or(0, |&(place, _)| place);
         if delivery.ranges.is_empty() || delivery.pieces.is_empty() && !self.even_if_empty {
             // This node has nothing to reduce.
         } else if runtime.plan.shape.is_last(delivery.stage) {
@@ -103,21 +123,31 @@ impl Reduction<'_> {
             runtime.node_state.measure_memory();
         } else {
             let next = delivery.stage.next();
-            saved_runs =
-                local_runs::save(self.chain_all(delivery)?, next, epoch, write_id, runtime)?;
+            saved_runs = local_runs::save(
+                self.chain_all(delivery, &mut appended)?,
+                next,
+                epoch,
+                write_id,
+                runtime,
+            )?;
         }
-        Ok(Answer::Reduced { saved_runs, parts })
+        let fragments = appended.describe(place, runtime);
+        Ok((Answer::Reduced { saved_runs, fragments, parts }, appended))
     }
 
     /// Calls `Job::chain` on a delivery of a stage that is not the last, and returns the next
     /// stage's pairs.
-    fn chain_all(&self, mut delivery: Delivery) -> Result<LocalRuns> {
+    fn chain_all(&self, mut delivery: Delivery, appended: &mut Fragments) -> Result<LocalRuns> {
         let mut chained = LocalRuns::default();
         if !delivery.pieces.is_empty() {
             delivery.bound_fan_in(self.runtime)?;
+            let pool = Pool::new(delivery.fragment_bytes(self.runtime));
             let chain =
-                |pairs: &mut PairReader, cx: &Context| self.chain(delivery.stage, pairs, cx);
-            self.on_each_range(&delivery, chain)?.into_iter().for_each(|runs| chained.append(runs));
+                |pairs: &mut PairReader, cx: &Context| self.chain(delivery.stage, pairs, &pool, cx);
+            for (runs, fragments) in self.on_each_range(&delivery, chain)? {
+                chained.append(runs);
+                appended.append(fragments);
+            }
             self.runtime.node_state.measure_memory();
         }
         Ok(chained)
@@ -161,11 +191,22 @@ impl Reduction<'_> {
         parallel::each(&delivery.ranges, reduce).into_iter().collect()
     }
 
-    fn chain(&self, stage: Stage, pair_reader: &mut PairReader, cx: &Context) -> Result<LocalRuns> {
+    fn chain(
+        &self,
+        stage: Stage,
+        pair_reader: &mut PairReader,
+        pool: &Pool,
+        cx: &Context,
+    ) -> Result<(LocalRuns, Fragments)> {
+        let gatherer = Gatherer::new(self.runtime.clone(), pool.clone());
+        // Only the last stage's pairs are kept to the end, and the files are listed with them.
+        let may_append = self.runtime.plan.shape.is_last(stage.next());
+        let cx = &if may_append { cx.with_append_sink(gatherer.clone()) } else { cx.clone() };
         let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);
         let (mut out, mut groups) = (Collector::new(self.runtime, cx, &mut sorter), Vec::new());
         while let Some(group) = pair_reader.next_group()? {
             out.begin_group(group);
+            gatherer.begin_group(group);
             let job = self.runtime.job();
             panics::catch("chain", || {
                 job.chain(stage, &mut Pairs::new(pair_reader), &mut out, cx)
@@ -173,7 +214,7 @@ impl Reduction<'_> {
             groups.push(group..group + 1);
         }
         out.check()?;
-        Ok(out.finish(&groups.into_iter().collect())?)
+        Ok((out.finish(&groups.into_iter().collect())?, gatherer.finish()?))
     }
 
     /// Calls `Job::reduce` on each range, and makes all that they wrote durable as one part.

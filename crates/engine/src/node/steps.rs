@@ -24,6 +24,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
+    fragments::{Fragments, Stripes},
     inbox::Inbox,
     map_output::LocalRuns,
     node_state::NodeState,
@@ -62,6 +63,7 @@ enum WaveState {
     Surveyed(Outbox),
     Sampled(Outbox),
     Shuffled(Delivery),
+    Reduced(Fragments),
 }
 
 /// Why a step has no result.
@@ -150,7 +152,13 @@ impl Steps {
                     Reduction { runtime: &runtime, cx: &cx, epoch, write_id, even_if_empty }
                         .run(delivery)
                 };
-                (blocking(reduce).await?, WaveState::Idle)
+                let (answer, fragments) = blocking(reduce).await?;
+                (answer, WaveState::Reduced(fragments))
+            }
+            (Step::Write { placements, bytes_per_pair }, WaveState::Reduced(fragments)) => {
+                let placements = placements.into_iter().map(|(_, placement)| placement);
+                let stripes = Stripes::new(fragments, placements, runtime, cx)?;
+                (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
             (Step::Assemble { write_id, assembly }, _) => {
                 let assemble = move || assemble(epoch, write_id, &assembly, &cx, &runtime);
@@ -227,6 +235,22 @@ impl From<Vec<run::Error>> for Trouble {
     }
 }
 
+/// Puts this node's fragments into their files. It relays for the others even if that fails.
+async fn write(
+    stripes: Stripes,
+    peers: &mut Communicator,
+    bytes_per_pair: u64,
+) -> Result<Answer, Trouble> {
+    let ((to_router, source), (sink, from_router)) = (mpsc::channel(2), mpsc::channel(2));
+    let sender = Arc::new(stripes);
+    let receiver = sender.clone();
+    let written = blocking(move || sender.send_and_write(to_router));
+    let received = blocking(move || receiver.receive(from_router));
+    let tally = peers.mesh.exchange(bytes_per_pair, source, sink).await.map_err(Trouble::Link)?;
+    written.await.and(received.await)?;
+    Ok(Answer::Shuffled(Shuffled { sent: tally.sent, received: tally.received, loads: Vec::new() }))
+}
+
 /// Gathers the pairs that this node brings to a wave: its unsaved ones, and its share of the saved.
 fn survey(
     stage: Stage,
@@ -272,9 +296,10 @@ fn assemble(
     runtime: &JobRuntime,
 ) -> Result<Answer, Trouble> {
     let staging = runtime.folders.out.child(&files::staging_name(epoch, write_id));
+    let progress = || runtime.node_state.monitor.note_progress();
     let run = |(_, op): &(_, AssemblyOp)| {
         cx.check_wanted()?;
-        anyhow::Ok(assembly::run(op.clone(), &runtime.folders, &staging)?)
+        anyhow::Ok(assembly::run(op.clone(), &runtime.folders, &staging, &progress)?)
     };
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
     for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {
@@ -327,7 +352,7 @@ fn is_storage_error(error: &Error) -> bool {
 fn work_of(step: &Step) -> Work {
     match step {
         Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
-        Step::Shuffle { .. } => Work::Shuffle,
+        Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
         Step::Assemble { .. } | Step::Publish(_) => Work::Assemble,
     }

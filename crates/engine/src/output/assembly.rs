@@ -8,8 +8,10 @@ use std::{io::ErrorKind, ops::Range, time::SystemTime};
 use logstep_api::parallel;
 use logstep_io::fs;
 use logstep_protocol::{
+    appended::STRIPE_BYTES,
+    file_names::is_part,
     message::orders::AssemblyOp,
-    saved::files::{Body, Content, InPack},
+    saved::files::{AppendedFile, Body, Content, InPack},
 };
 use logstep_store::{
     run::{Appender, Error, Extent, Flaw, Folder},
@@ -20,12 +22,7 @@ use super::{
     packs::{self, PackReader},
     writer::Writer,
 };
-use crate::state::files::Folders;
-
-/// Nodes write a joined file in stretches that are multiples of this, the largest region that any
-/// file system is known to lock as one. Two hosts that wrote within one chunk of MooseFS were held
-/// up for 30 s.
-pub const STRIPE_BYTES: u64 = 64 << 20;
+use crate::state::files::{self, Folders};
 
 const BATCH_BYTES: u64 = 4 << 20;
 
@@ -44,6 +41,28 @@ pub fn part_files(parts: &[Body], date: SystemTime, most: usize) -> Vec<Assembly
         }
     };
     (0..count).flat_map(file).collect()
+}
+
+/// Links each file that one wave has written, and joins each that several have.
+pub fn appended_files(
+    mut files: Vec<AppendedFile>,
+    date: SystemTime,
+    nodes: usize,
+) -> Vec<AssemblyOp> {
+    files.sort_by_key(|file| (file.group, file.name.clone()));
+    let assemble = |sections: &[AppendedFile]| match sections {
+        [AppendedFile { name, content, .. }] if is_part(&content.file) => {
+            vec![AssemblyOp::Link { part: content.clone(), name: name.clone(), date }]
+        }
+        _ => {
+            let bodies: Vec<_> = sections.iter().map(|it| Body::File(it.content.clone())).collect();
+            // Each stretch reads the whole of every section that it meets, to check it.
+            let longest = bodies.iter().map(Body::bytes).max().unwrap_or(0).max(1);
+            let stripe = (8 * longest).next_multiple_of(STRIPE_BYTES);
+            copies(&sections[0].name, &bodies, nodes, stripe)
+        }
+    };
+    files.chunk_by(|a, b| (a.group, &a.name) == (b.group, &b.name)).flat_map(assemble).collect()
 }
 
 /// At most one stretch of the joined file for each node.
@@ -68,16 +87,31 @@ pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<Asse
     stretches.into_iter().zip(0..).map(copy).collect()
 }
 
-/// Does an operation, and gives what it has put in the staging folder.
-pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Content, Error> {
+/// Does an operation, and gives what it has put in the staging folder. A large file takes long, so it
+/// calls `progress` as it reads.
+pub fn run(
+    op: AssemblyOp,
+    folders: &Folders,
+    staging: &Folder,
+    progress: &dyn Fn(),
+) -> Result<Content, Error> {
     match op {
         AssemblyOp::Link { part, name, date } => {
-            let file = folders.out.open(&part.file)?;
+            let file = folders.out.open(&part.file).or_else(|missing| {
+                if recover(&part.file, &name, folders) {
+                    folders.out.open(&part.file)
+                } else {
+                    Err(missing)
+                }
+            })?;
             // Date it first, so that any write after the reading shows. Read even a part that was
             // just finished, or read for an earlier folder: a new date hides the writes before it.
             file.distrust_cache();
             file.set_date(date);
-            file.verify(0, part.sum, |_| Ok(()))?;
+            file.verify(0, part.sum, |_| {
+                progress();
+                Ok(())
+            })?;
             if file.size()? != part.sum.bytes {
                 return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.sum.bytes)));
             }
@@ -100,7 +134,7 @@ pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Conten
                     Body::Packed { table, .. } => packed.push((table, wanted)),
                     Body::File(part) => {
                         copy_packed(&std::mem::take(&mut packed), folders, &mut writer)?;
-                        copy_file(&part, &wanted, folders, &mut writer)?;
+                        copy_file(&part, &wanted, folders, &mut writer, progress)?;
                     }
                 }
             }
@@ -112,14 +146,25 @@ pub fn run(op: AssemblyOp, folders: &Folders, staging: &Folder) -> Result<Conten
     }
 }
 
+/// Gives a part its saved name again, if a withdrawn folder has it as `name`. Publishing deletes the
+/// saved names, and one damaged file must not cost the work behind all the others.
+fn recover(saved: &str, name: &str, folders: &Folders) -> bool {
+    let mut withdrawn = files::list(folders.out.path(), |it| it.ends_with(files::WITHDRAWN));
+    withdrawn.sort_by_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());
+    let path = folders.out.path_of(saved);
+    withdrawn.iter().rev().any(|folder| fs::hard_link(folder.join(name), &path).is_ok())
+}
+
 fn copy_file(
     part: &Content,
     wanted: &Range<u64>,
     folders: &Folders,
     out: &mut Writer<&Appender, Summer>,
+    progress: &dyn Fn(),
 ) -> Result<(), Error> {
     let mut start = 0;
-    folders.out.open(&part.file)?.verify(0, part.sum, |bytes| {
+    folders.of(&part.file).open(&part.file)?.verify(0, part.sum, |bytes| {
+        progress();
         let within = packs::overlap(wanted, start, bytes.len() as u64);
         start += bytes.len() as u64;
         out.push(&bytes[within])

@@ -42,10 +42,12 @@ const MOST_STRETCHES: u64 = 16;
 /// The dates that the files of one staging folder are given.
 #[derive(Clone, Copy)]
 pub struct Dates {
+    /// For files that nodes have joined in the folder. It is the earliest, since tools distrust an
+    /// index that is older than its data.
+    pub joined: SystemTime,
     /// For files that a node has read back and linked into the folder.
     pub linked: SystemTime,
-    /// For files that were written in the folder. It is the later of the two, since tools distrust
-    /// an index that is older than its data.
+    /// For the small files that the job has made last.
     pub written: SystemTime,
 }
 
@@ -65,7 +67,7 @@ impl Dates {
         let made = fs::metadata(folder)?.modified.duration_since(UNIX_EPOCH).unwrap_or_default();
         let back =
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
-        Ok(Self { linked: back(2), written: back(1) })
+        Ok(Self { joined: back(3), linked: back(2), written: back(1) })
     }
 }
 

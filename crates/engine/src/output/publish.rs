@@ -65,7 +65,6 @@ pub fn publish(
                 true => Err(error),
                 false => Ok(()),
             })?;
-            files::delete_all(&files::list(&withdrawn(sealed), |_| true));
             return Ok(Fate::Withdrawn(error.to_string()));
         }
         if !is_published {
@@ -104,8 +103,8 @@ pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) 
     Ok(fate)
 }
 
-/// Whether a seal is void. The withdrawn folder is emptied but kept, as the evidence, until the job
-/// is complete.
+/// Whether a seal is void. The withdrawn folder is kept until the job is complete: it is the evidence.
+/// Its sound files are used again, and it is emptied after the next seal.
 pub fn is_withdrawn(sealed: &Sealed) -> bool {
     exists(&withdrawn(sealed))
 }

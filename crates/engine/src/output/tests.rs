@@ -17,6 +17,7 @@ use logstep_store::anchor::Anchor;
 
 use super::*;
 use crate::state::files::pack_name;
+use logstep_protocol::saved::files::SavedPart;
 
 /// Its note has some counts for each sample, like the campaign's.
 #[derive(Default)]
@@ -109,7 +110,8 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
         name: "1-2.staging",
         nodes: nodes as usize,
     };
-    let (staged, ops) = stage(staging, parts, || open_pack(nodes).unwrap())?;
+    let (staged, ops) =
+        stage(staging, SavedOutput { parts, appended: Vec::new() }, || open_pack(nodes).unwrap())?;
     assert_eq!(staged.warnings, [format!("{} {bytes}", 200 * nodes)]);
     let orders = postcard::to_stdvec(&ops)?.len();
     let done = |op| match op {

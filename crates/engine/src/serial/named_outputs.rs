@@ -1,7 +1,7 @@
 //! The reference run's output files: plain files, written in place and summed on the way.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, BufWriter, Write},
     path::{Path, PathBuf},
@@ -9,11 +9,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{FileSink, NamedOutputs};
+use logstep_api::{AppendSink, FileSink, NamedOutputs};
 use logstep_io::sync::Mutex;
 use logstep_store::{storage::sync_dir, sum::Summer};
 
 use crate::output::checksums::List;
+
+/// What one reducer appends to files, by name.
+#[derive(Default)]
+pub struct Appended(Mutex<BTreeMap<String, Vec<u8>>>);
 
 struct Sink {
     name: String,
@@ -40,6 +44,19 @@ pub fn below(staging: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
         Ok(Box::new(Sink { name, path, file, summer: Summer::default(), folders, finished }))
     });
     (outputs, list)
+}
+
+impl Appended {
+    pub fn take(&self) -> BTreeMap<String, Vec<u8>> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+impl AppendSink for Appended {
+    fn append(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.0.lock().entry(name.to_owned()).or_default().extend_from_slice(bytes);
+        Ok(())
+    }
 }
 
 impl Write for Sink {

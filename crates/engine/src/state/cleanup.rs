@@ -76,10 +76,14 @@ pub fn writers_folders(root: &Path) -> Vec<PathBuf> {
     epochs.iter().flat_map(|epoch| list(epoch, |_| true)).collect()
 }
 
-/// Every part in the folder `out`, by the name that it was written under.
+/// Every other name in the folder `out` that a file of the output may have: the one that it was
+/// written under, and any in a withdrawn folder.
 pub fn parts_in(out: &Path) -> Vec<PathBuf> {
     let hosts = writers_folders(out);
-    parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part"))).concat()
+    let mut names = parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part")));
+    let withdrawn = list(out, |name| name.ends_with(WITHDRAWN));
+    names.extend(withdrawn.iter().map(|folder| list(folder, |_| true)));
+    names.concat()
 }
 
 /// Deletes all but the listings, once the output is in place.

@@ -7,7 +7,7 @@ use logstep_api::parallel;
 use logstep_collective::view::Epoch;
 use logstep_protocol::saved::{
     entry::{Entry, Loss},
-    files::{Change, SavedPart, SavedPiece},
+    files::{AppendedFile, Change, SavedPart, SavedPiece},
     ledger::Ledger,
     manifest::{Directory, Manifest, PAGE_PIECES},
 };
@@ -18,6 +18,14 @@ use logstep_store::{
 use serde::de::DeserializeOwned;
 
 use super::files::Folders;
+
+/// All that the output is made from, in key order.
+pub struct SavedOutput {
+    /// From the last stage.
+    pub parts: Vec<SavedPart>,
+    /// From the stage before.
+    pub appended: Vec<AppendedFile>,
+}
 
 /// An open manifest.
 pub struct ManifestReader<'a> {
@@ -53,10 +61,16 @@ impl<'a> ManifestReader<'a> {
         decode(self.folder, &self.file, self.directory.parts)
     }
 
+    /// The files that reducers have appended to.
+    pub fn appended(&self) -> Result<Vec<AppendedFile>, Error> {
+        decode(self.folder, &self.file, self.directory.appended)
+    }
+
     /// Each file that it names, perhaps more than once, with the units that have pairs in it.
     pub fn files(&self) -> Result<Vec<(String, RangeSet)>, Error> {
         let mut files: Vec<_> = decode(self.folder, &self.file, self.directory.large)?;
         files.extend(self.pieces(0..self.pieces)?.into_iter().map(|it| (it.run.file, it.units)));
+        files.extend(self.appended()?.into_iter().map(|it| (it.content.file, it.group.into())));
         let parts = self.parts()?;
         files
             .extend(parts.iter().flat_map(SavedPart::files).map(|it| (it.clone(), <_>::default())));
@@ -85,11 +99,19 @@ pub fn entry_for(
     Ok(entry)
 }
 
-/// Every part of the output, in key order.
-pub fn parts(ledger: &Ledger, folders: &Folders) -> Result<Vec<SavedPart>, Error> {
-    let read = |manifest: &Manifest| ManifestReader::open(manifest, folders)?.parts();
-    let lists: Result<Vec<_>, _> = parallel::map(ledger.parts(), read).into_iter().collect();
-    Ok(lists?.into_iter().flatten().collect())
+/// What the reducers have saved for the output.
+pub fn saved_output(ledger: &Ledger, folders: &Folders) -> Result<SavedOutput, Error> {
+    let parts = parallel::map(ledger.parts(), |it| ManifestReader::open(it, folders)?.parts());
+    let appended = parallel::map(&Vec::from_iter(ledger.appended()), |manifest| {
+        let mut files = ManifestReader::open(manifest, folders)?.appended()?;
+        files.retain(|file| manifest.units.contains(file.group));
+        Ok(files)
+    });
+    Ok(SavedOutput { parts: flattened(parts)?, appended: flattened(appended)? })
+}
+
+fn flattened<T>(lists: Vec<Result<Vec<T>, Error>>) -> Result<Vec<T>, Error> {
+    Ok(lists.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }
 
 /// The files that a manifest names, apart from packs.

@@ -1,19 +1,19 @@
 //! Writes one CRAM file from containers that many processes have encoded, and reads BAM and CRAM.
 //!
 //! A CRAM file is a header, containers that each stand alone, and an end marker. An [`Encoder`]
-//! turns the sorted reads of one region into containers, with htslib. A [`Joiner`] puts the
-//! containers of all regions into one file, and makes its index. A [`Reader`] gives the reads of any
+//! turns the sorted reads of one region into containers, with htslib. A [`Frame`] around the
+//! containers of all regions makes a file, and their [`IndexEntry`]s its index. A [`Reader`] gives the reads of any
 //! stretch of a BAM or CRAM file.
 
 mod container;
 mod encoder;
 mod htslib;
-mod joiner;
+mod layout;
 mod reader;
 mod record;
 
 pub use encoder::Encoder;
 pub use htslib::StoredRead;
-pub use joiner::Joiner;
+pub use layout::{Frame, IndexEntry};
 pub use reader::{Bookmark, Reader, Reference};
 pub use record::{Position, Record, flags};

@@ -3,7 +3,6 @@
 //! Idle threads of the node join in. Batches are cut by the input alone and take turns to be
 //! emitted, so the pairs are the same however many threads made them.
 
-mod crew;
 mod insert;
 mod router;
 mod splits;
@@ -18,8 +17,11 @@ use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::{crew::Crew, router::Router, splits::Splits};
-use crate::fastq::{Batch, Reads};
+pub use self::{router::Router, splits::Splits};
+use crate::{
+    crew::Crew,
+    fastq::{Batch, Reads},
+};
 
 /// The report's counter for each [`Method`](logstep_align::Method).
 const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];

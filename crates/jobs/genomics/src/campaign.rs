@@ -26,9 +26,10 @@ use self::{
 };
 use crate::{
     Options,
-    align::{self, Crew, Router},
+    align::{self, Router},
     bam, bcftools,
     cram::{Bin, Cram},
+    crew::Crew,
     digests,
     fastq::{Reader, Reads},
     grid::{ReadKey, Regions},
@@ -95,9 +96,9 @@ impl Campaign {
         Ok(self.dictionary.get_or_init(|| dictionary))
     }
 
-    fn cram(&self, sample: u32, cx: &Context) -> Result<Cram<'_>> {
+    fn cram<'a>(&'a self, sample: u32, cx: &'a Context) -> Result<Cram<'a>> {
         let (genome, dictionary) = (self.index(cx)?.genome(), self.dictionary(cx)?);
-        Cram::new(genome, dictionary, self.study(cx)?, sample, &self.options)
+        Cram::new(genome, dictionary, self.study(cx)?, sample, &self.options, cx)
     }
 
     /// The plan's study, decoded on first use. It fails on a host that has another bcftools.
@@ -137,7 +138,7 @@ impl Campaign {
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
-        Ok(Joint { genome, study, options: &self.options })
+        Ok(Joint { genome, study, options: &self.options, crew: &self.crew })
     }
 }
 
@@ -175,12 +176,12 @@ impl Job for Campaign {
             match Bin::of_key(values.key()).filter(|_| self.options.cram) {
                 Some((sample, Bin::Region(region))) => {
                     let cram = self.cram(sample, cx)?;
-                    cram.encode_region(region, &mut values, out, |reads| {
+                    cram.append_region(region, &mut values, out, |reads| {
                         weigher.weigh(region, reads)
                     })?;
                     weigher.send(sample, region, out)?;
                 }
-                Some((sample, bin)) => self.cram(sample, cx)?.encode(bin, &mut values, out)?,
+                Some((sample, bin)) => self.cram(sample, cx)?.append(bin, &mut values, out)?,
                 None => weigher.take(&mut values, out)?,
             }
         }
@@ -188,8 +189,9 @@ impl Job for Campaign {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let write_cram = |sample, pieces: &mut Values| self.cram(sample, cx)?.join(pieces, cx);
-        self.joint(cx)?.reduce(pairs, out, write_cram, cx)
+        let _place = self.crew.join();
+        let index_cram = |sample, summaries: &mut Values| self.cram(sample, cx)?.index(summaries);
+        self.joint(cx)?.reduce(pairs, out, index_cram, cx)
     }
 
     fn header(&self, cx: &Context) -> Result<Vec<u8>> {

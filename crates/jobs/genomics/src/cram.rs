@@ -6,7 +6,8 @@
 //! | --- | --- | --- |
 //! | map | emits every read whole, coded against the reference | [`emitter`], [`whole`] |
 //! | chain | gives the caller its values, flags duplicates, and encodes a [`Bin`] as containers | [`tee`], [`duplicates`], [`sam`] |
-//! | reduce | joins a sample's containers into its file, and indexes it | [`Cram::join`] |
+//! | | appends them to the sample's file | [`section`] |
+//! | reduce | writes the file's index | [`Cram::index`] |
 
 mod bin;
 mod cigar;
@@ -15,6 +16,7 @@ mod emitter;
 mod files;
 mod header;
 mod sam;
+mod section;
 mod tee;
 mod value;
 mod whole;
@@ -23,7 +25,7 @@ use anyhow::{Context as _, Result, ensure};
 use flate2::{Compression, write::GzEncoder};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Setting, Values};
-use logstep_cram::Joiner;
+use logstep_cram::Frame;
 use xxhash_rust::xxh3::Xxh3;
 
 pub use self::{
@@ -31,10 +33,10 @@ pub use self::{
     emitter::Emitter,
     files::{ArchivedCram, Checksums},
 };
-use self::{files::SummedFile, header::Header, tee::Tee};
+use self::{files::SummedFile, header::Header, section::Section, tee::Tee};
 use crate::{
     Options,
-    grid::{EvidenceKey, FileKey, FileKind},
+    grid::{FileKey, FileKind},
     index::Dictionary,
     sheet::Sheet,
     sieve::RegionReads,
@@ -46,6 +48,7 @@ pub struct Cram<'a> {
     header: Header<'a>,
     key: FileKey,
     options: &'a Options,
+    cx: &'a Context,
 }
 
 /// Gives each sample its read groups, and returns the setting that changes when any file's does.
@@ -74,10 +77,11 @@ impl<'a> Cram<'a> {
         study: &'a Study,
         sample: u32,
         options: &'a Options,
+        cx: &'a Context,
     ) -> Result<Self> {
         let key = FileKey::new(FileKind::Cram, sample, study.samples.len(), genome.size());
         let sample = study.samples.get(sample as usize).context("a key names no sample")?;
-        Ok(Self { header: Header { genome, dictionary, sample }, key, options })
+        Ok(Self { header: Header { genome, dictionary, sample }, key, options, cx })
     }
 
     /// For a task that reads from the lane of this name.
@@ -87,54 +91,42 @@ impl<'a> Cram<'a> {
         Ok(Emitter::new(self.header.genome, self.key.sample, read_group, self.options))
     }
 
-    /// Encodes a region's reads, while `weigh` takes the caller's values from among them.
-    pub fn encode_region(
+    /// Appends a region's reads to the file, while `weigh` takes the caller's values from among them.
+    pub fn append_region(
         &self,
         region: u32,
         values: &mut Values,
         out: &mut dyn Emit,
         weigh: impl FnOnce(&mut dyn RegionReads) -> Result<()>,
     ) -> Result<()> {
-        let (place, sink) =
-            ((self.options.caller.regions(), region), self.sink(Bin::Region(region), out));
-        let mut tee = Tee::new(&self.header, place, values, sink)?;
+        let (place, mut section) = ((self.options.caller.regions(), region), self.section());
+        let mut tee = Tee::new(&self.header, place, values, |it| section.push_container(it))?;
         weigh(&mut tee)?;
-        tee.finish()
+        tee.finish()?;
+        section.finish(self.key, Bin::Region(region), out)
     }
 
-    /// Encodes any other bin.
-    pub fn encode(&self, bin: Bin, reads: &mut Values, out: &mut dyn Emit) -> Result<()> {
+    /// Appends any other bin.
+    pub fn append(&self, bin: Bin, reads: &mut Values, out: &mut dyn Emit) -> Result<()> {
+        let mut section = self.section();
         match bin {
-            Bin::Unmapped(_) => tee::encode_unmapped(&self.header, reads, self.sink(bin, out)),
-            _ => self.sink(bin, out)(&[]),
-        }
+            Bin::Header => section.push(&Frame::new(&self.header.text())?.start),
+            Bin::End => section.push(&Frame::new(&self.header.without_contigs())?.end),
+            _ => tee::encode_unmapped(&self.header, reads, |it| section.push_container(it)),
+        }?;
+        section.finish(self.key, bin, out)
     }
 
-    fn sink<'o>(
-        &self,
-        bin: Bin,
-        out: &'o mut dyn Emit,
-    ) -> impl FnMut(&[u8]) -> Result<()> + use<'o> {
-        let (key, mut order) = (EvidenceKey::File(self.key).encode(), bin.order() << 24);
-        move |container| {
-            order += 1;
-            out.emit_ordered(&key, order, container)
-        }
+    /// Writes the index, from what each section has said of itself.
+    pub fn index(&self, summaries: &mut Values) -> Result<Checksums> {
+        let [_, name] = files::names(&self.header.sample.name);
+        let mut index = GzEncoder::new(SummedFile::create(&name, self.cx)?, Compression::default());
+        let checksum = section::write_index(summaries, &mut index)?;
+        Ok([checksum, index.finish()?.finish()?])
     }
 
-    /// Writes the file and its index, from the containers in order.
-    pub fn join(&self, containers: &mut Values, cx: &Context) -> Result<Checksums> {
-        let [name, index_name] = files::names(&self.header.sample.name);
-        let (mut file, index) =
-            (SummedFile::create(&name, cx)?, SummedFile::create(&index_name, cx)?);
-        let mut index = GzEncoder::new(index, Compression::default());
-        let mut joiner = Joiner::new(&self.header.text(), &mut file, &mut index)?;
-        while let Some(container) = containers.next_value()? {
-            if !container.is_empty() {
-                joiner.push(container)?;
-            }
-        }
-        joiner.finish()?;
-        Ok([file.finish()?, index.finish()?.finish()?])
+    fn section(&self) -> Section<'a> {
+        let [name, _] = files::names(&self.header.sample.name);
+        Section::new(name, self.cx)
     }
 }

@@ -76,14 +76,15 @@ pub struct FileKey {
 /// What such a file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
+    /// Only its index is written in the last stage.
     Cram,
     /// The gVCF is written from it too.
     Evidence,
 }
 
 impl FileKey {
-    /// Its pieces are large, so only references to them are shuffled, and it weighs next to nothing.
-    /// Neighbours would then all fall to one reducer, so the samples are spread among the windows.
+    /// A file's key can cost more than it weighs. Neighbours would then crowd a few reducers, so the
+    /// samples are spread among the windows.
     pub fn new(kind: FileKind, sample: u32, samples: usize, genome_size: u64) -> Self {
         let beside = genome_size / WINDOW as u64 * u64::from(sample) / samples as u64;
         Self { beside: beside as u32, sample, kind }

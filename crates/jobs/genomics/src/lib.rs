@@ -25,6 +25,7 @@ mod bcftools;
 mod bits;
 mod campaign;
 mod cram;
+mod crew;
 pub mod digests;
 mod errors;
 mod evidence;

@@ -152,6 +152,10 @@ impl Branch {
                 giants: giants.clone(),
             },
             Step::Reduce { .. } => step.clone(),
+            Step::Write { placements, bytes_per_pair } => Step::Write {
+                placements: addressed(ranks, placements),
+                bytes_per_pair: *bytes_per_pair,
+            },
             Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
             Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
             Step::Assemble { write_id, assembly } => {

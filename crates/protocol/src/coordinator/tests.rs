@@ -88,7 +88,11 @@ impl Bench {
     fn finish_wave(&mut self) {
         self.answer_step(sampled());
         self.answer_step(Answer::Shuffled(Shuffled::default()));
-        self.answer_step(Answer::Reduced { saved_runs: SavedRuns::default(), parts: Vec::new() });
+        self.answer_step(Answer::Reduced {
+            saved_runs: SavedRuns::default(),
+            fragments: Vec::new(),
+            parts: Vec::new(),
+        });
     }
 
     /// The next effect. One that saves tasks waits a tick for their counters.

@@ -7,6 +7,7 @@ use logstep_store::{ranges::RangeSet, run::Resolution};
 
 use super::{pacing::Limit, splitters};
 use crate::{
+    appended::{Layout, STRIPE_BYTES, Writing},
     members::Members,
     message::{
         answer::{Answer, Answers, Survey},
@@ -57,13 +58,14 @@ pub enum Next {
     AuditFailed(&'static str),
 }
 
-#[derive(Clone, Copy)]
 enum Kind {
     Survey,
     Sample,
     Shuffle,
     /// Holds the id that names its files.
     Reduce(WriteId),
+    /// Holds the result, which counts once the files that it names are written.
+    Write(Box<Reduced>),
 }
 
 impl Wave {
@@ -139,7 +141,7 @@ impl Wave {
 
     /// Whether every node waits for the slowest, with nothing else to do for the wave.
     pub fn needs_everyone(&self) -> bool {
-        !matches!(self.step, Kind::Reduce(_))
+        !matches!(self.step, Kind::Reduce(_) | Kind::Write(_))
     }
 
     pub fn measures(&self) -> &WaveMeasures {
@@ -150,7 +152,7 @@ impl Wave {
         let doing = match self.step {
             Kind::Survey | Kind::Sample => "planning",
             Kind::Shuffle => "shuffling",
-            Kind::Reduce(_) => "reducing",
+            Kind::Reduce(_) | Kind::Write(_) => "reducing",
         };
         let (stage, waiting) = (
             self.scope.stage.next().0,
@@ -168,7 +170,7 @@ impl Wave {
         now: Duration,
     ) -> Next {
         let took = now - mem::replace(&mut self.since, now);
-        match (self.step, answer) {
+        match (mem::replace(&mut self.step, Kind::Survey), answer) {
             (Kind::Survey, Answer::Surveyed(survey))
                 if !survey.tasks.are_exactly(&self.unsaved) =>
             {
@@ -191,7 +193,7 @@ impl Wave {
                 let giants = splitters::heavier_than(&sketch, giant);
                 Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
             }
-            (Kind::Shuffle, Answer::Shuffled(it)) if it.sent != it.received => {
+            (Kind::Shuffle | Kind::Write(_), Answer::Shuffled(it)) if it.sent != it.received => {
                 Next::AuditFailed("a shuffle")
             }
             (Kind::Shuffle, Answer::Shuffled(shuffled)) => {
@@ -203,17 +205,35 @@ impl Wave {
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
                 Next::Step(Step::Reduce { write_id, even_if_empty })
             }
-            (Kind::Reduce(write_id), Answer::Reduced { saved_runs, mut parts }) => {
+            (Kind::Reduce(write_id), Answer::Reduced { saved_runs, fragments, mut parts }) => {
                 parts.sort_by_key(|part| part.place);
-                Next::Commit(Box::new(Reduced {
+                let is_whole = !self.partial && ledger.open(self.scope.stage).is_none();
+                let writing =
+                    Writing { epoch: members.epoch(), write_id, is_whole, stripe: STRIPE_BYTES };
+                let Some(layout) = Layout::of(fragments, writing, |node| members.rank_of(node))
+                else {
+                    return Next::AuditFailed("the files of a wave");
+                };
+                let reduced = Box::new(Reduced {
                     write_id,
                     stage: self.scope.stage,
                     groups: self.scope.groups.clone(),
                     until: self.until.take(),
                     saved_runs,
+                    appended: layout.files,
                     parts,
                     measures: WaveMeasures { reducing: took, ..mem::take(&mut self.measures) },
-                }))
+                });
+                if reduced.appended.is_empty() {
+                    return Next::Commit(reduced);
+                }
+                self.step = Kind::Write(reduced);
+                let bytes_per_pair = layout.moved_bytes / u64::from(members.nodes()).pow(2);
+                Next::Step(Step::Write { placements: layout.placements, bytes_per_pair })
+            }
+            (Kind::Write(mut reduced), Answer::Shuffled(_)) => {
+                reduced.measures.reducing += took;
+                Next::Commit(reduced)
             }
             _ => Next::AuditFailed("the nodes' answers"),
         }

@@ -10,6 +10,7 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    appended::Fragment,
     file_names::WriteId,
     saved::files::{Content, SavedPart, SavedRuns},
 };
@@ -30,12 +31,14 @@ pub enum Answer {
     Surveyed(Survey),
     /// A weighted sample of the keys, which is to be kept at this resolution.
     Sampled(Sketch, Resolution),
-    /// The pairs are with their reducers.
+    /// The pairs are with their reducers, or the fragments are in their files.
     Shuffled(Shuffled),
-    /// The result of a wave is durable.
+    /// The result of a wave is durable, but for any fragments.
     Reduced {
         /// The pairs for the next stage.
         saved_runs: SavedRuns,
+        /// What was appended to files of the output along with those.
+        fragments: Vec<Fragment>,
         /// Or, from the last stage, the parts of the output.
         parts: Vec<SavedPart>,
     },
@@ -185,9 +188,16 @@ impl Answer {
                 a.loads.extend(b.loads);
                 Shuffled(a)
             }
-            (Reduced { mut saved_runs, parts }, Reduced { saved_runs: runs, parts: more }) => {
+            (
+                Reduced { mut saved_runs, fragments, parts },
+                Reduced { saved_runs: runs, fragments: others, parts: more },
+            ) => {
                 saved_runs.append(runs);
-                Reduced { saved_runs, parts: joined(parts, more) }
+                Reduced {
+                    saved_runs,
+                    fragments: joined(fragments, others),
+                    parts: joined(parts, more),
+                }
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
             (Published { is_done: a }, Published { is_done: b }) => Published { is_done: a && b },

@@ -18,10 +18,13 @@ use logstep_timing::LONGEST_TICK;
 use serde::{Deserialize, Serialize};
 
 use super::{answer::Damage, health::HealthOrders, splitters::Splitters};
-use crate::saved::{
-    files::{Body, Content},
-    listing::{Batch, Listing},
-    manifest::{Manifest, ManifestId, Scan},
+use crate::{
+    appended::Placement,
+    saved::{
+        files::{Body, Content},
+        listing::{Batch, Listing},
+        manifest::{Manifest, ManifestId, Scan},
+    },
 };
 
 pub use crate::file_names::WriteId;
@@ -159,6 +162,13 @@ pub enum Step {
         write_id: WriteId,
         /// Whether to call the reducer though there are no pairs.
         even_if_empty: bool,
+    },
+    /// Write what the reducers have appended to files, and make it durable.
+    Write {
+        /// Where each node's fragments go.
+        placements: Vec<(Rank, Placement)>,
+        /// As in a shuffle.
+        bytes_per_pair: u64,
     },
     /// Help to publish a sealed output. The answer says only whether all went well.
     Publish(Vec<(Rank, PublishOp)>),

@@ -61,18 +61,19 @@ impl Entry {
     /// The entry for a change of `epoch`, and the content of its manifest if it has one. A [`Loss`]
     /// is returned with only its files: the caller reads manifests to fill in the rest.
     pub fn of(change: &Change, epoch: Epoch) -> (Self, Vec<u8>) {
-        let encode = |write_id, runs, parts| {
-            let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, parts);
+        let encode = |write_id, runs, appended, parts| {
+            let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, appended, parts);
             encoded.map_or((None, Vec::new()), |(manifest, bytes)| (Some(manifest), bytes))
         };
         match change {
             Change::Mapped { write_id, tasks, saved_runs, left_out } => {
-                let (manifest, bytes) = encode(*write_id, saved_runs, &[]);
+                let (manifest, bytes) = encode(*write_id, saved_runs, &[], &[]);
                 let manifest = manifest.map(|it| Manifest { left_out: left_out.clone(), ..it });
                 (Self::Mapped { tasks: tasks.clone(), manifest }, bytes)
             }
             Change::Reduced(wave) => {
-                let (manifest, bytes) = encode(wave.write_id, &wave.saved_runs, &wave.parts);
+                let (manifest, bytes) =
+                    encode(wave.write_id, &wave.saved_runs, &wave.appended, &wave.parts);
                 let wave = SavedWave {
                     stage: wave.stage,
                     groups: wave.groups.clone(),

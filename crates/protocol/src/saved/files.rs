@@ -54,6 +54,8 @@ pub struct Reduced {
     pub until: Option<Vec<u8>>,
     /// The pairs for the next stage.
     pub saved_runs: SavedRuns,
+    /// The files of the output that were written along with those.
+    pub appended: Vec<AppendedFile>,
     /// Or, from the last stage, the parts of the output in key order.
     pub parts: Vec<SavedPart>,
     /// How it went.
@@ -87,6 +89,17 @@ pub struct SavedPart {
     pub note: Option<InPack>,
     /// Their named outputs, each with its path within the output folder.
     pub named: Vec<(String, Content)>,
+}
+
+/// What one wave has [appended](logstep_api::Context::append_output) to a file of the output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppendedFile {
+    /// The group whose reducers made it.
+    pub group: u64,
+    /// Its path within the output folder.
+    pub name: String,
+    /// Where it is saved.
+    pub content: Content,
 }
 
 /// Where the bytes of a part lie.
@@ -143,13 +156,16 @@ pub struct WaveMeasures {
 impl Change {
     /// Each file that it saves, perhaps more than once.
     pub fn files(&self) -> impl Iterator<Item = &String> {
-        let (runs, parts) = match self {
-            Self::Mapped { saved_runs, .. } => (Some(saved_runs), &[][..]),
-            Self::Reduced(wave) => (Some(&wave.saved_runs), &wave.parts[..]),
-            Self::Listed(_) | Self::Discarded(_) => (None, &[][..]),
+        let (runs, wave) = match self {
+            Self::Mapped { saved_runs, .. } => (Some(saved_runs), None),
+            Self::Reduced(wave) => (Some(&wave.saved_runs), Some(wave)),
+            Self::Listed(_) | Self::Discarded(_) => (None, None),
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
-        runs.chain(parts.iter().flat_map(SavedPart::files))
+        runs.chain(wave.into_iter().flat_map(|wave| {
+            let appended = wave.appended.iter().map(|it| &it.content.file);
+            appended.chain(wave.parts.iter().flat_map(SavedPart::files))
+        }))
     }
 }
 

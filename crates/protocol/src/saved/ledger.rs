@@ -171,6 +171,11 @@ impl Ledger {
         &self.parts
     }
 
+    /// The manifests that list files which reducers have appended to, in the order of their waves.
+    pub fn appended(&self) -> impl Iterator<Item = &Manifest> {
+        self.stages.iter().flat_map(|stage| &stage.manifests).filter(|it| it.has_appended)
+    }
+
     /// Every manifest that saved work lies in.
     pub fn all_manifests(&self) -> impl Iterator<Item = &Manifest> {
         self.stages.iter().flat_map(|stage| &stage.manifests).chain(&self.parts)
@@ -288,6 +293,10 @@ impl Ledger {
     /// Forgets the pairs of some units. A partly reduced group that was making them, or reading
     /// them, starts again.
     fn forget(&mut self, stage: Stage, units: &RangeSet) {
+        // A finished stage can do without its pairs, but the output cannot do without their group's files.
+        if self.shape.is_last(stage) && self.appended().any(|it| it.units.meets(units)) {
+            self.restart_last_stage();
+        }
         self.stage_mut(stage).remove(units);
         if let Some(previous) = stage.previous() {
             self.stage_mut(previous).open.take_if(|(group, _)| units.contains(*group));

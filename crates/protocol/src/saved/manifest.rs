@@ -5,7 +5,7 @@
 //! so that many nodes can each read a little of it:
 //!
 //! ```text
-//! | page of pieces | ... | page of pieces | files of large pairs | parts | directory |
+//! | page of pieces | ... | page of pieces | files of large pairs | appended files | parts | directory |
 //! ```
 
 use std::{fmt, num::NonZeroUsize, ops::Range};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     file_names::{WriteId, is_pack},
-    saved::files::{SavedPart, SavedRuns},
+    saved::files::{AppendedFile, SavedPart, SavedRuns},
 };
 
 /// The pieces in one page.
@@ -54,8 +54,10 @@ pub struct Manifest {
     pub pieces: u64,
     /// The size of their records.
     pub bytes: u64,
-    /// How many of its files are not packs: spills, large pairs and parts.
+    /// How many of its files are not packs: spills, large pairs, and files for the output.
     pub loose_files: u64,
+    /// Whether it lists any [`AppendedFile`].
+    pub has_appended: bool,
 }
 
 /// Where the lists of a manifest lie in its file.
@@ -65,6 +67,8 @@ pub struct Directory {
     pub pages: Vec<Extent>,
     /// Holds [`SavedRuns::large`].
     pub large: Extent,
+    /// Holds the [`AppendedFile`]s.
+    pub appended: Extent,
     /// Holds the parts, in key order.
     pub parts: Extent,
 }
@@ -84,10 +88,14 @@ impl Manifest {
     pub fn encode(
         id: ManifestId,
         runs: &SavedRuns,
+        appended: &[AppendedFile],
         parts: &[SavedPart],
     ) -> Option<(Self, Vec<u8>)> {
-        let part_files = parts.iter().flat_map(SavedPart::files);
-        let files: Vec<_> = runs.files().map(|(file, _)| file).chain(part_files).collect();
+        let output_files = appended
+            .iter()
+            .map(|it| &it.content.file)
+            .chain(parts.iter().flat_map(SavedPart::files));
+        let files: Vec<_> = runs.files().map(|(file, _)| file).chain(output_files).collect();
         if files.is_empty() {
             return None;
         }
@@ -96,9 +104,12 @@ impl Manifest {
         let directory = Directory {
             pages: pages.map(|page| append(&mut bytes, page)).collect(),
             large: append(&mut bytes, &runs.large),
+            appended: append(&mut bytes, appended),
             parts: append(&mut bytes, parts),
         };
         let units: RangeSet = runs.files().map(|(_, units)| units).collect();
+        let units =
+            units.plus(&appended.iter().map(|it| it.group..it.group.saturating_add(1)).collect());
         let manifest = Self {
             id,
             directory: append(&mut bytes, &directory),
@@ -107,6 +118,7 @@ impl Manifest {
             pieces: runs.pieces.len() as u64,
             bytes: runs.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.run.bytes)),
             loose_files: files.iter().filter(|file| !is_pack(file)).count() as u64,
+            has_appended: !appended.is_empty(),
         };
         Some((manifest, bytes))
     }

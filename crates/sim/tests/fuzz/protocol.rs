@@ -152,9 +152,11 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                     }
                     Step::Sample(_, resolution) => Answer::Sampled(sketch, *resolution),
                     Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
-                    Step::Reduce { .. } => {
-                        Answer::Reduced { saved_runs: <_>::default(), parts: Vec::new() }
-                    }
+                    Step::Reduce { .. } => Answer::Reduced {
+                        saved_runs: <_>::default(),
+                        fragments: Vec::new(),
+                        parts: Vec::new(),
+                    },
                     _ => Answer::Assembled(Vec::new()),
                 }))
             }

@@ -365,6 +365,15 @@ impl Appender {
         Ok(offset)
     }
 
+    /// Writes `bytes` at `offset` of a file from [`Folder::write_from`], where no other host does.
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        let file = self.medium.file().ok_or(io::ErrorKind::Unsupported.into());
+        file.and_then(|file| file.write_all_at(bytes, offset))
+            .map_err(self.folder.failed("write", &self.name))?;
+        self.folder.traffic.written.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(())
+    }
+
     /// Has the kernel start to write out some bytes that will not be read here again, so that a
     /// later sync finds little left to do.
     pub fn start_writeback(&self, range: Range<u64>) {

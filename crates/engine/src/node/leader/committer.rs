@@ -125,7 +125,8 @@ impl Committer {
             name: &name,
             nodes: view.node_count(),
         };
-        let parts = manifests::parts(self.phases.ledger(), &runtime.folders).map_err(Error::from);
+        let parts =
+            manifests::saved_output(self.phases.ledger(), &runtime.folders).map_err(Error::from);
         let staged =
             parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
         Ok(Outcome::Output(match staged {
@@ -162,7 +163,7 @@ impl Committer {
         };
         self.writer.append(&Record::Sealed(sealed.clone()))?;
         let work_files = self.phases.ledger().all_manifests().map(|manifest| manifest.pieces).sum();
-        let (nodes, date) = (self.writer.opening.view.node_count(), staged.dates.written);
+        let (nodes, date) = (self.writer.opening.view.node_count(), staged.dates.joined);
         Ok(Box::new(Publication {
             name,
             sealed,

@@ -23,7 +23,7 @@ impl Bench {
     }
 
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
-        run(op, &self.folders, &self.staging)
+        run(op, &self.folders, &self.staging, &|| {})
     }
 }
 

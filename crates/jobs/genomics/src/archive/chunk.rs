@@ -15,6 +15,10 @@ impl Chunk {
         Ok(())
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.len() >= Self::FULL
     }

@@ -14,6 +14,7 @@ use crate::{
     archive::{Manifest, Packer, Receipt},
     bcftools,
     cram::Checksums,
+    crew::Crew,
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::{EvidenceKey, FileKey, FileKind},
     qc::Summary,
@@ -25,6 +26,7 @@ pub struct Joint<'a> {
     pub genome: &'a Genome,
     pub study: &'a Study,
     pub options: &'a Options,
+    pub crew: &'a Crew,
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -65,7 +67,7 @@ impl Joint<'_> {
         &self,
         pairs: &mut Pairs,
         out: &mut Part,
-        write_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
+        index_cram: impl Fn(u32, &mut Values) -> Result<Checksums>,
         cx: &Context,
     ) -> Result<()> {
         let model: Model = match self.options.caller {
@@ -84,7 +86,7 @@ impl Joint<'_> {
                     output.records.end_block()?;
                 }
                 EvidenceKey::File(FileKey { kind: FileKind::Cram, sample, .. }) => {
-                    output.note.crams.insert(sample, write_cram(sample, &mut values)?);
+                    output.note.crams.insert(sample, index_cram(sample, &mut values)?);
                 }
                 EvidenceKey::File(FileKey { kind: FileKind::Evidence, sample, .. }) => {
                     self.write_sample(sample, &mut values, &mut packer, &mut output.note, cx)?;
@@ -122,7 +124,8 @@ impl Joint<'_> {
         cx: &Context,
     ) -> Result<()> {
         let column = self.study.samples.get(sample as usize).context("a key names no sample")?;
-        let gvcf = self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, cx));
+        let gvcf =
+            self.options.gvcf.then(|| Gvcf::create(column, self.study, self.genome, self.crew, cx));
         let section = packer.start(sample, cx)?;
         let (profile, receipt, cram) =
             relay::receive(&column.name, values, section, gvcf.transpose()?, cx)?;

@@ -114,8 +114,7 @@ pub fn receive(
     mut gvcf: Option<Gvcf>,
     cx: &Context,
 ) -> Result<(Profile, Receipt, Option<Checksums>)> {
-    let (mut profile, mut evidence) = (Profile::default(), Evidence::default());
-    let mut copied = None;
+    let (mut profile, mut copied) = (Profile::default(), None);
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
@@ -129,13 +128,12 @@ pub fn receive(
                 let Some(gvcf) = &mut gvcf else { continue };
                 for window in Chunk::windows(pair.value) {
                     let (window, bytes) = window?;
-                    evidence.decode(bytes)?;
-                    gvcf.add(window, &evidence)?;
+                    gvcf.add(window, bytes)?;
                 }
             }
         }
     }
-    gvcf.map_or(Ok(()), |gvcf| gvcf.finish(cx))?;
+    gvcf.map_or(Ok(()), Gvcf::finish)?;
     let receipt = section.finish(&profile.tally)?;
     Ok((profile, receipt, copied))
 }

@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use crc32fast::Hasher;
 use logstep_api::{Context, OutputFile};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
 
-/// Those of the CRAM file and of its index.
-pub type Checksums = [u64; 2];
+/// The CRC-32 of the CRAM file and of its index.
+pub type Checksums = [u32; 2];
 
 /// A sample's files in an earlier output.
 #[derive(Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct ArchivedCram {
 /// An output file that keeps a checksum of what is written to it.
 pub struct SummedFile {
     file: OutputFile,
-    sum: Xxh3,
+    sum: Hasher,
 }
 
 /// The names of the CRAM file and of its index, within an output.
@@ -40,7 +40,7 @@ impl ArchivedCram {
     }
 }
 
-fn copy(path: &Path, name: &str, checksum: u64, cx: &Context) -> Result<()> {
+fn copy(path: &Path, name: &str, checksum: u32, cx: &Context) -> Result<()> {
     let mut copy = SummedFile::create(name, cx)?;
     let copied = File::open(path)
         .and_then(|file| io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut copy));
@@ -55,12 +55,12 @@ fn copy(path: &Path, name: &str, checksum: u64, cx: &Context) -> Result<()> {
 
 impl SummedFile {
     pub fn create(name: &str, cx: &Context) -> Result<Self> {
-        Ok(Self { file: cx.create_output(name)?, sum: Xxh3::new() })
+        Ok(Self { file: cx.create_output(name)?, sum: Hasher::new() })
     }
 
     /// Gives the checksum.
-    pub fn finish(self) -> Result<u64> {
-        self.file.finish().map(|()| self.sum.digest())
+    pub fn finish(self) -> Result<u32> {
+        self.file.finish().map(|()| self.sum.finalize())
     }
 }
 

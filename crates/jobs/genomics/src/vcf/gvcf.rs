@@ -2,33 +2,55 @@
 //!
 //! Every position is in a record: a variant with the extra allele `<NON_REF>`, or a block of
 //! positions that look like the reference about equally surely.
+//!
+//! The genome is cut into segments, which the node's idle threads compress side by side. The cuts
+//! depend on the evidence alone.
 
 mod block;
 mod record;
+mod segment;
 
-use std::{io::Write, iter::Peekable, ops::Range};
+use std::{io::Write, iter, mem};
 
 use anyhow::Result;
 use logstep_align::Genome;
-use logstep_api::{Context, OutputFile};
+use logstep_api::{Context, OutputFile, parallel};
 
-use self::block::{Block, Confidence};
-use super::{END_OF_FILE, Writer, fields};
+use self::segment::Segment;
+use super::{END_OF_FILE, Tiles, Writer, fields};
 use crate::{
+    crew::{Crew, Place},
     evidence::{Evidence, Site},
     grid::{self, WINDOW},
-    study::{Ploidy, Sample, Study},
+    study::{Sample, Study},
 };
 
+/// A segment has about this much evidence: half a megabase at 30x.
+const SEGMENT_BYTES: usize = 48 << 10;
+
+/// With several segments for each thread, they finish at about the same time.
+const SEGMENTS_A_THREAD: usize = 4;
+
 pub struct Gvcf<'a> {
-    genome: &'a Genome,
+    subject: Subject<'a>,
+    crew: &'a Crew,
+    cx: &'a Context,
     name: String,
-    out: Writer<OutputFile>,
-    /// What is left of the positions that the file covers, in spans of one contig and one ploidy.
-    stretches: Peekable<Box<dyn Iterator<Item = (Range<u64>, Ploidy)> + 'a>>,
-    /// All positions before this one are in a record or in `block`.
-    done: u64,
-    block: Option<Block>,
+    file: OutputFile,
+    tiles: Tiles,
+    /// The segments that are not written yet, and the threads that will help with them.
+    complete: Vec<Segment>,
+    helpers: Vec<Place<'a>>,
+    /// The one that takes windows. It reaches to the genome's end until it is complete.
+    open: Segment,
+}
+
+/// Whose file it is.
+#[derive(Clone, Copy)]
+struct Subject<'a> {
+    sample: &'a Sample,
+    study: &'a Study,
+    genome: &'a Genome,
 }
 
 impl<'a> Gvcf<'a> {
@@ -36,101 +58,70 @@ impl<'a> Gvcf<'a> {
         sample: &'a Sample,
         study: &'a Study,
         genome: &'a Genome,
-        cx: &Context,
+        crew: &'a Crew,
+        cx: &'a Context,
     ) -> Result<Self> {
         let name = format!("samples/{}.g.vcf.gz", sample.name);
         let mut out = Writer::new(cx.create_output(&name)?);
         let definitions = format!("{FIELDS}\n{}", block::definitions());
         out.header(genome, &definitions, [sample.name.as_str()].into_iter())?;
-
-        let spans = genome.contigs().flat_map(|contig| study.targets_within(contig.span));
-        let spans = spans.flat_map(|span| study.karyotype.split(span));
-        let stretches = spans.map(|(span, inheritance)| (span, inheritance.ploidy(sample.sex)));
-        let stretches: Box<dyn Iterator<Item = _>> =
-            Box::new(stretches.filter(|&(_, ploidy)| ploidy != Ploidy::Absent));
-        Ok(Self { genome, name, out, stretches: stretches.peekable(), done: 0, block: None })
+        let ((file, tiles), (complete, helpers, windows)) = (out.finish()?, Default::default());
+        let (subject, open) =
+            (Subject { sample, study, genome }, Segment { span: 0..genome.size(), windows });
+        Ok(Self { subject, crew, cx, name, file, tiles, complete, helpers, open })
     }
 
-    /// Takes the windows that have reads, in order.
-    pub fn add(&mut self, window: u32, evidence: &Evidence) -> Result<()> {
-        let origin = grid::window_start(window);
-        self.extend(origin, Confidence::default())?;
-        let strays = evidence.strays.iter().map(|stray| stray.offset);
-        let sites = evidence.sites.iter().map(|site| site.offset);
-        let mut special: Vec<_> =
-            strays.chain(sites).chain(evidence.doubt_borders.iter().copied()).collect();
-        special.sort_unstable();
-        special.dedup();
-        let mut special = special.into_iter().peekable();
-        for (run, depth) in evidence.depth_runs(0..WINDOW as u32) {
-            // That of the positions which come just before `end`.
-            let plain = |end: u32| {
-                Confidence::of_matching(depth, evidence.is_doubtful(end.saturating_sub(1)))
-            };
-            while let Some(offset) = special.next_if(|&offset| offset < run.end) {
-                self.extend(origin + u64::from(offset), plain(offset))?;
-                self.add_position(origin, offset, evidence)?;
-            }
-            self.extend(origin + u64::from(run.end), plain(run.end))?;
+    /// Takes the encoded evidence of the windows that have reads, in order.
+    pub fn add(&mut self, window: u32, evidence: &[u8]) -> Result<()> {
+        self.open.windows.push(window, evidence)?;
+        if self.open.windows.bytes().len() < SEGMENT_BYTES || reaches_next_window(evidence)? {
+            return Ok(());
+        }
+        self.cut_at(grid::window_start(window + 1).min(self.open.span.end));
+        self.helpers.extend(iter::from_fn(|| self.crew.recruit(self.cx.threads())));
+        if self.complete.len() >= SEGMENTS_A_THREAD * (1 + self.helpers.len()) {
+            self.write_complete()?;
         }
         Ok(())
     }
 
-    pub fn finish(mut self, cx: &Context) -> Result<()> {
-        self.extend(self.genome.size(), Confidence::default())?;
-        self.end_block()?;
-        let (mut file, tiles) = self.out.finish()?;
-        file.write_all(&END_OF_FILE)?;
-        file.finish()?;
-        let (name, index) = tiles.index(&self.name, self.genome)?;
-        let mut file = cx.create_output(&name)?;
+    pub fn finish(mut self) -> Result<()> {
+        self.cut_at(self.open.span.end);
+        self.write_complete()?;
+        self.file.write_all(&END_OF_FILE)?;
+        self.file.finish()?;
+        let (name, index) = self.tiles.index(&self.name, self.subject.genome)?;
+        let mut file = self.cx.create_output(&name)?;
         file.write_all(&index)?;
         file.finish()
     }
 
-    /// Takes a position where some read differs from the reference, or where doubt starts or ends.
-    fn add_position(&mut self, origin: u64, offset: u32, evidence: &Evidence) -> Result<()> {
-        let position = origin + u64::from(offset);
-        let Some((_, ploidy)) = self.stretch(position).filter(|(span, _)| span.contains(&position))
-        else {
-            return Ok(());
-        };
-        let is_variant = |site: &&Site| record::is_variant(site, ploidy);
-        for site in evidence.sites_at(offset).iter().filter(is_variant) {
-            self.end_block()?;
-            let end = record::write(site, position, ploidy, self.genome, &mut self.out)?;
-            // As in GATK, no block starts within a deletion.
-            self.done = self.done.max(end);
-        }
-        self.extend(position + 1, Confidence::at(evidence, offset))
+    fn cut_at(&mut self, position: u64) {
+        let span = mem::replace(&mut self.open.span.start, position)..position;
+        self.complete.push(Segment { span, windows: mem::take(&mut self.open.windows) });
     }
 
-    /// Puts the positions that are not done, up to `end`, into blocks.
-    fn extend(&mut self, end: u64, confidence: Confidence) -> Result<()> {
-        while self.done < end {
-            let next = self.stretch(self.done).filter(|(stretch, _)| stretch.start < end);
-            let Some((stretch, ploidy)) = next else { break };
-            let span = stretch.start.max(self.done)..stretch.end.min(end);
-            self.done = span.end;
-            let goes_on =
-                |block: &mut Block| span.start > stretch.start && block.extend(&span, confidence);
-            if !self.block.as_mut().is_some_and(goes_on) {
-                self.end_block()?;
-                self.block = Some(Block::new(span, ploidy, confidence));
-            }
+    fn write_complete(&mut self) -> Result<()> {
+        let (subject, threads) = (self.subject, 1 + self.helpers.len());
+        for compressed in parallel::map_on(threads, &self.complete, |it| it.compress(subject)) {
+            let (bytes, tiles) = compressed?;
+            self.tiles.append(tiles, self.file.bytes_written());
+            self.file.write_all(&bytes)?;
         }
+        self.complete.clear();
+        self.helpers.clear();
         Ok(())
     }
+}
 
-    /// The first stretch that ends after `position`.
-    fn stretch(&mut self, position: u64) -> Option<(Range<u64>, Ploidy)> {
-        while self.stretches.next_if(|(span, _)| span.end <= position).is_some() {}
-        self.stretches.peek().cloned()
-    }
-
-    fn end_block(&mut self) -> Result<()> {
-        Ok(self.block.take().map_or(Ok(()), |block| block.write(self.genome, &mut self.out))?)
-    }
+/// Whether a deletion may run past the end of a window. No block starts within one, so no segment can.
+fn reaches_next_window(bytes: &[u8]) -> Result<bool> {
+    let mut evidence = Evidence::default();
+    evidence.decode(bytes)?;
+    Ok(evidence.sites.iter().any(|Site { offset, alleles, .. }| {
+        let alleles: Vec<_> = alleles.iter().map(|(allele, _)| allele.clone()).collect();
+        fields::reference_span((*offset).into(), &alleles).end > WINDOW as u64
+    }))
 }
 
 const FIELDS: &str = r#"##source=logstep call --gvcf

@@ -30,7 +30,7 @@ pub fn saved_runs(file: &str, units: Range<u64>) -> SavedRuns {
 /// The manifest of one piece, which the first epoch wrote for the command with this number.
 pub fn manifest(number: u32, units: Range<u64>) -> Manifest {
     let id = ManifestId { epoch: Epoch(1), write_id: WriteId(number) };
-    Manifest::encode(id, &saved_runs(&format!("{id}-host.pack"), units), &[]).unwrap().0
+    Manifest::encode(id, &saved_runs(&format!("{id}-host.pack"), units), &[], &[]).unwrap().0
 }
 
 /// The entry for a change of the first epoch, if any damage lay in all tasks that are saved.

@@ -1,8 +1,8 @@
-//! Counts a node's aligning threads, so that a long lane borrows only those that are idle.
+//! Counts a node's busy threads, so that a long lane or a gVCF borrows only those that are idle.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// The threads that are aligning.
+/// The threads that are aligning, or reducing the last stage.
 #[derive(Default)]
 pub struct Crew(AtomicUsize);
 
@@ -10,7 +10,7 @@ pub struct Crew(AtomicUsize);
 pub struct Place<'a>(&'a Crew);
 
 impl Crew {
-    /// A task's own thread always has a place.
+    /// A call's own thread always has a place.
     pub fn join(&self) -> Place<'_> {
         self.0.fetch_add(1, Relaxed);
         Place(self)

@@ -1,0 +1,68 @@
+//! Each group's reducers append to a file of the group's own, and the first file is of several stripes.
+//! Tasks note their groups in the file `mapped`. The last stage makes a file `reducing`, and waits for
+//! as long as there is a file `hold`.
+
+use std::{fs, io::Write, path::PathBuf, process::ExitCode, thread, time::Duration};
+
+use clap::Parser;
+use logstep_engine::{ClusterOptions, job::*};
+
+const GROUPS: u64 = 4;
+const KEYS: u8 = 140;
+
+#[derive(Clone, Parser)]
+struct Appending {
+    #[arg(long)]
+    output: PathBuf,
+    /// How often each key is emitted, with a kilobyte.
+    #[arg(long, default_value_t = 1)]
+    values: usize,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Job for Appending {
+    fn settings(&self) -> Vec<Setting> {
+        Vec::new()
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        Ok(Plan { groups: (0..GROUPS).collect(), stages: 2, ..Plan::new(GROUPS) })
+    }
+
+    fn map(&self, TaskId(group): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
+        let mut log = fs::File::options().create(true).append(true).open("mapped")?;
+        log.write_all(format!("{group}\n").as_bytes())?;
+        let mut keys = (0..KEYS).flat_map(|key| std::iter::repeat_n(key, self.values));
+        keys.try_for_each(|key| out.emit(&[group as u8, key], &[key; 1000]))
+    }
+
+    fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        while let Some(values) = pairs.next_key()? {
+            let (group, key) = (values.key()[0], values.key()[1]);
+            let lines = [143_000, 0, 7, 1000][usize::from(group)];
+            cx.append_output(
+                &format!("files/{group}"),
+                format!("{group} {key:4}\n").repeat(lines).as_bytes(),
+            )?;
+            out.emit(&[group], &[key])?;
+        }
+        Ok(())
+    }
+
+    fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+        fs::write("reducing", "")?;
+        while fs::exists("hold")? && !cx.is_cancelled() {
+            thread::sleep(Duration::from_millis(20));
+        }
+        while let Some(pair) = pairs.next_pair()? {
+            writeln!(out, "{} {}", pair.key[0], pair.value[0])?;
+        }
+        Ok(())
+    }
+}
+
+fn main() -> ExitCode {
+    let job = Appending::parse();
+    logstep_engine::run(job.clone(), &job.output, &job.cluster)
+}

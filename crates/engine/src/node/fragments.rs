@@ -1,0 +1,142 @@
+//! What a node's reducers append to files of the output, until the leader says where it goes.
+//!
+//! See [`logstep_protocol::appended`].
+
+mod stripes;
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use anyhow::{Result, ensure};
+use logstep_api::AppendSink;
+use logstep_io::sync::Mutex;
+use logstep_protocol::{
+    appended::{Fragment, OutputName},
+    file_names::Own,
+};
+use logstep_store::{
+    run::{Appender, Error, Extent, OwnedFile, Pool, Reservation},
+    sum::Sum,
+};
+pub use stripes::Stripes;
+
+use super::runtime::JobRuntime;
+
+/// Small appends are gathered to this size, and large ones are cut to it.
+const CHUNK_BYTES: usize = 128 << 10;
+
+/// A node's fragments, or those of one of its reducers.
+#[derive(Default)]
+pub struct Fragments(BTreeMap<OutputName, Chunks>);
+
+#[derive(Default)]
+struct Chunks {
+    list: Vec<Chunk>,
+    sum: Sum,
+}
+
+enum Chunk {
+    InMemory(Box<[u8]>, #[expect(dead_code, reason = "it is released on drop")] Reservation),
+    Spilled(Arc<OwnedFile>, Extent),
+}
+
+/// Takes what one attempt at a range of keys appends.
+pub struct Gatherer {
+    runtime: Arc<JobRuntime>,
+    /// The node's memory for fragments. What does not fit is spilled.
+    pool: Pool,
+    state: Mutex<Gathered>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    fragments: Fragments,
+    /// The file of the last append, and the bytes for it that are in no chunk yet.
+    latest: Option<OutputName>,
+    pending: Vec<u8>,
+    group: u64,
+    spill: Option<(Appender, Arc<OwnedFile>)>,
+    has_failed: bool,
+}
+
+impl Fragments {
+    /// Takes in those of the next range of keys.
+    pub fn append(&mut self, next: Self) {
+        for (name, Chunks { list, sum }) in next.0 {
+            let own = self.0.entry(name).or_default();
+            own.list.extend(list);
+            own.sum = own.sum.followed_by(sum);
+        }
+    }
+
+    /// What the leader needs to know. `place` is that of the node's first range of keys.
+    pub fn describe(&self, place: u32, runtime: &JobRuntime) -> Vec<Fragment> {
+        let holder = runtime.node_state.id;
+        let describe = |(of, chunks): (&OutputName, &Chunks)| Fragment {
+            of: of.clone(),
+            holder,
+            place,
+            sum: chunks.sum,
+        };
+        self.0.iter().map(describe).collect()
+    }
+}
+
+impl Gatherer {
+    pub fn new(runtime: Arc<JobRuntime>, pool: Pool) -> Arc<Self> {
+        Arc::new(Self { runtime, pool, state: Mutex::default() })
+    }
+
+    /// Appends from now on are this group's.
+    pub fn begin_group(&self, group: u64) {
+        self.state.lock().group = group;
+    }
+
+    pub fn finish(&self) -> Result<Fragments> {
+        let mut state = mem::take(&mut *self.state.lock());
+        ensure!(!state.has_failed, "the job ignored an error while it appended to a file");
+        self.make_chunk(&mut state)?;
+        Ok(state.fragments)
+    }
+
+    fn gather(&self, name: &str, mut bytes: &[u8], state: &mut Gathered) -> Result<(), Error> {
+        if state.latest.as_ref().is_none_or(|it| (it.0, it.1.as_str()) != (state.group, name)) {
+            self.make_chunk(state)?;
+            state.latest = Some((state.group, name.to_owned()));
+        }
+        while let Some(fitting) = bytes.split_off(..CHUNK_BYTES - state.pending.len()) {
+            state.pending.extend_from_slice(fitting);
+            self.make_chunk(state)?;
+        }
+        state.pending.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn make_chunk(&self, state: &mut Gathered) -> Result<(), Error> {
+        let Gathered { fragments, latest: Some(name), pending, spill, .. } = state else {
+            return Ok(());
+        };
+        let JobRuntime { node_state, folders, .. } = &*self.runtime;
+        let chunks = fragments.0.entry(name.clone()).or_default();
+        chunks.sum = chunks.sum.followed_by(Sum::of(pending));
+        chunks.list.push(match self.pool.reserve(size_of::<Chunk>() + pending.len()) {
+            Some(reservation) => Chunk::InMemory(pending.as_slice().into(), reservation),
+            None => {
+                let (file, owner) = match spill {
+                    Some(spill) => spill,
+                    none => none.insert(folders.runs.create(node_state.file_name(Own::Spill))?),
+                };
+                node_state.usage().spilled_bytes += pending.len() as u64;
+                Chunk::Spilled(owner.clone(), Extent::of(pending, file.append(pending)?))
+            }
+        });
+        pending.clear();
+        Ok(())
+    }
+}
+
+impl AppendSink for Gatherer {
+    fn append(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let state = &mut *self.state.lock();
+        Ok(self.gather(name, bytes, state).inspect_err(|_| state.has_failed = true)?)
+    }
+}

@@ -14,6 +14,7 @@ pub mod named;
 pub mod notes;
 pub mod packs;
 mod publish;
+pub mod read_back;
 #[cfg(test)]
 mod tests;
 pub mod writer;

@@ -33,7 +33,11 @@ use super::{
     runtime::JobRuntime,
 };
 use crate::{
-    output::{assembly, delegation},
+    output::{
+        assembly::{self, Site},
+        delegation,
+        read_back::Bookmarks,
+    },
     state::files,
 };
 
@@ -47,6 +51,7 @@ pub struct Order {
 /// Takes the steps of one epoch.
 pub struct Steps {
     runtime: Arc<JobRuntime>,
+    launch: u64,
     epoch: Epoch,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
@@ -74,8 +79,15 @@ enum Trouble {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, epoch: Epoch) -> Self {
-        Self { cx: runtime.context(), runtime, epoch, wave: WaveState::Idle, parked: Vec::new() }
+    pub fn new(runtime: Arc<JobRuntime>, launch: u64, epoch: Epoch) -> Self {
+        Self {
+            cx: runtime.context(),
+            runtime,
+            launch,
+            epoch,
+            wave: WaveState::Idle,
+            parked: Vec::new(),
+        }
     }
 
     /// Answers each order, until a link fails.
@@ -161,7 +173,9 @@ impl Steps {
                 (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
             (Step::Assemble { write_id, assembly }, _) => {
-                let assemble = move || assemble(epoch, write_id, &assembly, &cx, &runtime);
+                let launch = self.launch;
+                let assemble =
+                    move || assemble((launch, epoch), write_id, &assembly, &cx, &runtime);
                 (blocking(assemble).await?, WaveState::Idle)
             }
             (Step::Publish(ops), _) => {
@@ -289,17 +303,22 @@ fn check_ranks(splitters: &Splitters, nodes: usize) -> Result<()> {
 }
 
 fn assemble(
-    epoch: Epoch,
+    (launch, epoch): (u64, Epoch),
     write_id: WriteId,
     assembly: &[(Rank, AssemblyOp)],
     cx: &Context,
     runtime: &JobRuntime,
 ) -> Result<Answer, Trouble> {
-    let staging = runtime.folders.out.child(&files::staging_name(epoch, write_id));
-    let progress = || runtime.node_state.monitor.note_progress();
+    let JobRuntime { node_state, folders, .. } = runtime;
+    let staging = folders.out.child(&files::staging_name(epoch, write_id));
+    let site = Site { folders, staging, bookmarks: Bookmarks::new(&node_state.spec.state), launch };
+    let progress = || {
+        node_state.monitor.note_progress();
+        if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
+    };
     let run = |(_, op): &(_, AssemblyOp)| {
         cx.check_wanted()?;
-        anyhow::Ok(assembly::run(op.clone(), &runtime.folders, &staging, &progress)?)
+        anyhow::Ok(assembly::run(op.clone(), &site, &progress)?)
     };
     let (mut assembled, mut errors) = (Vec::new(), Vec::new());
     for done in parallel::map_on(runtime.node_state.budget.threads, assembly, run) {

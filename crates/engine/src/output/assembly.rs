@@ -20,9 +20,21 @@ use logstep_store::{
 
 use super::{
     packs::{self, PackReader},
+    read_back::{Bookmarks, Reading},
     writer::Writer,
 };
 use crate::state::files::{self, Folders};
+
+/// Where a node does its operations.
+pub struct Site<'a> {
+    pub folders: &'a Folders,
+    pub staging: Folder,
+    pub bookmarks: Bookmarks,
+    pub launch: u64,
+}
+
+/// Is called as a large file is read, and fails if the reading is no longer wanted.
+pub type Progress<'a> = &'a dyn Fn() -> Result<(), Error>;
 
 const BATCH_BYTES: u64 = 4 << 20;
 
@@ -87,34 +99,22 @@ pub fn copies(name: &str, parts: &[Body], nodes: usize, stripe: u64) -> Vec<Asse
     stretches.into_iter().zip(0..).map(copy).collect()
 }
 
-/// Does an operation, and gives what it has put in the staging folder. A large file takes long, so it
-/// calls `progress` as it reads.
-pub fn run(
-    op: AssemblyOp,
-    folders: &Folders,
-    staging: &Folder,
-    progress: &dyn Fn(),
-) -> Result<Content, Error> {
+/// Does an operation, and gives what it has put in the staging folder.
+pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
+    let Site { folders, staging, bookmarks, launch } = site;
     match op {
         AssemblyOp::Link { part, name, date } => {
-            let file = folders.out.open(&part.file).or_else(|missing| {
-                if recover(&part.file, &name, folders) {
-                    folders.out.open(&part.file)
-                } else {
-                    Err(missing)
+            let (folder, sum) = (&folders.out, part.sum);
+            let reading =
+                Reading { folder, file: &part.file, name: &name, sum, date, launch: *launch };
+            match bookmarks.read_back(&reading, progress) {
+                Err(Error::Damaged { flaw: Flaw::Missing, .. })
+                    if recover(&part.file, &name, folders) =>
+                {
+                    bookmarks.read_back(&reading, progress)
                 }
-            })?;
-            // Date it first, so that any write after the reading shows. Read even a part that was
-            // just finished, or read for an earlier folder: a new date hides the writes before it.
-            file.distrust_cache();
-            file.set_date(date);
-            file.verify(0, part.sum, |_| {
-                progress();
-                Ok(())
-            })?;
-            if file.size()? != part.sum.bytes {
-                return Err(folders.out.damaged(&part.file, Flaw::SizeIsNot(part.sum.bytes)));
-            }
+                read => read,
+            }?;
             let path = staging.path().join(&name);
             match fs::hard_link(folders.out.path_of(&part.file), &path) {
                 // No other process makes this name. If it exists, an earlier try of the same
@@ -160,11 +160,11 @@ fn copy_file(
     wanted: &Range<u64>,
     folders: &Folders,
     out: &mut Writer<&Appender, Summer>,
-    progress: &dyn Fn(),
+    progress: Progress,
 ) -> Result<(), Error> {
     let mut start = 0;
     folders.of(&part.file).open(&part.file)?.verify(0, part.sum, |bytes| {
-        progress();
+        progress()?;
         let within = packs::overlap(wanted, start, bytes.len() as u64);
         start += bytes.len() as u64;
         out.push(&bytes[within])

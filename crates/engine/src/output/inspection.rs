@@ -26,6 +26,7 @@ use logstep_timing::DATE_LAG;
 use super::{
     checksums::{LIST, List},
     named,
+    read_back::Bookmarks,
 };
 
 /// A file that has changed at each of this many passes counts as damaged.
@@ -98,8 +99,13 @@ pub fn verify(output: &Path) -> Result<Verification> {
 }
 
 /// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
-/// is not read again where a file bears one of the `trusted` dates.
-pub fn inspect(list: &List, folder: &Folder, trusted: &[SystemTime]) -> Result<()> {
+/// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
+pub fn inspect(
+    list: &List,
+    folder: &Folder,
+    trusted: &[SystemTime],
+    bookmarks: &Bookmarks,
+) -> Result<()> {
     let trusted = if is_small(list) { &[] } else { trusted };
     if !trusted.is_empty() && !is_local(folder.path()) {
         thread::sleep(DATE_LAG);
@@ -107,17 +113,21 @@ pub fn inspect(list: &List, folder: &Folder, trusted: &[SystemTime]) -> Result<(
     let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
     let mut seen = look()?;
     let untrusted = list.0.iter().zip(&seen).filter(|(_, date)| !trusted.contains(date));
-    let mut unread: Vec<_> = untrusted.map(|(file, _)| file).collect();
+    let mut unread: Vec<_> = untrusted.map(|(file, date)| (file, *date)).collect();
     for _ in 1..LOOKS {
         if unread.is_empty() {
             break;
         }
-        read(&unread, folder).into_iter().next().map_or(Ok(()), Err)?;
+        let vouched =
+            parallel::map(&unread, |&((name, sum), date)| bookmarks.vouch_for(name, *sum, date));
+        let files = unread.iter().zip(vouched).filter(|(_, is_vouched_for)| !is_vouched_for);
+        let files: Vec<_> = files.map(|(&(file, _), _)| file).collect();
+        read(&files, folder).into_iter().next().map_or(Ok(()), Err)?;
         let before = std::mem::replace(&mut seen, look()?);
         let changed = list.0.iter().zip(before.iter().zip(&seen)).filter(|(_, (a, b))| a != b);
-        unread = changed.map(|(file, _)| file).collect();
+        unread = changed.map(|(file, (_, date))| (file, *date)).collect();
     }
-    if let Some((name, _)) = unread.first() {
+    if let Some(((name, _), _)) = unread.first() {
         return Err(folder.damaged(name, Flaw::Changing).into());
     }
     // A client's cache may still open a file that has been deleted, but does not list it.
@@ -227,7 +237,9 @@ mod tests {
             list.0.insert(name, Sum::of(b"sound"));
         }
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
-        let inspect = || (inspect(&list, &folder, &[date]).is_ok(), traffic.read.load(Relaxed));
+        let bookmarks = Bookmarks::new(dir.path());
+        let inspect =
+            || (inspect(&list, &folder, &[date], &bookmarks).is_ok(), traffic.read.load(Relaxed));
 
         assert_eq!(inspect(), (true, 0));
         fs::write(&path, "sound").unwrap();

@@ -23,6 +23,7 @@ use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 use super::{
     checksums::{LIST, List},
     inspection,
+    read_back::Bookmarks,
 };
 use crate::{
     report,
@@ -153,7 +154,12 @@ fn put_in_place(
     report::write(state, commit_log, sealed);
     check_output_is_free(output)?;
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
-    inspection::inspect(&List::read_sealed(folder, *list)?, folder, &trusted)?;
+    inspection::inspect(
+        &List::read_sealed(folder, *list)?,
+        folder,
+        &trusted,
+        &Bookmarks::new(state),
+    )?;
     // This replaces an empty folder, and fails on anything else.
     let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {
         // The staging folder was chosen to lie on the output's mount.

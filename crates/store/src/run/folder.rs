@@ -55,6 +55,9 @@ pub enum Error {
     /// A block in memory is not a row of records.
     #[error("a block of pairs is malformed")]
     Malformed,
+    /// The caller has stopped a long read.
+    #[error("the reading was cancelled")]
+    Cancelled,
 }
 
 /// What is wrong with a damaged file, in enough detail for another host to look for the same.

@@ -8,7 +8,7 @@ use crate::output::checksums::List;
 struct Bench {
     folders: Folders,
     staging: Folder,
-    _dir: tempfile::TempDir,
+    dir: tempfile::TempDir,
 }
 
 impl Bench {
@@ -19,11 +19,12 @@ impl Bench {
         folders.create().unwrap();
         let staging = folders.out.child("staging");
         fs::create_dir(staging.path()).unwrap();
-        Self { folders, staging, _dir: dir }
+        Self { folders, staging, dir }
     }
 
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
-        run(op, &self.folders, &self.staging, &|| {})
+        let (staging, bookmarks) = (self.staging.clone(), Bookmarks::new(self.dir.path()));
+        run(op, &Site { folders: &self.folders, staging, bookmarks, launch: 1 }, &|| Ok(()))
     }
 }
 

@@ -1,0 +1,209 @@
+//! Reading a saved file back before it is linked into the output.
+//!
+//! Hundreds of terabytes take longer to read than a large cluster goes without a failure. So the
+//! reader of a large file leaves a *bookmark* as it goes, and the next epoch's reader starts there.
+//!
+//! A bookmark says: "after this file was given this date, its first bytes were read, and had this
+//! sum". Any write changes the date, so the bookmark holds for as long as the file bears it. Whoever
+//! goes on from a bookmark therefore leaves the date alone, and whoever sets a date starts from the
+//! first byte. A bookmark that is lost, torn or late costs only time.
+
+use std::{
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use logstep_io::fs;
+use logstep_store::{
+    run::{Error, Flaw, Folder},
+    sum::Sum,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::assembly::Progress;
+use crate::state::files::SCRATCH;
+
+/// The bytes between two bookmarks. With storage at 100 GB/s, that makes 400 small writes a second.
+const STEP_BYTES: u64 = 256 << 20;
+
+/// The bookmarks of a job, by the names that their files have in the output.
+pub struct Bookmarks {
+    folder: PathBuf,
+    step: u64,
+}
+
+/// One reading of a saved file.
+pub struct Reading<'a> {
+    pub folder: &'a Folder,
+    pub file: &'a str,
+    /// Its name in the output.
+    pub name: &'a str,
+    /// What it should hold.
+    pub sum: Sum,
+    /// The date that it is given, unless it has a bookmark.
+    pub date: SystemTime,
+    /// A new launch may come weeks later, and a bit that flips on a disk changes no date. So it does
+    /// not use the bookmarks of an earlier one.
+    pub launch: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Bookmark {
+    launch: u64,
+    date: SystemTime,
+    read: Sum,
+}
+
+impl Bookmarks {
+    /// Touches nothing.
+    pub fn new(state: &Path) -> Self {
+        Self { folder: state.join(SCRATCH).join("bookmarks"), step: STEP_BYTES }
+    }
+
+    /// Fails unless the file has its sum.
+    pub fn read_back(&self, reading: &Reading, progress: Progress) -> Result<(), Error> {
+        let &Reading { folder, file: saved, name, sum, date, launch } = reading;
+        let file = folder.open(saved)?;
+        file.distrust_cache();
+        let holds = |it: &Bookmark| {
+            it.launch == launch && file.size_and_date().is_ok_and(|(_, date)| date == it.date)
+        };
+        let mut mark = self.find(name, sum).filter(holds).unwrap_or_else(|| {
+            self.remove(name, sum);
+            // Date it first, so that any write after the reading shows.
+            file.set_date(date);
+            Bookmark { launch, date, read: Sum::default() }
+        });
+        while mark.read.bytes < sum.bytes {
+            let end = sum.bytes.min(mark.read.bytes + self.step);
+            mark.read = mark.read.followed_by(file.stream(mark.read.bytes..end, |_| progress())?);
+            self.put(name, sum, mark);
+        }
+        if mark.read != sum {
+            // The fault may be this host's, so the next reader must not inherit what it saw.
+            self.remove(name, sum);
+            return Err(folder.damaged(saved, Flaw::WrongSum(0, sum)));
+        }
+        match file.size()? == sum.bytes {
+            true => Ok(()),
+            false => Err(folder.damaged(saved, Flaw::SizeIsNot(sum.bytes))),
+        }
+    }
+
+    /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
+    pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
+        self.find(name, sum).is_some_and(|mark| (mark.read, mark.date) == (sum, date))
+    }
+
+    fn find(&self, name: &str, sum: Sum) -> Option<Bookmark> {
+        let bytes = fs::read(self.path_of(name, sum)?).ok()?;
+        let (mark, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(mark).to_le_bytes() == *checksum).then(|| postcard::from_bytes(mark).ok())?
+    }
+
+    fn put(&self, name: &str, sum: Sum, mark: Bookmark) {
+        if let (Some(path), Ok(mut bytes)) = (self.path_of(name, sum), postcard::to_stdvec(&mark)) {
+            bytes.extend(xxh3_64(&bytes).to_le_bytes());
+            let write = || fs::write(&path, &bytes);
+            let _ = write().or_else(|_| fs::create_dir_all(&self.folder).and_then(|()| write()));
+        }
+    }
+
+    fn remove(&self, name: &str, sum: Sum) {
+        let _ = self.path_of(name, sum).map(fs::remove_file);
+    }
+
+    /// A file of a single step has no bookmark.
+    fn path_of(&self, name: &str, sum: Sum) -> Option<PathBuf> {
+        let key = || format!("{:016x}-{:016x}", xxh3_64(name.as_bytes()), sum.crc);
+        (sum.bytes > self.step).then(|| self.folder.join(key()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        cell::Cell,
+        sync::{Arc, atomic::Ordering::Relaxed},
+        time::{Duration, UNIX_EPOCH},
+    };
+
+    use logstep_store::run::Traffic;
+
+    use super::*;
+
+    const TEXT: &[u8] = b"0123456789";
+
+    struct Bench {
+        dir: tempfile::TempDir,
+        bookmarks: Bookmarks,
+        epoch: Cell<u64>,
+    }
+
+    impl Bench {
+        fn new() -> Self {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join("part"), TEXT).unwrap();
+            let bookmarks = Bookmarks { step: 2, ..Bookmarks::new(dir.path()) };
+            Self { dir, bookmarks, epoch: Cell::new(0) }
+        }
+
+        /// An epoch that ends during its read of this number. Gives the outcome, and the bytes read.
+        fn read(&self, launch: u64, last_read: u32) -> (Result<(), Error>, u64) {
+            let (traffic, reads) = (Arc::new(Traffic::default()), Cell::new(0));
+            let folder = &Folder::new(self.dir.path(), traffic.clone());
+            self.epoch.update(|it| it + 1);
+            let (sum, date) = (Sum::of(TEXT), UNIX_EPOCH + Duration::from_secs(self.epoch.get()));
+            let reading = Reading { folder, file: "part", name: "name", sum, date, launch };
+            let progress = || {
+                reads.update(|it| it + 1);
+                if reads.get() == last_read { Err(Error::Cancelled) } else { Ok(()) }
+            };
+            (self.bookmarks.read_back(&reading, &progress), traffic.read.load(Relaxed))
+        }
+
+        fn is_vouched_for(&self) -> bool {
+            let date = fs::metadata(self.dir.path().join("part")).unwrap().modified;
+            self.bookmarks.vouch_for("name", Sum::of(TEXT), date)
+        }
+    }
+
+    #[test]
+    fn epochs_too_short_for_a_file_read_it_between_them() {
+        let bench = Bench::new();
+        for _ in 0..2 {
+            assert!(matches!(bench.read(1, 3), (Err(Error::Cancelled), 6)));
+            assert!(!bench.is_vouched_for());
+        }
+        assert!(matches!(bench.read(1, 3), (Ok(()), 2)));
+        assert!(bench.is_vouched_for());
+        assert!(matches!(bench.read(1, 3), (Ok(()), 0)));
+        assert!(matches!(bench.read(2, u32::MAX), (Ok(()), 10)));
+    }
+
+    #[test]
+    fn a_write_behind_a_bookmark_is_found() {
+        for last_read in [3, u32::MAX] {
+            let bench = Bench::new();
+            let _ = bench.read(1, last_read);
+            fs::write(bench.dir.path().join("part"), b"x123456789").unwrap();
+            assert!(!bench.is_vouched_for());
+            assert!(matches!(bench.read(1, 2), (Err(Error::Cancelled), 4)));
+            assert!(matches!(bench.read(1, u32::MAX), (Err(Error::Damaged { .. }), 8)));
+            assert!(!bench.is_vouched_for());
+            assert!(matches!(bench.read(1, u32::MAX), (Err(Error::Damaged { .. }), 10)));
+        }
+    }
+
+    #[test]
+    fn a_damaged_bookmark_is_ignored() {
+        let bench = Bench::new();
+        let _ = bench.read(1, 3);
+        let path = bench.bookmarks.path_of("name", Sum::of(TEXT)).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[6] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert!(matches!(bench.read(1, u32::MAX), (Ok(()), 10)));
+    }
+}

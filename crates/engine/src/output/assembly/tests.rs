@@ -43,7 +43,7 @@ fn own_file(folders: &Folders, name: &str, bytes: &[u8]) -> Content {
 /// Parts of both kinds, in turn.
 fn mixed(folders: &Folders, parts: &[Vec<u8>]) -> Vec<Body> {
     let write = |(at, bytes): (usize, &Vec<u8>)| match at % 3 {
-        1 => Body::File(own_file(folders, &at.to_string(), bytes)),
+        1 => Body::File(own_file(folders, &format!("{at}.part"), bytes)),
         _ => packed(folders, &at.to_string(), bytes),
     };
     parts.iter().enumerate().map(write).collect()
@@ -76,16 +76,16 @@ fn an_empty_joined_file_is_still_made() {
 fn a_damaged_part_gets_into_no_output() {
     let bench = Bench::new();
     let Folders { runs, out, .. } = &bench.folders;
-    let packed = [packed(&bench.folders, "part", b"sound")];
-    let own = [Body::File(own_file(&bench.folders, "part", b"sound"))];
-    for folder in [runs, out] {
-        folder.write_from("part".into(), 1).unwrap().append(b"0").unwrap();
+    let packed = [packed(&bench.folders, "0.pack", b"sound")];
+    let own = [Body::File(own_file(&bench.folders, "0.part", b"sound"))];
+    for (folder, name) in [(runs, "0.pack"), (out, "0.part")] {
+        folder.write_from(name.into(), 1).unwrap().append(b"0").unwrap();
     }
     for parts in [&packed, &own] {
         assert!(is_damage(bench.run(copies("joined", parts, 1, STRIPE_BYTES).remove(0))));
         assert!(is_damage(bench.run(part_files(parts, UNIX_EPOCH, 1).remove(0))));
     }
-    fs::write(out.path_of("part"), b"sound and more").unwrap();
+    fs::write(out.path_of("0.part"), b"sound and more").unwrap();
     assert!(is_damage(bench.run(part_files(&own, UNIX_EPOCH, 1).remove(0))));
 }
 

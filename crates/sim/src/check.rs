@@ -128,7 +128,9 @@ impl Checker {
         if call == Call::Create {
             let kind = path.extension().and_then(|it| it.to_str());
             match kind {
-                Some(kind @ ("spill" | "large")) => trace::count(&format!("{kind} files"), 1),
+                Some(kind @ ("spill" | "large" | "section")) => {
+                    trace::count(&format!("{kind} files"), 1)
+                }
                 Some("part") => self.saved_work.note_part(path),
                 _ => {}
             }

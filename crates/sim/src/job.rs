@@ -96,9 +96,18 @@ impl Job for Spec {
         Ok(())
     }
 
-    fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+    fn chain(
+        &self,
+        stage: Stage,
+        pairs: &mut Pairs,
+        out: &mut dyn Emit,
+        cx: &Context,
+    ) -> Result<()> {
         attempts::work(Call::Reduce, self.reduce_time, cx)?;
         while let Some((key, items)) = self.next_key(pairs)? {
+            if let Some((name, line)) = self.appended(stage.0, key, &items) {
+                cx.append_output(&name, line.as_bytes())?;
+            }
             for (key, order, item) in self.chained(key, &items) {
                 self.emit(key, order, item, out)?;
             }

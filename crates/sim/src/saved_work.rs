@@ -120,6 +120,7 @@ impl SavedWork {
         // loose files can have named any other.
         let may_name = |manifest: &Manifest, file: &String| match file.rsplit_once('.') {
             Some((_, "spill" | "large")) => manifest.loose_files > 0,
+            Some((_, "part" | "section")) => manifest.has_appended,
             _ => manifest.owns(file),
         };
         let damaged: Vec<_> = loss.files.iter().filter(|it| is_among(&self.damaged, it)).collect();

@@ -19,6 +19,7 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
         "epochs",
         "spill files",
         "large files",
+        "section files",
         "files damaged",
         "repairs",
         "seals withdrawn",

@@ -38,7 +38,12 @@ pub fn answer(spec: &Spec) -> Output {
         groups.entry(if spec.stages > 1 { group } else { 0 }).or_default().extend(pairs);
     }
     let mut keys: Vec<_> = groups.into_values().flat_map(by_key).collect();
-    for _ in 1..spec.stages {
+    let mut appended = Output::new();
+    for stage in 0..spec.stages - 1 {
+        for (name, line) in keys.iter().filter_map(|(key, items)| spec.appended(stage, *key, items))
+        {
+            *appended.entry(name).or_default() += &line;
+        }
         let pairs = keys.iter().flat_map(|(key, items)| spec.chained(*key, items)).collect();
         keys = by_key(pairs).into_iter().collect();
     }
@@ -48,7 +53,7 @@ pub fn answer(spec: &Spec) -> Output {
         Layout::Joined(name) => (name.clone(), format!("{HEADER}{lines}{TRAILER}")),
     };
     let named = keys.iter().filter_map(|(key, items)| spec.named_output(*key, items));
-    named.chain([main, spec::summary(keys.len() as u64)]).collect()
+    named.chain(appended).chain([main, spec::summary(keys.len() as u64)]).collect()
 }
 
 /// Puts an output folder in the form of [`answer`]. Gives with it every task and attempt that its

@@ -177,6 +177,15 @@ impl Spec {
         self.named_outputs.is_some_and(|every| key % every == 1 % every).then(file)
     }
 
+    /// In one job of three, the reducers of the stage before the last append each key's line to a file
+    /// of their group's.
+    pub(super) fn appended(&self, stage: u8, key: u64, items: &[Item]) -> Option<(String, String)> {
+        let task = items[0].task.into();
+        let group = if stage == 0 { self.groups.partition_point(|&it| it <= task) } else { 0 };
+        (self.seed.is_multiple_of(3) && stage + 2 == self.stages)
+            .then(|| (format!("groups/{group}"), line(key, items)))
+    }
+
     /// Keys sort as their numbers do. In some jobs the lowest few are long.
     pub(super) fn encode_key(&self, key: u64) -> Vec<u8> {
         let has_long_keys = self.has_large_pairs && self.keys > 10 && self.hot_percent == 0;

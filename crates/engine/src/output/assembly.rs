@@ -27,9 +27,13 @@ use crate::state::files::{self, Folders};
 
 /// Where a node does its operations.
 pub struct Site<'a> {
+    /// Where the parts lie.
     pub folders: &'a Folders,
+    /// The folder to fill.
     pub staging: Folder,
+    /// How far earlier epochs have read.
     pub bookmarks: Bookmarks,
+    /// The id of the launch.
     pub launch: u64,
 }
 

@@ -16,6 +16,7 @@ use logstep_engine::internals::{CommitLog, Folders, assembly, cleanup, manifests
 use logstep_io::time::thread_time;
 use logstep_protocol::{
     aggregator::Aggregator,
+    appended::STRIPE_BYTES,
     coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Vigil},
     message::{
         orders::{AssemblyOp, ToChild},
@@ -157,7 +158,7 @@ fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<Assembl
         bodies.extend(part.bodies);
         links.extend(part.named.into_iter().map(link));
     }
-    links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, assembly::STRIPE_BYTES));
+    links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, STRIPE_BYTES));
     Ok(links)
 }
 

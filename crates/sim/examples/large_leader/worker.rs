@@ -189,11 +189,13 @@ impl Worker {
             Step::Reduce { write_id, .. } => match self.scope.take().map(|scope| scope.stage) {
                 Some(Stage::FIRST) => {
                     let saved_runs = self.save(self.received.clone(), write_id);
-                    Answer::Reduced { saved_runs, parts: Vec::new() }
+                    Answer::Reduced { fragments: Vec::new(), saved_runs, parts: Vec::new() }
                 }
-                _ => {
-                    Answer::Reduced { saved_runs: <_>::default(), parts: vec![self.part(write_id)] }
-                }
+                _ => Answer::Reduced {
+                    fragments: Vec::new(),
+                    saved_runs: <_>::default(),
+                    parts: vec![self.part(write_id)],
+                },
             },
             Step::Assemble { assembly, .. } => {
                 let done = assembly.into_iter().map(|(_, operation)| match operation {
@@ -201,7 +203,7 @@ impl Worker {
                 });
                 Answer::Assembled(done.collect())
             }
-            Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
+            Step::Write { .. } | Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
         }
     }
 

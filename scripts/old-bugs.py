@@ -5,10 +5,12 @@ It works on a copy of the committed tree, in target/old-bugs, where a seed can t
 """
 
 import argparse
+import io
 import re
 import shutil
 import subprocess
 import sys
+import tarfile
 import tomllib
 from pathlib import Path
 
@@ -18,9 +20,14 @@ SOUND = COPY / "sound-simulator"
 
 
 def copy_tree():
-    COPY.mkdir(parents=True, exist_ok=True)
+    """Writes only the files that differ, and dates them now, since Cargo goes by dates."""
     archive = subprocess.run(["git", "archive", "HEAD"], cwd=ROOT, check=True, capture_output=True)
-    subprocess.run(["tar", "-x"], cwd=COPY, input=archive.stdout, check=True)
+    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tree:
+        for member in filter(tarfile.TarInfo.isfile, tree):
+            path, content = COPY / member.name, tree.extractfile(member).read()
+            if not path.exists() or path.read_bytes() != content:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(content)
 
 
 def planted(source, bug):

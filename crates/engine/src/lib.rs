@@ -36,7 +36,9 @@ pub mod internals {
             epoch_log::{EpochLog, LoggedEpoch, Next},
             messages,
         },
-        output::{Fate, assembly, checksums, finish_for_leader, is_withdrawn, publish},
+        launch::{finish, prepare},
+        node::lone_leader::LoneLeader,
+        output::{assembly, checksums},
         state::{
             cleanup,
             commit_log::CommitLog,

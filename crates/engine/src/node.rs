@@ -15,6 +15,7 @@ mod inbox;
 mod leader;
 mod lister;
 mod local_runs;
+pub mod lone_leader;
 mod map_output;
 mod map_worker;
 mod mapper;

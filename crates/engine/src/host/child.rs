@@ -53,6 +53,17 @@ enum Outgoing {
 }
 
 impl HostLine {
+    /// A line without a host, and a function that gives the next message that was put on it.
+    pub fn tapped() -> (Self, impl FnMut() -> Option<ToHost>) {
+        let (line, mut outbox) = unbounded_channel();
+        let next = move || loop {
+            if let Outgoing::Message(message) = outbox.try_recv().ok()? {
+                return Some(message);
+            }
+        };
+        (Self(line), next)
+    }
+
     /// Queues a message. With the host gone it is lost, and this process is about to end.
     pub fn tell(&self, message: ToHost) {
         let _ = self.0.send(Outgoing::Message(message));

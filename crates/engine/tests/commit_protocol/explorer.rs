@@ -1,173 +1,337 @@
-//! Visits every state that three hosts can reach.
+//! Visits every state that the hosts can reach.
 //!
-//! A host is a function of the replies that it has had, so that history stands for its state. The
-//! histories form a tree. To grow it, the host is run again from its start, and stopped at its next call.
+//! A host is a function of the replies that it has had, so that history stands for its state. To
+//! learn what it does after a new history, it is run again from its start with those replies. Where
+//! its past no longer matters, as at a checkpoint, the first history to get there stands for all.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     collections::{HashMap, HashSet},
+    fmt,
+    hash::Hash,
+    iter,
+    ops::Index,
     rc::Rc,
 };
 
+use anyhow::{Result, bail, ensure};
+use rustc_hash::FxBuildHasher;
+
 use crate::{
-    host::{self, End, Scenario},
-    invariants::{self, Facts},
+    Scenario,
+    host::Setting,
+    invariants::{Claim, Logged},
     machine,
-    storage::{Call, Links, Reply, Storage},
+    storage::{Bytes, Call, OUTPUT, Reply, Storage},
 };
 
-const HOSTS: usize = 3;
+const MOST_HOSTS: usize = 3;
 
-/// An index into [`Explorer::storages`].
-type StorageId = u32;
-/// An index into [`Explorer::histories`].
+/// The history of a host that has ended.
+const ENDED: HistoryId = 0;
+
+type CallId = u32;
 type HistoryId = u32;
-type State = (StorageId, [HistoryId; HOSTS]);
+type ReplyId = u32;
+type StorageId = u32;
+type State = (StorageId, [HistoryId; MOST_HOSTS]);
+type Map<K, V> = HashMap<K, V, FxBuildHasher>;
+
+/// How much was explored.
+#[derive(Debug)]
+pub struct Extent {
+    states: usize,
+    storages: usize,
+    histories: usize,
+}
 
 struct Explorer {
     scenario: Scenario,
-    links: Links,
-    storages: Vec<(Storage, Facts)>,
-    storage_ids: HashMap<Storage, StorageId>,
+    setting: Setting,
+    storages: Numbered<Storage>,
+    /// What the log says in each of them.
+    logged: Vec<Rc<Logged>>,
+    logs: Map<Vec<Bytes>, Rc<Logged>>,
+    calls: Numbered<Call>,
+    replies: Numbered<Reply>,
     histories: Vec<History>,
     /// The history that follows from each reply.
-    children: HashMap<(HistoryId, Reply), HistoryId>,
-    steps: HashMap<(StorageId, HistoryId), (StorageId, HistoryId)>,
+    children: Map<(HistoryId, ReplyId), HistoryId>,
+    /// The history that stands for all which have made this call.
+    representatives: Map<CallId, HistoryId>,
+    effects: Map<(StorageId, CallId), Effect>,
+    steps: Map<(StorageId, HistoryId), (StorageId, HistoryId)>,
 }
 
+#[derive(Clone, Copy)]
 struct History {
     host: u64,
     /// The history before it, and the reply since.
-    parent: Option<(HistoryId, Reply)>,
-    announced: u64,
-    next: Next,
+    parent: Option<(HistoryId, ReplyId)>,
+    next: CallId,
 }
 
-enum Next {
-    Call(Call),
-    End(End),
+/// What a call does to one state of storage.
+#[derive(Clone, Copy)]
+struct Effect {
+    storage: StorageId,
+    reply: ReplyId,
+    is_independent: bool,
 }
 
-/// Gives the number of states, or the first broken promise with the calls that led to it.
-pub fn explore(scenario: Scenario, links: Links) -> Result<usize, String> {
-    let (storages, storage_ids, histories, children, steps) = Default::default();
-    let mut explorer =
-        Explorer { scenario, links, storages, storage_ids, histories, children, steps };
-    let mut start = (explorer.intern(Storage::new())?, [0; HOSTS]);
-    for host in 0..HOSTS {
-        start.1[host] = explorer.grow(host as u64, None)?;
-    }
-    let (mut seen, mut pending) = (HashSet::from([start]), vec![start]);
+/// Gives each value a small number, by which it is then compared.
+struct Numbered<T> {
+    values: Vec<Rc<T>>,
+    numbers: Map<Rc<T>, u32>,
+}
+
+/// Gives the first broken promise, if there is one, with the calls that led to it.
+pub fn explore(scenario: Scenario) -> Result<Extent, String> {
+    let (mut explorer, start) = Explorer::start(scenario).map_err(|error| format!("{error:#}"))?;
+    let (mut seen, mut pending) = (HashSet::with_hasher(FxBuildHasher), vec![start]);
     while let Some(state) = pending.pop() {
-        let blame =
-            |explorer: &Explorer, violation| format!("{violation}\n{}", explorer.describe(state));
-        explorer.check(state).map_err(|violation| blame(&explorer, violation))?;
-        for host in 0..HOSTS {
+        for place in (0..MOST_HOSTS).filter(|&place| state.1[place] != ENDED) {
             let mut next = state;
-            (next.0, next.1[host]) = explorer
-                .step(state.0, state.1[host])
-                .map_err(|violation| blame(&explorer, violation))?;
+            (next.0, next.1[place]) = explorer
+                .step(state.0, state.1[place])
+                .map_err(|violation| format!("{violation:#}\n{}", explorer.describe(state)))?;
+            next.1.sort_unstable();
             if seen.insert(next) {
                 pending.push(next);
+                if seen.len() % (1 << 21) == 0 {
+                    eprintln!(
+                        "{} {} {} {} {}",
+                        seen.len(),
+                        explorer.logged.len(),
+                        explorer.histories.len(),
+                        explorer.steps.len(),
+                        explorer.effects.len()
+                    );
+                }
             }
         }
     }
-    Ok(seen.len())
+    let (storages, histories) = (explorer.logged.len(), explorer.histories.len());
+    Ok(Extent { states: seen.len(), storages, histories })
 }
 
 impl Explorer {
-    /// What hosts have told their users must be true.
-    fn check(&self, (storage, histories): State) -> Result<(), String> {
-        let facts = self.storages[storage as usize].1;
-        for history in histories.map(|id| &self.histories[id as usize]) {
-            if history.announced > facts.saved_tasks {
-                return Err("a phase that was announced as saved is lost".into());
-            }
-            if matches!(history.next, Next::End(End::Complete)) && !facts.has_output {
-                return Err("a host has succeeded without an output".into());
-            }
+    fn start(scenario: Scenario) -> Result<(Self, State)> {
+        let mut storage = Storage::new();
+        let setting = machine::run_alone(&mut storage, || Setting::prepare(scenario))?;
+        let (logged, logs, children, representatives, effects, steps) = Default::default();
+        let mut explorer = Self {
+            scenario,
+            setting,
+            storages: Numbered::new(),
+            logged,
+            logs,
+            calls: Numbered::new(),
+            replies: Numbered::new(),
+            histories: vec![History { host: 0, parent: None, next: CallId::MAX }],
+            children,
+            representatives,
+            effects,
+            steps,
+        };
+        let mut start = (explorer.admit(storage)?, [ENDED; MOST_HOSTS]);
+        for (place, host) in explorer.setting.hosts().enumerate() {
+            start.1[place] = explorer.grow(host, None, start.0)?;
         }
-        Ok(())
+        Ok((explorer, start))
     }
 
     /// One call of a host, with the independent calls that follow it.
-    fn step(
-        &mut self,
-        from: StorageId,
-        start: HistoryId,
-    ) -> Result<(StorageId, HistoryId), String> {
+    fn step(&mut self, from: StorageId, start: HistoryId) -> Result<(StorageId, HistoryId)> {
         if let Some(&known) = self.steps.get(&(from, start)) {
             return Ok(known);
         }
-        let (mut storage, mut at) = (self.storages[from as usize].0.clone(), start);
-        while let Next::Call(call) = &self.histories[at as usize].next
-            && (at == start || storage.is_independent(call))
-        {
-            let edge = (at, storage.apply(call, self.links));
-            at = match self.children.get(&edge) {
+        let (mut storage, mut at) = (from, start);
+        while at != ENDED {
+            let History { host, next, .. } = self.histories[at as usize];
+            let effect = self.effect(storage, next)?;
+            if at != start && !effect.is_independent {
+                break;
+            }
+            storage = effect.storage;
+            at = match self.children.get(&(at, effect.reply)) {
                 Some(&child) => child,
-                None => self.grow(self.histories[at as usize].host, Some(edge))?,
+                None => self.follow(host, (at, effect.reply), storage)?,
             };
         }
-        let step = (self.intern(storage)?, at);
-        self.steps.insert((from, start), step);
-        Ok(step)
+        self.steps.insert((from, start), (storage, at));
+        Ok((storage, at))
     }
 
-    /// Finds what a host does after a new history.
-    fn grow(&mut self, host: u64, parent: Option<(HistoryId, Reply)>) -> Result<HistoryId, String> {
-        let mut replies: Vec<_> =
-            self.ancestry(parent.as_ref()).map(|(_, reply)| reply.clone()).collect();
-        let (unanswered, announced) = (Rc::new(RefCell::new(None)), Cell::new(0));
-        let noted = unanswered.clone();
-        let server = move |call| replies.pop().or_else(|| noted.replace(Some(call)).and(None));
-        let next = match machine::run(Box::new(server), || {
-            host::run(host, self.scenario, &announced)
-        }) {
-            Some(end) => Next::End(end.map_err(|error| format!("host {host} failed: {error:#}"))?),
-            None => Next::Call(unanswered.take().unwrap()),
-        };
-        let id = self.histories.len() as HistoryId;
-        self.children.extend(parent.clone().map(|edge| (edge, id)));
-        self.histories.push(History { host, parent, announced: announced.get(), next });
-        Ok(id)
-    }
-
-    fn intern(&mut self, storage: Storage) -> Result<StorageId, String> {
-        if let Some(&id) = self.storage_ids.get(&storage) {
-            return Ok(id);
+    /// Makes a call, and checks the promises after it.
+    fn effect(&mut self, from: StorageId, id: CallId) -> Result<Effect> {
+        if let Some(&known) = self.effects.get(&(from, id)) {
+            return Ok(known);
         }
-        let facts = invariants::check(&storage).map_err(|violation| format!("{violation:#}"))?;
-        let id = self.storages.len() as StorageId;
-        self.storage_ids.insert(storage.clone(), id);
-        self.storages.push((storage, facts));
+        let (before, call) = (&self.storages[from], &self.calls[id]);
+        match *call {
+            Call::Claim(claim) => self.logged[from as usize].check_claim(claim, before)?,
+            Call::ClearUp => self.logged[from as usize].check_claim(Claim::Complete, before)?,
+            _ => {}
+        }
+        let is_independent = before.is_independent(call);
+        let (reply, storage) = match before.reply(call, self.scenario.links) {
+            Some(reply) => (reply, from),
+            None => {
+                let mut after = before.clone();
+                let reply = after.apply(call, self.scenario.links);
+                let output = OUTPUT.as_ref();
+                ensure!(after.has(output) || !before.has(output), "the output is lost");
+                ensure!(after.records().starts_with(&before.records()), "a record has changed");
+                (reply, self.admit(after)?)
+            }
+        };
+        let effect = Effect { storage, reply: self.replies.number(reply), is_independent };
+        self.effects.insert((from, id), effect);
+        Ok(effect)
+    }
+
+    /// Numbers a state of storage, and checks it if it is new.
+    fn admit(&mut self, storage: Storage) -> Result<StorageId> {
+        let id = self.storages.number(storage);
+        if id as usize == self.logged.len() {
+            let storage = &self.storages[id];
+            let logged = match self.logs.get(&storage.records()) {
+                Some(logged) => logged.clone(),
+                None => Logged::read(storage, self.scenario)?,
+            };
+            logged.check(storage)?;
+            self.logs.insert(storage.records(), logged.clone());
+            self.logged.push(logged);
+        }
         Ok(id)
+    }
+
+    /// Finds the history that follows a reply which this one has not had before.
+    fn follow(
+        &mut self,
+        host: u64,
+        edge: (HistoryId, ReplyId),
+        storage: StorageId,
+    ) -> Result<HistoryId> {
+        let call = self.histories[edge.0 as usize].next;
+        let key = match self.calls[call] {
+            // Any number of hosts would delete the same files in the same order, so one is enough.
+            Call::ClearUp if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
+            Call::Checkpoint(_) | Call::ClearUp => call,
+            Call::Forget => {
+                let is_start = |&(at, _): &_| *self.next_call(at) == Call::Detach;
+                let (start, _) = self.ancestry(Some(edge)).find(is_start).unwrap();
+                self.calls.number(Call::Checkpoint(format!("it detached a thread at {start}")))
+            }
+            _ => return self.grow(host, Some(edge), storage),
+        };
+        let child = match self.representatives.get(&key) {
+            Some(&known) => known,
+            None => self.grow(host, Some(edge), storage)?,
+        };
+        self.representatives.insert(key, child);
+        self.children.insert(edge, child);
+        Ok(child)
+    }
+
+    /// Finds what a host does after a new history. Running it again is costly, so it goes on alone
+    /// with a copy of `storage`, as far as the next place where histories may meet.
+    fn grow(
+        &mut self,
+        host: u64,
+        parent: Option<(HistoryId, ReplyId)>,
+        storage: StorageId,
+    ) -> Result<HistoryId> {
+        let known = |(_, reply)| self.replies[reply].clone();
+        let mut past: Vec<_> = self.ancestry(parent).map(known).collect();
+        let (mut storage, links) = (self.storages[storage].clone(), self.scenario.links);
+        let future = Rc::new(RefCell::new(Vec::new()));
+        let noted = future.clone();
+        let server = move |call| {
+            past.pop().or_else(|| {
+                let may_meet = matches!(call, Call::Checkpoint(_) | Call::Forget | Call::ClearUp);
+                let reply = (!may_meet).then(|| storage.apply(&call, links));
+                noted.borrow_mut().push((call, reply.clone()));
+                reply
+            })
+        };
+        let ending = machine::run(Box::new(server), || self.setting.run(host));
+        let mut future = future.take();
+        // A failure is reported once it is reached, since a promise may be broken on the way.
+        if let Some(Err(error)) = &ending {
+            let Some((_, reply)) = future.last_mut() else {
+                bail!("host {host} failed: {error:#}")
+            };
+            *reply = None;
+        }
+
+        let first = if future.is_empty() { ENDED } else { self.histories.len() as HistoryId };
+        let mut edge = parent;
+        for (call, reply) in future {
+            let (id, next) = (self.histories.len() as HistoryId, self.calls.number(call));
+            self.histories.push(History { host, parent: edge, next });
+            self.children.extend(edge.map(|edge| (edge, id)));
+            edge = reply.map(|reply| (id, self.replies.number(reply)));
+        }
+        self.children.extend(edge.map(|edge| (edge, ENDED)));
+        Ok(first)
+    }
+
+    fn next_call(&self, history: HistoryId) -> &Call {
+        &self.calls[self.histories[history as usize].next]
     }
 
     /// Latest first.
-    fn ancestry<'a>(
-        &'a self,
-        last: Option<&'a (HistoryId, Reply)>,
-    ) -> impl Iterator<Item = &'a (HistoryId, Reply)> {
-        std::iter::successors(last, |(before, _)| self.histories[*before as usize].parent.as_ref())
+    fn ancestry(
+        &self,
+        last: Option<(HistoryId, ReplyId)>,
+    ) -> impl Iterator<Item = (HistoryId, ReplyId)> {
+        iter::successors(last, |&(before, _)| self.histories[before as usize].parent)
     }
 
-    /// Each host's last calls.
+    /// Each host's last calls. Those before a checkpoint may be from another path to it.
     fn describe(&self, (_, histories): State) -> String {
         let mut lines = Vec::new();
-        for history in histories.map(|id| &self.histories[id as usize]) {
-            for (before, reply) in self.ancestry(history.parent.as_ref()).take(30) {
-                if let Next::Call(call) = &self.histories[*before as usize].next {
-                    lines.push(format!(
-                        "host {}: {:.90} -> {:.60}",
-                        history.host,
-                        format!("{call:?}"),
-                        format!("{reply:?}")
-                    ));
-                }
+        for id in histories.into_iter().filter(|&id| id != ENDED) {
+            let History { host, parent, .. } = self.histories[id as usize];
+            lines.push(format!("host {host}: {:.90}", format!("{:?}", self.next_call(id))));
+            for (before, reply) in self.ancestry(parent).take(40) {
+                let (call, reply) = (self.next_call(before), &self.replies[reply]);
+                let (call, reply) = (format!("{call:?}"), format!("{reply:?}"));
+                lines.push(format!("host {host}: {call:.90} -> {reply:.60}"));
             }
         }
         lines.reverse();
         lines.join("\n")
+    }
+}
+
+impl<T: Eq + Hash> Numbered<T> {
+    fn new() -> Self {
+        Self { values: Vec::new(), numbers: Map::default() }
+    }
+
+    fn number(&mut self, value: T) -> u32 {
+        let value = Rc::new(value);
+        *self.numbers.entry(value.clone()).or_insert_with(|| {
+            self.values.push(value);
+            self.values.len() as u32 - 1
+        })
+    }
+}
+
+impl<T> Index<u32> for Numbered<T> {
+    type Output = T;
+
+    fn index(&self, number: u32) -> &T {
+        &self.values[number as usize]
+    }
+}
+
+impl fmt::Display for Extent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { states, storages, histories } = self;
+        write!(f, "{states} states, of {storages} storages and {histories} histories")
     }
 }

@@ -1,154 +1,185 @@
-//! What each host does. Every decision and every file call is the engine's: this only calls them in
-//! the order in which a host's log thread and a leader's committer do.
+//! What each host does: it looks at the log, finishes a sealed job or opens an epoch, and leads.
+//! Every decision and every file call is the engine's.
 
-use std::{cell::Cell, path::Path, sync::Arc};
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
-use logstep_collective::view::{Epoch, Host, HostId, View};
-use logstep_engine::internals::{
-    CommitLog, EpochLog, Fate, Folders, LoggedEpoch, Next,
-    checksums::{LIST, List},
-    cleanup, finish_for_leader, is_withdrawn, publish, staging_name,
+use anyhow::{Result, bail};
+use logstep_collective::view::{Epoch, Host, HostId, Node, NodeId, View};
+use logstep_engine::{
+    JobSpec,
+    internals::{
+        EpochLog, LoggedEpoch, LoneLeader, Next, finish,
+        messages::{Ending, NodeConfig, ToHost},
+        prepare,
+    },
 };
 use logstep_io::fs;
-use logstep_protocol::{
-    message::{
-        orders::WriteId,
-        record::{EpochRecord, Launch, Record, Sealed},
-    },
-    saved::ledger::{Ledger, fixtures},
-    snapshot::PhaseWriter,
-};
+use logstep_net::Secret;
+use logstep_protocol::message::record::{EpochRecord, Launch};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
     storage::{Folder, block_on},
-    sum::Sum,
 };
 
-use crate::storage::{LOG, OUTPUT, STAGING_AREA, STATE};
+use crate::{
+    Scenario, Trouble,
+    invariants::Claim,
+    job, machine,
+    members::Members,
+    storage::{LOG, PLANS},
+};
 
-/// A phase saves one task. An epoch's first has a snapshot, and its second has none.
-pub const TASKS: u64 = 2;
-pub const PART: &str = "part";
+const MEMORY_BYTES: u64 = 256 << 20;
 
-#[derive(Clone, Copy)]
-pub struct Scenario {
-    pub damages_first_seal: bool,
+/// A leader that needs more is stuck.
+const MOST_TICKS: usize = 100;
+
+/// A host that tries to take the job over.
+#[derive(Clone, Copy, Debug)]
+pub enum Rival {
+    /// It is in the first epoch, and carries the launch on if that has not ended.
+    Member = 1,
+    /// The user has started the command again.
+    Relaunch = 2,
 }
 
-/// How a host's try has ended.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum End {
-    /// It would exit with status 0.
-    Complete,
-    /// Another host has got in first, or the sealed folder was withdrawn.
-    GaveWay,
-}
-
-/// One try at finishing the job. `announced` is set to the tasks that it has called saved.
-pub fn run(me: u64, scenario: Scenario, announced: &Cell<u64>) -> Result<End> {
-    fastrand::seed(me);
-    let log = CommitLog::open(STATE.as_ref(), &format!("node-{me}"))?;
-    let mut epochs =
-        EpochLog::new(Protocol::new(Folder::new(LOG.into()), &format!("host-{me}"), 0));
-    block_on(epochs.look(None))?;
-    if let Some(sealed) = epochs.sealed() {
-        if !is_withdrawn(sealed)
-            && finish_for_leader(STATE.as_ref(), &log, sealed)? == Fate::Published
-        {
-            return Ok(End::Complete);
-        }
-        epochs.void_seal();
-    }
-
-    let last = epochs.opened().map_or(Epoch(0), |opened| opened.opening.view.epoch);
-    let view = view(last.next(), me);
-    let next = block_on(epochs.consider(&view, None))?;
-    if matches!(next, Next::Yield) {
-        return Ok(End::GaveWay);
-    }
-    block_on(epochs.open(epoch_record(view.clone()), &next))?;
-    match epochs.opened() {
-        Some(opened) if opened.opening.view == view => lead(opened, &log, scenario, announced),
-        _ => Ok(End::GaveWay),
-    }
-}
-
-/// What the part of an epoch's output holds.
-pub fn output_of(epoch: u64) -> Vec<u8> {
-    format!("made in epoch {epoch}").into()
-}
-
-fn lead(
-    opened: &LoggedEpoch,
-    log: &CommitLog,
+/// What the hosts know when the exploration starts.
+pub struct Setting {
     scenario: Scenario,
-    announced: &Cell<u64>,
-) -> Result<End> {
-    let (view, mut positions) = (&opened.opening.view, opened.position + 1..);
-    // Records carry their writer's epoch in place of a date.
-    let epoch = u64::from(view.epoch.0);
-    let ledger = log.ledger(positions.start)?.unwrap_or_else(|| Ledger::new(0, fixtures::shape(1)));
-    let folders = Folders::new(&Anchor::new(STATE.as_ref()), STAGING_AREA.as_ref(), Arc::default());
-    cleanup::sweep(view, &ledger, &folders);
-
-    let mut append = |record: &Record| log.append(positions.next().unwrap(), record);
-    let mut phases = PhaseWriter::new(ledger);
-    for task in phases.ledger().saved_tasks().len()..TASKS {
-        let entry = fixtures::mapped(task as u32, task..task + 1);
-        if !append(&phases.record(entry, Default::default(), Default::default(), epoch).0)? {
-            return Ok(End::GaveWay);
-        }
-        announced.set(task + 1);
-    }
-
-    let staging = Path::new(STAGING_AREA).join(staging_name(view.epoch, WriteId(1)));
-    let (sound, is_damaged) = (output_of(epoch), scenario.damages_first_seal && epoch == 1);
-    let bytes = if is_damaged { sound.to_ascii_uppercase() } else { sound.clone() };
-    let list = List([(PART.into(), Sum::of(&sound))].into()).encode();
-    let fill = |()| {
-        fs::write(staging.join(PART), bytes).and_then(|()| fs::write(staging.join(LIST), &list))
-    };
-    // A later leader's sweep may delete the folder. The engine then tries to record a failure.
-    if fs::create_dir(&staging).and_then(fill).is_err() {
-        return Ok(End::GaveWay);
-    }
-    let (bytes, checked, progress, usage, tables, warnings) = Default::default();
-    let (output, list) = (OUTPUT.into(), Sum::of(&list));
-    let sealed = Sealed {
-        staging,
-        output,
-        list,
-        bytes,
-        checked,
-        progress,
-        usage,
-        tables,
-        warnings,
-        unix_ms: epoch,
-    };
-    let is_published = append(&Record::Sealed(sealed.clone()))?
-        && publish(STATE.as_ref(), log, &sealed, None)? == Fate::Published;
-    Ok(if is_published { End::Complete } else { End::GaveWay })
+    spec: JobSpec,
+    /// What each host would launch, by its number.
+    launches: Vec<Launch>,
+    first_epoch: LoggedEpoch,
 }
 
-/// The first two hosts are members from the start, and the third is of a second launch.
+impl Setting {
+    /// Plans the job, and has host 0 open the first epoch.
+    pub fn prepare(scenario: Scenario) -> Result<Self> {
+        let (spec, mut launches) = (job::spec(scenario.stages), Vec::new());
+        for host in 0..3 {
+            fastrand::seed(host);
+            let launch = prepare(&spec, &Anchor::new(&spec.state))?;
+            fs::create_dir(shared_folder(&launch))?;
+            for file in &launch.shared {
+                fs::hard_link(&file.path, shared_folder(&launch).join(&file.name))?;
+            }
+            launches.push(launch);
+        }
+        let mut epochs = epoch_log(0);
+        block_on(epochs.open(opening(view(Epoch(1), 0), &launches[0]), &Next::Launch))?;
+        Ok(Self { scenario, spec, launches, first_epoch: epochs.opened().unwrap().clone() })
+    }
+
+    /// The hosts' numbers.
+    pub fn hosts(&self) -> impl Iterator<Item = u64> + use<> {
+        [0].into_iter().chain(self.scenario.rivals.iter().map(|&rival| rival as u64))
+    }
+
+    /// One host's try at finishing the job.
+    pub fn run(&self, me: u64) -> Result<()> {
+        fastrand::seed(me);
+        if me == 0 { self.lead(self.first_epoch.clone()) } else { self.take_over(me) }
+    }
+
+    fn take_over(&self, me: u64) -> Result<()> {
+        let mut epochs = epoch_log(me);
+        block_on(epochs.look(None))?;
+        machine::checkpoint(format!("{me} has looked: {epochs:?}"));
+        let last = epochs.opened().unwrap().opening.clone();
+        if let Some(sealed) = epochs.sealed() {
+            if finish(&self.spec, &last.launch, sealed)? {
+                machine::claim(Claim::Complete);
+                return Ok(());
+            }
+            epochs.void_seal();
+            machine::checkpoint(format!("{me} has voided the seal: {epochs:?}"));
+        }
+
+        let view = view(last.view.epoch.next(), me);
+        let next = block_on(epochs.consider(&view, None))?;
+        let launch = match &next {
+            Next::Yield => return Ok(()),
+            Next::Launch => &self.launches[me as usize],
+            Next::Continue(launch) => launch,
+        };
+        machine::checkpoint(format!("{me} proposes {view:?} as {next:?}: {epochs:?}"));
+        block_on(epochs.open(opening(view.clone(), launch), &next))?;
+        match epochs.opened() {
+            Some(opened) if opened.opening.view == view => self.lead(opened.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    fn lead(&self, opened: LoggedEpoch) -> Result<()> {
+        machine::checkpoint(format!("it leads {opened:?}"));
+        let (view, shared) = (opened.opening.view.clone(), shared_folder(&opened.opening.launch));
+        // So every record tells which epoch's leader wrote it.
+        machine::set_date(Duration::from_millis(view.epoch.0.into()));
+        fastrand::seed(view.epoch.0.into());
+        let config = NodeConfig {
+            id: NodeId { host: view.hosts[0].id, serial: 0 },
+            address: view.hosts[0].address,
+            host_name: String::new(),
+            secret: Secret::new([0; 32]),
+            threads: 1,
+            memory_bytes: MEMORY_BYTES,
+        };
+        let mut leader = LoneLeader::start(self.spec.clone(), &config, shared, opened)?;
+        let trouble = if view.epoch == Epoch(1) { self.scenario.trouble } else { Trouble::None };
+        let mut members = Members::new(&view, &self.spec, self.scenario.stages, trouble);
+        for _ in 0..MOST_TICKS {
+            let orders = leader.decide(members.report());
+            while let Some(message) = leader.poll_message() {
+                let last = match message {
+                    ToHost::Progress { progress, .. } => {
+                        machine::claim(Claim::Saved(progress.saved_phases, progress.saved_tasks));
+                        continue;
+                    }
+                    ToHost::Ended(Ending::Complete) => Claim::Complete,
+                    ToHost::Ended(Ending::Halted(_)) if trouble == Trouble::Failure => {
+                        Claim::Halted
+                    }
+                    ToHost::Fenced => Claim::Fenced(view.epoch),
+                    ToHost::WrongMount(_) => Claim::WrongMount(view.epoch),
+                    other => bail!("its leader said {other:?}"),
+                };
+                machine::claim(last);
+                return Ok(());
+            }
+            // A write fails only if a later leader has deleted its folder.
+            if members.obey(orders).is_err() {
+                machine::claim(Claim::Fenced(view.epoch));
+                return Ok(());
+            }
+        }
+        bail!("its leader is stuck")
+    }
+}
+
+fn epoch_log(host: u64) -> EpochLog<Folder> {
+    EpochLog::new(Protocol::new(Folder::new(LOG.into()), &format!("host-{host}"), 0))
+}
+
+/// Stands for the copy of a launch's shared files that each host has in memory.
+fn shared_folder(launch: &Launch) -> PathBuf {
+    format!("{PLANS}/{}", launch.id).into()
+}
+
 fn view(epoch: Epoch, leader: u64) -> View {
     let host = |id| Host {
         id: HostId(id),
         address: ([127, 0, 0, 1], 0).into(),
         build: Default::default(),
         threads: 1,
-        memory_bytes: 0,
-        nodes: Vec::new(),
+        memory_bytes: MEMORY_BYTES,
+        nodes: vec![Node { serial: 0, port: 1 }],
     };
-    let hosts = if leader < 2 { vec![host(leader), host(1 - leader)] } else { vec![host(leader)] };
-    View { epoch, hosts, excluded: Vec::new() }
+    let fellow = (leader == 0).then(|| host(Rival::Member as u64));
+    View::new(epoch, [host(leader)].into_iter().chain(fellow).collect())
 }
 
-fn epoch_record(view: View) -> EpochRecord {
-    let (settings, shared, missing, excluded) = Default::default();
-    let launch = Launch { id: 0, unix_ms: 0, settings, tasks: TASKS, shared };
-    EpochRecord { view, launch, missing, excluded, unix_ms: 0 }
+fn opening(view: View, launch: &Launch) -> EpochRecord {
+    let (missing, excluded, unix_ms) = Default::default();
+    EpochRecord { view, launch: launch.clone(), missing, excluded, unix_ms }
 }

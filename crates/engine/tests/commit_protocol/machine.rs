@@ -1,13 +1,15 @@
 //! A machine on which the engine's file calls go to the explorer, and no time passes but in sleep.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     ffi::OsStr,
     io::{self, ErrorKind},
+    mem,
     ops::Range,
     panic::{self, AssertUnwindSafe},
     path::{Path, PathBuf},
     pin::Pin,
+    rc::Rc,
     sync::{LazyLock, Mutex, Once},
     time::{Duration, Instant, SystemTime},
 };
@@ -15,8 +17,9 @@ use std::{
 use logstep_io::{Machine, traits::*};
 
 use crate::{
-    processes::NoProcesses,
-    storage::{Call, Reply},
+    invariants::Claim,
+    isolation::Isolation,
+    storage::{Bytes, Call, LISTINGS, Links, Reply, Storage, is_draft, is_modelled},
 };
 
 /// Answers a call, or gives nothing to stop the host just before it.
@@ -24,7 +27,27 @@ type Server = Box<dyn FnMut(Call) -> Option<Reply>>;
 
 thread_local! {
     static SERVER: RefCell<Option<Server>> = const { RefCell::new(None) };
-    static SLEPT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static HOST: RefCell<Host> = RefCell::default();
+}
+
+/// What only the running host knows.
+#[derive(Default)]
+struct Host {
+    slept: Duration,
+    date: Duration,
+    /// The draft of a record. No other host knows its name, so it need not be on storage.
+    draft: Bytes,
+    thread: Thread,
+}
+
+/// Which of a host's threads is running.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Thread {
+    #[default]
+    Main,
+    Committer,
+    /// One that the committer has started, to delete files. Nothing waits for it.
+    Deleter,
 }
 
 struct Model;
@@ -48,15 +71,43 @@ pub fn run<T>(server: Server, host: impl FnOnce() -> T) -> Option<T> {
         files: &Model,
         clock: &Model,
         threads: &Model,
-        processes: &NoProcesses,
-        ..Machine::real()
+        processes: &Isolation,
+        transport: &Isolation,
     };
     INSTALL.call_once(|| logstep_io::install(machine));
     SERVER.set(Some(server));
-    SLEPT.set(Duration::ZERO);
+    HOST.take();
     let result = panic::catch_unwind(AssertUnwindSafe(host));
     SERVER.set(None);
     result.map_err(|panic| panic.downcast::<Stopped>().map_err(panic::resume_unwind)).ok()
+}
+
+/// Runs something to its end, with storage to itself.
+pub fn run_alone<T>(storage: &mut Storage, host: impl FnOnce() -> T) -> T {
+    let shared = Rc::new(RefCell::new(storage.clone()));
+    let served = shared.clone();
+    let server = move |call| Some(served.borrow_mut().apply(&call, Links::Exclusive));
+    let result = run(Box::new(server), host).unwrap();
+    *storage = shared.borrow().clone();
+    result
+}
+
+/// Says that all that this host will do follows from `state`, however it came here.
+pub fn checkpoint(state: String) {
+    call(Call::Checkpoint(state)).unwrap();
+}
+
+pub fn claim(claim: Claim) {
+    call(Call::Claim(claim)).unwrap();
+}
+
+pub fn set_date(since_1970: Duration) {
+    HOST.with_borrow_mut(|host| host.date = since_1970);
+}
+
+/// Makes a call that changes a path. Reports and the like are written to no effect.
+fn change(path: &Path, request: impl FnOnce() -> Call) -> io::Result<()> {
+    if is_modelled(path) && !is_draft(path) { call(request()).map(drop) } else { Ok(()) }
 }
 
 fn call(call: Call) -> io::Result<Reply> {
@@ -70,7 +121,7 @@ fn call(call: Call) -> io::Result<Reply> {
 impl FileSystem for Model {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         let (is_folder, bytes) = match flags.create || flags.create_new {
-            true => (false, Vec::new()),
+            true => change(path, || Call::Create(path.into())).map(|()| (false, Vec::new()))?,
             false => match call(Call::Read(path.into()))? {
                 Reply::File(bytes) => (false, bytes.to_vec()),
                 _ => (true, Vec::new()),
@@ -84,6 +135,10 @@ impl FileSystem for Model {
     }
 
     fn list(&self, path: &Path) -> io::Result<Names> {
+        // `cleanup::remove_all` begins so. Only a sweep, on a thread of its own, lists the same.
+        if path == Path::new(LISTINGS) && HOST.with_borrow(|host| host.thread != Thread::Deleter) {
+            call(Call::ClearUp)?;
+        }
         match call(Call::List(path.into()))? {
             Reply::Folder(names) => Ok(Box::new(names.into_iter().map(Ok))),
             _ => Err(ErrorKind::NotADirectory.into()),
@@ -91,23 +146,26 @@ impl FileSystem for Model {
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        call(Call::CreateFolder(path.into())).map(drop)
+        change(path, || Call::CreateFolder(path.into()))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        call(Call::Remove(path.into())).map(drop)
+        change(path, || Call::Remove(path.into()))
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
-        self.remove_file(path)
+        change(path, || Call::RemoveIfEmpty(path.into()))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        call(Call::Rename(from.into(), to.into())).map(drop)
+        change(from, || Call::Rename(from.into(), to.into()))
     }
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
-        call(Call::Link(original.into(), link.into())).map(drop)
+        change(link, || match is_draft(original) {
+            true => Call::Append(link.into(), HOST.with_borrow(|host| host.draft.clone())),
+            false => Call::Link(original.into(), link.into()),
+        })
     }
 
     fn symlink(&self, _: &Path, _: &Path) -> io::Result<()> {
@@ -135,13 +193,16 @@ impl OpenFile for Handle {
     fn write(&self, more: &[u8], _: Option<u64>) -> io::Result<usize> {
         let (bytes, _) = &mut *self.bytes.lock().unwrap();
         bytes.extend(more);
-        call(Call::Write(self.path.clone(), bytes[..].into())).map(|_| more.len())
+        if is_draft(&self.path) {
+            HOST.with_borrow_mut(|host| host.draft = bytes[..].into());
+        }
+        change(&self.path, || Call::Write(self.path.clone(), bytes[..].into())).map(|()| more.len())
     }
 
     fn metadata(&self) -> io::Result<Metadata> {
         let kind = if self.is_folder { FileKind::Folder } else { FileKind::File };
         let bytes = self.bytes.lock().unwrap().0.len() as u64;
-        Ok(Metadata { kind, bytes, modified: Model.date(), mode: 0o600, owner: (0, 0) })
+        Ok(Metadata { kind, bytes, modified: SystemTime::UNIX_EPOCH, mode: 0o600, owner: (0, 0) })
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -173,22 +234,22 @@ impl OpenFile for Handle {
     }
 
     fn map_sealed(&self) -> io::Result<Mapping> {
-        Err(ErrorKind::Unsupported.into())
+        Ok(Box::new(self.bytes.lock().unwrap().0.clone()))
     }
 }
 
 impl Clock for Model {
     fn now(&self) -> Instant {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        *START + SLEPT.get()
+        *START + self.uptime()
     }
 
     fn uptime(&self) -> Duration {
-        SLEPT.get()
+        HOST.with_borrow(|host| host.slept)
     }
 
     fn date(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH
+        SystemTime::UNIX_EPOCH + HOST.with_borrow(|host| host.date)
     }
 
     fn timer(&self, _: Instant) -> Pin<Box<dyn Future<Output = ()> + Send + Sync>> {
@@ -197,7 +258,7 @@ impl Clock for Model {
 
     /// Oversleeps, so that a wait for something that never comes takes few steps.
     fn sleep(&self, time: Duration) {
-        SLEPT.set(SLEPT.get() + time + Duration::from_secs(3));
+        HOST.with_borrow_mut(|host| host.slept += time + Duration::from_secs(3));
     }
 }
 
@@ -213,7 +274,17 @@ impl Threads for Model {
     }
 
     fn spawn_blocking(&self, routine: Routine<'static>) {
-        routine();
+        let switch = |to| HOST.with_borrow_mut(|host| mem::replace(&mut host.thread, to));
+        let caller = switch(Thread::Committer);
+        if caller == Thread::Main {
+            routine();
+        } else {
+            switch(Thread::Deleter);
+            call(Call::Detach).unwrap();
+            routine();
+            call(Call::Forget).unwrap();
+        }
+        switch(caller);
     }
 
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {
@@ -230,9 +301,8 @@ impl Threads for Model {
         unreachable!("{NO_EVENT_LOOP}")
     }
 
-    fn spawn_task(&self, _: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        unreachable!("{NO_EVENT_LOOP}")
-    }
+    /// A node's tasks serve its links, and it has none here.
+    fn spawn_task(&self, _: Pin<Box<dyn Future<Output = ()> + Send>>) {}
 
     fn yield_now(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         unreachable!("{NO_EVENT_LOOP}")

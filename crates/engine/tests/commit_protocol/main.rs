@@ -1,9 +1,11 @@
-//! An exhaustive check of the commit protocol: epochs, phases, snapshots, the seal and the rename.
+//! An exhaustive check of the commit protocol: epochs, phases, snapshots, deletions, the seal and the
+//! rename.
 //!
-//! Three hosts each try to take the job over, at any moment, as if they had given the others up for
-//! dead. They run the engine's own code, on a file system in memory, and every interleaving of their
-//! file calls is explored. A pause is an interleaving in which a host takes no step for a while, and a
-//! crash is one in which it takes no more. So both are covered, at every call.
+//! One host leads a small job. Others try to take it over, at any moment, as if they had given the
+//! rest up for dead. They run the engine's own leader, with its coordinator and committer, on a file
+//! system in memory, and every interleaving of their file calls is explored. A pause is an
+//! interleaving in which a host takes no step for a while, and a crash is one in which it takes no
+//! more. So both are covered, at every call.
 //!
 //! Caches, power cuts and failing calls are not modelled here. The simulator has those.
 #![allow(clippy::unwrap_used, reason = "this is a test")]
@@ -11,32 +13,79 @@
 mod explorer;
 mod host;
 mod invariants;
+mod isolation;
+mod job;
 mod machine;
-mod processes;
+mod members;
 mod storage;
 
 use explorer::explore;
-use host::Scenario;
+use host::Rival::{self, Member, Relaunch};
 use storage::Links;
 
-#[test]
-fn no_interleaving_breaks_a_promise() {
-    let states = explore(Scenario { damages_first_seal: false }, Links::Exclusive).unwrap();
-    eprintln!("{states} states");
+/// What is explored.
+#[derive(Clone, Copy)]
+struct Scenario {
+    /// The hosts that try to take the job from its first leader.
+    rivals: &'static [Rival],
+    /// A second stage has the leader delete the pairs of the first.
+    stages: u8,
+    trouble: Trouble,
+    links: Links,
+}
+
+/// What befalls the first leader, besides its rivals.
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    None,
+    /// A node fails for good after the first task, so the leader saves that and halts.
+    Failure,
+    /// A part is damaged in the first staging folder, after the node has checked it.
+    Damage,
+}
+
+fn check(rivals: &'static [Rival], stages: u8, trouble: Trouble) {
+    match explore(Scenario { rivals, stages, trouble, links: Links::Exclusive }) {
+        Ok(extent) => eprintln!("{rivals:?}: {extent}"),
+        Err(violation) => panic!("violation: {violation}"),
+    }
 }
 
 #[test]
-#[ignore = "it takes four minutes and 7 GB; `make simulate` runs it"]
-fn nor_does_one_in_which_a_sealed_folder_is_damaged() {
-    let states = explore(Scenario { damages_first_seal: true }, Links::Exclusive).unwrap();
-    eprintln!("{states} states");
+fn no_takeover_breaks_a_promise() {
+    check(&[Member], 2, Trouble::None);
+    check(&[Relaunch], 2, Trouble::None);
+}
+
+#[test]
+fn nor_does_one_during_a_halt() {
+    check(&[Member, Relaunch], 1, Trouble::Failure);
+}
+
+#[test]
+fn nor_one_while_a_sealed_folder_is_damaged() {
+    check(&[Member], 1, Trouble::Damage);
+    check(&[Relaunch], 1, Trouble::Damage);
+}
+
+#[test]
+#[ignore = "`make simulate` runs it"]
+fn three_hosts_break_no_promise() {
+    check(&[Member, Relaunch], 1, Trouble::None);
+}
+
+#[test]
+#[ignore = "`make simulate` runs it"]
+fn three_hosts_break_none_while_a_sealed_folder_is_damaged() {
+    check(&[Member, Relaunch], 1, Trouble::Damage);
 }
 
 /// As if records were put in place by `rename`, which is the usual way to write a file atomically.
 #[test]
 fn a_log_whose_names_can_be_taken_twice_is_caught() {
-    let violation =
-        explore(Scenario { damages_first_seal: false }, Links::Overwriting).unwrap_err();
+    let (rivals, trouble) = (&[Member, Relaunch], Trouble::None);
+    let scenario = Scenario { rivals, stages: 1, trouble, links: Links::Overwriting };
+    let violation = explore(scenario).unwrap_err();
     assert!(
         !violation.starts_with("host"),
         "it must break a promise, not merely fail: {violation}"

@@ -4,18 +4,32 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     io::ErrorKind,
+    ops::Bound,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use logstep_store::run::MARKER;
+
+use crate::invariants::Claim;
+
 pub const STATE: &str = "/state";
+pub const LISTINGS: &str = "/state/listings";
 pub const LOG: &str = "/state/log";
+pub const PLANS: &str = "/state/plans";
 pub const STAGING_AREA: &str = "/state/out";
 pub const OUTPUT: &str = "/output";
 
-/// Every name, with its bytes unless it is a folder.
+/// The folders that a job deletes its work from.
+const WORK: [&str; 3] = ["/state/manifests", STAGING_AREA, "/state/runs"];
+
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Storage(BTreeMap<PathBuf, Option<Bytes>>);
+pub struct Storage {
+    /// Every name, with its bytes unless it is a folder.
+    names: BTreeMap<Arc<Path>, Option<Bytes>>,
+    /// Whether a host has begun to delete the work behind the output.
+    is_being_cleared: bool,
+}
 
 pub type Bytes = Arc<[u8]>;
 
@@ -26,16 +40,31 @@ pub enum Links {
     Overwriting,
 }
 
-/// One atomic request.
-#[derive(Clone, Debug, PartialEq)]
+/// One atomic request to storage, or a remark for the explorer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Call {
     Read(PathBuf),
     List(PathBuf),
+    Create(PathBuf),
+    /// To a file that is open. It has no effect if the name has been deleted since.
     Write(PathBuf, Bytes),
     CreateFolder(PathBuf),
+    /// Deletes a name with all below it. The engine heeds no failure of a deletion, so none fails.
     Remove(PathBuf),
+    RemoveIfEmpty(PathBuf),
     Rename(PathBuf, PathBuf),
     Link(PathBuf, PathBuf),
+    /// Links a record's draft, which has these bytes.
+    Append(PathBuf, Bytes),
+
+    Claim(Claim),
+    /// See [`machine::checkpoint`](crate::machine::checkpoint).
+    Checkpoint(String),
+    /// The calls from here to [`Call::Forget`] are those of a thread that hands nothing back.
+    Detach,
+    Forget,
+    /// The host has succeeded, and has only the work left to delete. Fails if another is at that.
+    ClearUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,105 +77,127 @@ pub enum Reply {
 
 impl Storage {
     pub fn new() -> Self {
-        Self(["/", STATE, LOG, STAGING_AREA].map(|folder| (folder.into(), None)).into())
+        let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
+        let mut names = BTreeMap::from(folders);
+        names.insert(Path::new(LISTINGS).join(MARKER).into(), Some(Bytes::default()));
+        Self { names, is_being_cleared: false }
     }
 
     pub fn has(&self, path: &Path) -> bool {
-        self.0.contains_key(path)
+        self.names.contains_key(path)
     }
 
     pub fn file(&self, path: &Path) -> Option<&Bytes> {
-        self.0.get(path)?.as_ref()
+        self.names.get(path)?.as_ref()
+    }
+
+    /// The files of the log.
+    pub fn records(&self) -> Vec<Bytes> {
+        self.below(LOG.as_ref()).filter_map(|path| self.file(path).cloned()).collect()
     }
 
     /// Whether no other host's call can change this one's reply, or be changed by it. Such a call
     /// need not be interleaved with anything.
     pub fn is_independent(&self, call: &Call) -> bool {
-        let is_draft = |path: &Path| path.starts_with(LOG) && name_starts_with_dot(path);
+        let is_work = |path: &Path| WORK.iter().any(|folder| path.starts_with(folder));
         match call {
-            // A record never changes. If one did, an invariant would fail at once.
+            // Records never change, and nor does the output, or the log once there is an output. If
+            // one did, an invariant would fail at once.
             Call::Read(path) if path.starts_with(LOG) && self.has(path) => true,
-            Call::Read(path) | Call::List(path) if path == Path::new(STATE) => true,
-            Call::Read(path) | Call::CreateFolder(path) if path == Path::new("/") => true,
-            Call::Read(path) | Call::Write(path, _) | Call::Remove(path) if is_draft(path) => true,
-            Call::CreateFolder(path) if path == Path::new(LOG) || path == Path::new(STATE) => true,
-            call => !is_modelled(call.path()),
+            Call::Read(path) | Call::List(path) if self.has(OUTPUT.as_ref()) => !is_work(path),
+            Call::Read(path) | Call::List(path) => {
+                !(is_work(path) || path.starts_with(LOG) || path.starts_with(OUTPUT))
+                    && *call != Call::List("/".into())
+            }
+            Call::CreateFolder(path) => !is_work(path) && self.has(path),
+            Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => true,
+            _ => false,
         }
     }
 
     pub fn apply(&mut self, call: &Call, links: Links) -> Reply {
+        self.reply(call, links).unwrap_or_else(|| {
+            self.change(call);
+            Reply::Done
+        })
+    }
+
+    /// Gives nothing if the call succeeds, and changes something.
+    pub fn reply(&self, call: &Call, links: Links) -> Option<Reply> {
         let has_parent = |path: &Path| path.parent().is_some_and(|parent| self.has(parent));
-        match call {
-            Call::Read(path) => match self.0.get(path) {
+        let is_empty = |path| self.below(path).next().is_none();
+        let missing = Reply::Failed(ErrorKind::NotFound);
+        Some(match call {
+            Call::Read(path) => match self.names.get(&**path) {
                 Some(Some(bytes)) => Reply::File(bytes.clone()),
                 Some(None) => Reply::Folder(Vec::new()),
-                None => Reply::Failed(ErrorKind::NotFound),
+                None => missing,
             },
             Call::List(path) if self.has(path) => Reply::Folder(self.names_in(path)),
-            Call::List(_) => Reply::Failed(ErrorKind::NotFound),
-            // The report and the like are written to no effect.
-            _ if !is_modelled(call.path()) => Reply::Done,
+            Call::List(_) => missing,
             Call::CreateFolder(path) if self.has(path) => Reply::Failed(ErrorKind::AlreadyExists),
-            Call::CreateFolder(path) | Call::Write(path, _) if !has_parent(path) => {
-                Reply::Failed(ErrorKind::NotFound)
+            Call::Create(path) if self.has(path) => Reply::Done,
+            Call::CreateFolder(path) | Call::Create(path) | Call::Link(_, path)
+                if !has_parent(path) =>
+            {
+                missing
             }
-            Call::Remove(path) | Call::Rename(path, _) | Call::Link(path, _) if !self.has(path) => {
-                Reply::Failed(ErrorKind::NotFound)
-            }
-            Call::Remove(path) | Call::Rename(_, path) if !self.names_in(path).is_empty() => {
-                Reply::Failed(ErrorKind::DirectoryNotEmpty)
-            }
-            Call::Link(_, to) if self.has(to) && links == Links::Exclusive => {
+            Call::Write(path, _) | Call::Remove(path) if !self.has(path) => Reply::Done,
+            Call::RemoveIfEmpty(path) if !self.has(path) || !is_empty(path) => Reply::Done,
+            Call::Rename(path, _) | Call::Link(path, _) if !self.has(path) => missing,
+            Call::Rename(_, path) if !is_empty(path) => Reply::Failed(ErrorKind::DirectoryNotEmpty),
+            Call::Link(_, to) | Call::Append(to, _)
+                if self.has(to) && links == Links::Exclusive =>
+            {
                 Reply::Failed(ErrorKind::AlreadyExists)
             }
-            change => {
-                self.change(change);
-                Reply::Done
-            }
-        }
+            Call::ClearUp if self.is_being_cleared => Reply::Failed(ErrorKind::AlreadyExists),
+            Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => Reply::Done,
+            _ => return None,
+        })
     }
 
     fn change(&mut self, call: &Call) {
+        let names = &mut self.names;
         match call {
-            Call::Read(_) | Call::List(_) => {}
-            Call::CreateFolder(path) => drop(self.0.insert(path.clone(), None)),
-            Call::Write(path, bytes) => drop(self.0.insert(path.clone(), Some(bytes.clone()))),
-            Call::Remove(path) => drop(self.0.remove(path)),
-            Call::Link(from, to) => drop(self.0.insert(to.clone(), self.0[from].clone())),
+            Call::CreateFolder(path) => drop(names.insert((**path).into(), None)),
+            Call::Create(path) => drop(names.insert((**path).into(), Some(Bytes::default()))),
+            Call::Write(path, bytes) | Call::Append(path, bytes) => {
+                names.insert((**path).into(), Some(bytes.clone()));
+            }
+            Call::Remove(path) | Call::RemoveIfEmpty(path) => {
+                names.retain(|name, _| !name.starts_with(path));
+            }
+            Call::Link(from, to) => drop(names.insert((**to).into(), names[&**from].clone())),
             Call::Rename(from, to) => {
                 let moved: Vec<_> =
-                    self.0.extract_if(.., |path, _| path.starts_with(from)).collect();
-                let renamed = |path: PathBuf| {
+                    names.extract_if(.., |path, _| path.starts_with(from)).collect();
+                let renamed = |path: &Path| -> PathBuf {
                     to.iter().chain(path.iter().skip(from.iter().count())).collect()
                 };
-                self.0.extend(moved.into_iter().map(|(path, bytes)| (renamed(path), bytes)));
+                names.extend(moved.into_iter().map(|(path, bytes)| (renamed(&path).into(), bytes)));
             }
+            Call::ClearUp => self.is_being_cleared = true,
+            _ => unreachable!("{call:?} changes nothing"),
         }
     }
 
+    fn below<'a>(&'a self, folder: &'a Path) -> impl Iterator<Item = &'a Path> {
+        let after = self.names.range::<Path, _>((Bound::Excluded(folder), Bound::Unbounded));
+        after.map(|(path, _)| &**path).take_while(move |path| path.starts_with(folder))
+    }
+
     fn names_in(&self, folder: &Path) -> Vec<OsString> {
-        let children = self.0.keys().filter(|path| path.parent() == Some(folder));
+        let children = self.below(folder).filter(|path| path.parent() == Some(folder));
         children.filter_map(|path| Some(path.file_name()?.to_owned())).collect()
     }
 }
 
-impl Call {
-    pub fn path(&self) -> &Path {
-        let (Self::Read(path)
-        | Self::List(path)
-        | Self::Write(path, _)
-        | Self::CreateFolder(path)
-        | Self::Remove(path)
-        | Self::Rename(path, _)
-        | Self::Link(path, _)) = self;
-        path
-    }
+pub fn is_modelled(path: &Path) -> bool {
+    WORK.iter().chain(&[LOG, PLANS, OUTPUT]).any(|root| path.starts_with(root))
 }
 
-fn is_modelled(path: &Path) -> bool {
-    path == Path::new("/") || [LOG, STAGING_AREA, OUTPUT].iter().any(|root| path.starts_with(root))
-}
-
-fn name_starts_with_dot(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+pub fn is_draft(path: &Path) -> bool {
+    path.starts_with(LOG)
+        && path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }

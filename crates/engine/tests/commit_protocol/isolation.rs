@@ -1,12 +1,44 @@
-//! A host of the model has no other processes, and nobody reads what it prints.
+//! A host of the model has no other processes and no links, and nobody reads what it prints.
 
-use std::{any::Any, io};
+use std::{
+    any::Any,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use logstep_io::traits::*;
 
-pub struct NoProcesses;
+pub struct Isolation;
 
-impl Processes for NoProcesses {
+impl Transport for Isolation {
+    fn listen(&self, _: SocketAddr) -> io::Result<Box<dyn Listener>> {
+        Ok(Box::new(Self))
+    }
+
+    fn connect(
+        &self,
+        _: IpAddr,
+        _: SocketAddr,
+        _: Duration,
+    ) -> Pin<Box<dyn Future<Output = io::Result<Box<dyn Connection>>> + Send>> {
+        unreachable!()
+    }
+}
+
+impl Listener for Isolation {
+    fn address(&self) -> io::Result<SocketAddr> {
+        Ok(([127, 0, 0, 1], 1).into())
+    }
+
+    fn poll_accept(&self, _: &mut Context<'_>) -> Poll<io::Result<Box<dyn Connection>>> {
+        Poll::Pending
+    }
+}
+
+impl Processes for Isolation {
     fn command_line(&self) -> Vec<std::ffi::OsString> {
         Vec::new()
     }
@@ -16,7 +48,7 @@ impl Processes for NoProcesses {
     }
 
     fn parent_id(&self) -> u32 {
-        unreachable!()
+        1
     }
 
     fn children(&self) -> io::Result<Box<dyn Children>> {
@@ -40,7 +72,7 @@ impl Processes for NoProcesses {
     }
 
     fn shows_its_files(&self, _: u32) -> bool {
-        unreachable!()
+        true
     }
 
     fn has_dying_namesake(&self) -> bool {

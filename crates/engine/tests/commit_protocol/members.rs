@@ -1,0 +1,179 @@
+//! Stands in for the nodes of an epoch. They do at once what the leader orders, and write files with
+//! the names that real nodes would give them.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use logstep_api::Stage;
+use logstep_collective::view::{Epoch, HostId, NodeId, View};
+use logstep_engine::{
+    JobSpec,
+    internals::{Folders, assembly, pack_name, staging_name},
+};
+use logstep_protocol::{
+    file_names::{Own, WriteId, own_name},
+    message::{
+        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey},
+        orders::{AssemblyOp, Command, Orders, Step, Supply},
+        report::Report,
+    },
+    saved::{
+        files::{Body, Content, SavedPart, SavedRuns},
+        ledger::fixtures,
+    },
+};
+use logstep_store::{
+    anchor::Anchor,
+    ranges::RangeSet,
+    run::{Error, Sketch},
+    sum::Sum,
+};
+
+use crate::{Trouble, storage::STAGING_AREA};
+
+/// The name of the output's only part.
+pub const PART: &str = "part-00000";
+
+/// The node in the name of every file.
+const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
+
+pub struct Members {
+    epoch: Epoch,
+    nodes: u32,
+    folders: Folders,
+    save_every: Duration,
+    last_stage: Stage,
+    trouble: Trouble,
+    /// The tasks that are accepted and not saved.
+    held: RangeSet,
+    /// That of the latest wave.
+    stage: Stage,
+    next: Report,
+}
+
+/// The file that a wave writes its part in. The part holds this name, too.
+pub fn part_name(epoch: Epoch, write_id: WriteId) -> String {
+    own_name(epoch, WRITER, write_id.0.into(), Own::Part)
+}
+
+/// The file that a save or a wave writes its pairs in.
+pub fn pairs_name(epoch: Epoch, write_id: WriteId) -> String {
+    pack_name(epoch, write_id, WRITER.host)
+}
+
+pub fn folders() -> Folders {
+    Folders::new(
+        &Anchor::new(crate::storage::STATE.as_ref()),
+        STAGING_AREA.as_ref(),
+        Arc::default(),
+    )
+}
+
+impl Members {
+    pub fn new(view: &View, spec: &JobSpec, stages: u8, trouble: Trouble) -> Self {
+        Self {
+            epoch: view.epoch,
+            nodes: view.node_count() as u32,
+            folders: folders(),
+            save_every: spec.options.save_every,
+            last_stage: Stage(stages - 1),
+            trouble,
+            held: RangeSet::default(),
+            stage: Stage::FIRST,
+            next: Report::default(),
+        }
+    }
+
+    pub fn report(&mut self) -> Report {
+        let mut report = mem::take(&mut self.next);
+        report.claims.demand.now = 1;
+        if report.claims.finished.contains(0) {
+            report.claims.waited = self.save_every;
+            report.failure = (self.trouble == Trouble::Failure).then(|| "a node has failed".into());
+        }
+        report
+    }
+
+    pub fn obey(&mut self, orders: Orders) -> Result<(), Error> {
+        let Orders { sequence, assignment, commands } = orders;
+        self.next.seen = sequence;
+        self.held.add(&assignment.accepted);
+        if assignment.pace.supply != Supply::Closed {
+            self.next.claims.finished = assignment.now;
+        }
+        for command in commands {
+            match command {
+                Command::Settle { saved, .. } => self.held.remove(&saved),
+                Command::Save(id) => {
+                    let runs = self.write_pairs(id, self.held.first().unwrap())?;
+                    let saved = Ok((self.held.clone().into(), runs));
+                    self.next.save = Some(SaveAnswers { id, nodes: self.nodes, saved });
+                }
+                Command::Step(step) => {
+                    self.next.step = Some(Answers { nodes: self.nodes, sum: self.take(step)? });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, step: Step) -> Result<Answer, Error> {
+        Ok(match step {
+            Step::Survey { stage, unsaved, manifests, .. } => {
+                self.stage = stage;
+                let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
+                let tasks = self.held.within(&unsaved).into();
+                Answer::Surveyed(Survey { tasks, pieces, ..Survey::default() })
+            }
+            Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), resolution),
+            Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
+            Step::Reduce { write_id, .. } if self.stage == self.last_stage => {
+                let file = part_name(self.epoch, write_id);
+                self.write(&file)?;
+                let body = Body::File(Content { sum: Sum::of(file.as_bytes()), file, offset: 0 });
+                let parts = vec![SavedPart { bodies: vec![body], ..SavedPart::default() }];
+                Answer::Reduced { saved_runs: SavedRuns::default(), parts }
+            }
+            Step::Reduce { write_id, .. } => {
+                Answer::Reduced { saved_runs: self.write_pairs(write_id, 0)?, parts: Vec::new() }
+            }
+            Step::Assemble { write_id, mut assembly } => {
+                self.assemble(write_id, assembly.remove(0).1)?
+            }
+            Step::Verify(reported) => {
+                let damaged = reported.into_iter().map(|(_, damage)| damage).collect();
+                Answer::Verified(Opinions { damaged, sound: Vec::new() })
+            }
+            other => unreachable!("so small a job needs no {other:?}"),
+        })
+    }
+
+    fn assemble(&mut self, write_id: WriteId, op: AssemblyOp) -> Result<Answer, Error> {
+        let staging = self.folders.out.child(&staging_name(self.epoch, write_id));
+        match assembly::run(op, &self.folders, &staging) {
+            Ok(content) => {
+                if mem::replace(&mut self.trouble, Trouble::None) == Trouble::Damage {
+                    let bytes = vec![0; content.sum.bytes as usize];
+                    staging.write_from(PART.into(), 0)?.append(&bytes)?;
+                }
+                Ok(Answer::Assembled(vec![content]))
+            }
+            Err(Error::Damaged { path, flaw }) => {
+                let file = path.file_name().unwrap().to_str().unwrap().to_owned();
+                let (folder, seen_by) = (path.parent().unwrap().into(), WRITER.host);
+                Ok(Answer::Damaged(vec![Damage { file, folder, flaw, seen_by }]))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn write_pairs(&self, write_id: WriteId, unit: u64) -> Result<SavedRuns, Error> {
+        let file = pairs_name(self.epoch, write_id);
+        self.write(&file)?;
+        Ok(fixtures::saved_runs(&file, unit..unit + 1))
+    }
+
+    fn write(&self, file: &str) -> Result<(), Error> {
+        self.folders.of(file).write_from(file.into(), 0)?.append(file.as_bytes()).map(drop)
+    }
+}

@@ -68,7 +68,8 @@ pub fn publish(
             })?;
             return Ok(Fate::Withdrawn(error.to_string()));
         }
-        if !is_published {
+        // A withdrawn folder is deleted once a later one is the output, which may just have happened.
+        if !is_published && !is_in_place(sealed) {
             moved.with_context(|| format!("{error}, and cannot rename {}", staging.display()))?;
             return Err(error);
         }

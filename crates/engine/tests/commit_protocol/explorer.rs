@@ -1,4 +1,10 @@
-//! Visits every state that the hosts can reach.
+//! Visits every state of storage that the hosts can reach, and every state of each host there.
+//!
+//! Hosts meet only through storage. So the search keeps pairs of a storage and one host's state, and
+//! never the states of all hosts together (*thread-modular* checking, after Flanagan and Qadeer). A
+//! host either makes its next call, or stands still while storage changes in a way in which another
+//! host has been seen to change it. That covers every interleaving, and perhaps some that cannot
+//! happen: it may raise a false alarm, but misses nothing.
 //!
 //! A host is a function of the replies that it has had, so that history stands for its state. To
 //! learn what it does after a new history, it is run again from its start with those replies. Where
@@ -18,14 +24,15 @@ use anyhow::{Result, bail, ensure};
 use rustc_hash::FxBuildHasher;
 
 use crate::{
-    Scenario,
+    CleanUp, Scenario,
     host::Setting,
     invariants::{Claim, Logged},
     machine,
     storage::{Bytes, Call, OUTPUT, Reply, Storage},
 };
 
-const MOST_HOSTS: usize = 3;
+/// Storage with the first epoch opened.
+const START: StorageId = 0;
 
 /// The history of a host that has ended.
 const ENDED: HistoryId = 0;
@@ -34,7 +41,7 @@ type CallId = u32;
 type HistoryId = u32;
 type ReplyId = u32;
 type StorageId = u32;
-type State = (StorageId, [HistoryId; MOST_HOSTS]);
+type HostNumber = u8;
 type Map<K, V> = HashMap<K, V, FxBuildHasher>;
 
 /// How much was explored.
@@ -60,12 +67,21 @@ struct Explorer {
     /// The history that stands for all which have made this call.
     representatives: Map<CallId, HistoryId>,
     effects: Map<(StorageId, CallId), Effect>,
-    steps: Map<(StorageId, HistoryId), (StorageId, HistoryId)>,
+}
+
+/// What has been found about one state of storage.
+#[derive(Default)]
+struct Visits {
+    /// The hosts that can be here, each with its history.
+    hosts: HashSet<(HostNumber, HistoryId), FxBuildHasher>,
+    /// What it can turn into, and by whose call.
+    changes: Vec<(HostNumber, StorageId)>,
 }
 
 #[derive(Clone, Copy)]
 struct History {
-    host: u64,
+    /// The host that first had it.
+    host: HostNumber,
     /// The history before it, and the reply since.
     parent: Option<(HistoryId, ReplyId)>,
     next: CallId,
@@ -87,39 +103,40 @@ struct Numbered<T> {
 
 /// Gives the first broken promise, if there is one, with the calls that led to it.
 pub fn explore(scenario: Scenario) -> Result<Extent, String> {
-    let (mut explorer, start) = Explorer::start(scenario).map_err(|error| format!("{error:#}"))?;
-    let (mut seen, mut pending) = (HashSet::with_hasher(FxBuildHasher), vec![start]);
-    while let Some(state) = pending.pop() {
-        for place in (0..MOST_HOSTS).filter(|&place| state.1[place] != ENDED) {
-            let mut next = state;
-            (next.0, next.1[place]) = explorer
-                .step(state.0, state.1[place])
-                .map_err(|violation| format!("{violation:#}\n{}", explorer.describe(state)))?;
-            next.1.sort_unstable();
-            if seen.insert(next) {
-                pending.push(next);
-                if seen.len() % (1 << 21) == 0 {
-                    eprintln!(
-                        "{} {} {} {} {}",
-                        seen.len(),
-                        explorer.logged.len(),
-                        explorer.histories.len(),
-                        explorer.steps.len(),
-                        explorer.effects.len()
-                    );
-                }
-            }
-        }
+    let mut explorer = Explorer::new(scenario).map_err(|error| format!("{error:#}"))?;
+    let (mut visits, mut pending) = (Vec::<Visits>::new(), Vec::new());
+    for host in explorer.setting.hosts() {
+        let start = explorer.grow(host, None, START).map_err(|error| format!("{error:#}"))?;
+        pending.push((START, host, start));
     }
-    let (storages, histories) = (explorer.logged.len(), explorer.histories.len());
-    Ok(Extent { states: seen.len(), storages, histories })
+    while let Some((storage, host, history)) = pending.pop() {
+        visits.resize_with(explorer.logged.len(), Visits::default);
+        let Visits { hosts, changes } = &mut visits[storage as usize];
+        if history == ENDED || !hosts.insert((host, history)) {
+            continue;
+        }
+        let by_others = changes.iter().filter(|&&(writer, _)| writer != host);
+        pending.extend(by_others.map(|&(_, changed)| (changed, host, history)));
+
+        let (after, next) = explorer.step(storage, history).map_err(|violation| {
+            format!("{violation:#}\n{}", explorer.describe(storage, host, history))
+        })?;
+        if after != storage && !changes.contains(&(host, after)) {
+            changes.push((host, after));
+            let others = hosts.iter().filter(|&&(other, _)| other != host);
+            pending.extend(others.map(|&(other, history)| (after, other, history)));
+        }
+        pending.push((after, host, next));
+    }
+    let states = visits.iter().map(|visits| visits.hosts.len()).sum();
+    Ok(Extent { states, storages: visits.len(), histories: explorer.histories.len() })
 }
 
 impl Explorer {
-    fn start(scenario: Scenario) -> Result<(Self, State)> {
+    fn new(scenario: Scenario) -> Result<Self> {
         let mut storage = Storage::new();
         let setting = machine::run_alone(&mut storage, || Setting::prepare(scenario))?;
-        let (logged, logs, children, representatives, effects, steps) = Default::default();
+        let (logged, logs, children, representatives, effects) = Default::default();
         let mut explorer = Self {
             scenario,
             setting,
@@ -132,25 +149,20 @@ impl Explorer {
             children,
             representatives,
             effects,
-            steps,
         };
-        let mut start = (explorer.admit(storage)?, [ENDED; MOST_HOSTS]);
-        for (place, host) in explorer.setting.hosts().enumerate() {
-            start.1[place] = explorer.grow(host, None, start.0)?;
-        }
-        Ok((explorer, start))
+        explorer.admit(storage)?;
+        Ok(explorer)
     }
 
     /// One call of a host, with the independent calls that follow it.
     fn step(&mut self, from: StorageId, start: HistoryId) -> Result<(StorageId, HistoryId)> {
-        if let Some(&known) = self.steps.get(&(from, start)) {
-            return Ok(known);
-        }
         let (mut storage, mut at) = (from, start);
+        let runs_to_its_end =
+            self.scenario.clean_up == CleanUp::AtOnce && *self.next_call(start) == Call::CleanUp;
         while at != ENDED {
             let History { host, next, .. } = self.histories[at as usize];
             let effect = self.effect(storage, next)?;
-            if at != start && !effect.is_independent {
+            if at != start && !effect.is_independent && !runs_to_its_end {
                 break;
             }
             storage = effect.storage;
@@ -159,7 +171,6 @@ impl Explorer {
                 None => self.follow(host, (at, effect.reply), storage)?,
             };
         }
-        self.steps.insert((from, start), (storage, at));
         Ok((storage, at))
     }
 
@@ -171,7 +182,7 @@ impl Explorer {
         let (before, call) = (&self.storages[from], &self.calls[id]);
         match *call {
             Call::Claim(claim) => self.logged[from as usize].check_claim(claim, before)?,
-            Call::ClearUp => self.logged[from as usize].check_claim(Claim::Complete, before)?,
+            Call::CleanUp => self.logged[from as usize].check_claim(Claim::Complete, before)?,
             _ => {}
         }
         let is_independent = before.is_independent(call);
@@ -210,15 +221,15 @@ impl Explorer {
     /// Finds the history that follows a reply which this one has not had before.
     fn follow(
         &mut self,
-        host: u64,
+        host: HostNumber,
         edge: (HistoryId, ReplyId),
         storage: StorageId,
     ) -> Result<HistoryId> {
         let call = self.histories[edge.0 as usize].next;
         let key = match self.calls[call] {
             // Any number of hosts would delete the same files in the same order, so one is enough.
-            Call::ClearUp if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
-            Call::Checkpoint(_) | Call::ClearUp => call,
+            Call::CleanUp if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
+            Call::Checkpoint(_) | Call::CleanUp => call,
             Call::Forget => {
                 let is_start = |&(at, _): &_| *self.next_call(at) == Call::Detach;
                 let (start, _) = self.ancestry(Some(edge)).find(is_start).unwrap();
@@ -239,7 +250,7 @@ impl Explorer {
     /// with a copy of `storage`, as far as the next place where histories may meet.
     fn grow(
         &mut self,
-        host: u64,
+        host: HostNumber,
         parent: Option<(HistoryId, ReplyId)>,
         storage: StorageId,
     ) -> Result<HistoryId> {
@@ -250,13 +261,13 @@ impl Explorer {
         let noted = future.clone();
         let server = move |call| {
             past.pop().or_else(|| {
-                let may_meet = matches!(call, Call::Checkpoint(_) | Call::Forget | Call::ClearUp);
+                let may_meet = matches!(call, Call::Checkpoint(_) | Call::Forget | Call::CleanUp);
                 let reply = (!may_meet).then(|| storage.apply(&call, links));
                 noted.borrow_mut().push((call, reply.clone()));
                 reply
             })
         };
-        let ending = machine::run(Box::new(server), || self.setting.run(host));
+        let ending = machine::run(Box::new(server), || self.setting.run(host.into()));
         let mut future = future.take();
         // A failure is reported once it is reached, since a promise may be broken on the way.
         if let Some(Err(error)) = &ending {
@@ -290,20 +301,16 @@ impl Explorer {
         iter::successors(last, |&(before, _)| self.histories[before as usize].parent)
     }
 
-    /// Each host's last calls. Those before a checkpoint may be from another path to it.
-    fn describe(&self, (_, histories): State) -> String {
-        let mut lines = Vec::new();
-        for id in histories.into_iter().filter(|&id| id != ENDED) {
-            let History { host, parent, .. } = self.histories[id as usize];
-            lines.push(format!("host {host}: {:.90}", format!("{:?}", self.next_call(id))));
-            for (before, reply) in self.ancestry(parent).take(40) {
-                let (call, reply) = (self.next_call(before), &self.replies[reply]);
-                let (call, reply) = (format!("{call:?}"), format!("{reply:?}"));
-                lines.push(format!("host {host}: {call:.90} -> {reply:.60}"));
-            }
+    /// A host's last calls, and storage before its next. Calls before a checkpoint may be from another
+    /// path to it.
+    fn describe(&self, storage: StorageId, host: HostNumber, history: HistoryId) -> String {
+        let mut lines = vec![format!("host {host} is about to {}", self.next_call(history))];
+        for (before, reply) in self.ancestry(self.histories[history as usize].parent).take(60) {
+            let reply = format!("{:?}", self.replies[reply]);
+            lines.push(format!("{} -> {reply:.60}", self.next_call(before)));
         }
         lines.reverse();
-        lines.join("\n")
+        format!("{}\nStorage holds:\n{}", lines.join("\n"), self.storages[storage])
     }
 }
 

@@ -72,8 +72,8 @@ impl Setting {
     }
 
     /// The hosts' numbers.
-    pub fn hosts(&self) -> impl Iterator<Item = u64> + use<> {
-        [0].into_iter().chain(self.scenario.rivals.iter().map(|&rival| rival as u64))
+    pub fn hosts(&self) -> impl Iterator<Item = u8> + use<> {
+        [0].into_iter().chain(self.scenario.rivals.iter().map(|&rival| rival as u8))
     }
 
     /// One host's try at finishing the job.

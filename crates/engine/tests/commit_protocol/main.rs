@@ -31,6 +31,7 @@ struct Scenario {
     /// A second stage has the leader delete the pairs of the first.
     stages: u8,
     trouble: Trouble,
+    clean_up: CleanUp,
     links: Links,
 }
 
@@ -44,50 +45,60 @@ enum Trouble {
     Damage,
 }
 
-fn check(rivals: &'static [Rival], stages: u8, trouble: Trouble) {
-    match explore(Scenario { rivals, stages, trouble, links: Links::Exclusive }) {
+/// How the work is deleted once the output is in place.
+#[derive(Clone, Copy, PartialEq)]
+enum CleanUp {
+    CallByCall,
+    /// A leader that was replaced can meet a clean-up in thousands of ways, so the larger scenarios
+    /// take it as one step.
+    AtOnce,
+}
+
+fn check(rivals: &'static [Rival], stages: u8, trouble: Trouble, clean_up: CleanUp) {
+    match explore(Scenario { rivals, stages, trouble, clean_up, links: Links::Exclusive }) {
         Ok(extent) => eprintln!("{rivals:?}: {extent}"),
         Err(violation) => panic!("violation: {violation}"),
     }
 }
 
 #[test]
-fn no_takeover_breaks_a_promise() {
-    check(&[Member], 2, Trouble::None);
-    check(&[Relaunch], 2, Trouble::None);
+fn two_hosts_break_no_promise() {
+    check(&[Member], 2, Trouble::None, CleanUp::CallByCall);
+    check(&[Relaunch], 2, Trouble::None, CleanUp::CallByCall);
 }
 
 #[test]
-fn nor_does_one_during_a_halt() {
-    check(&[Member, Relaunch], 1, Trouble::Failure);
-}
-
-#[test]
-fn nor_one_while_a_sealed_folder_is_damaged() {
-    check(&[Member], 1, Trouble::Damage);
-    check(&[Relaunch], 1, Trouble::Damage);
-}
-
-#[test]
-#[ignore = "`make simulate` runs it"]
 fn three_hosts_break_no_promise() {
-    check(&[Member, Relaunch], 1, Trouble::None);
+    check(&[Member, Relaunch], 1, Trouble::None, CleanUp::AtOnce);
 }
 
 #[test]
-#[ignore = "`make simulate` runs it"]
-fn three_hosts_break_none_while_a_sealed_folder_is_damaged() {
-    check(&[Member, Relaunch], 1, Trouble::Damage);
+fn a_halt_breaks_no_promise() {
+    check(&[Member, Relaunch], 1, Trouble::Failure, CleanUp::AtOnce);
+}
+
+#[test]
+fn a_damaged_folder_breaks_no_promise() {
+    check(&[Member], 1, Trouble::Damage, CleanUp::AtOnce);
+}
+
+#[test]
+#[ignore = "it takes minutes; `make simulate` runs it"]
+fn nor_does_a_damaged_folder_during_the_clean_up() {
+    check(&[Member], 1, Trouble::Damage, CleanUp::CallByCall);
+}
+
+#[test]
+#[ignore = "it takes minutes; `make simulate` runs it"]
+fn nor_a_damaged_folder_among_three_hosts() {
+    check(&[Member, Relaunch], 1, Trouble::Damage, CleanUp::AtOnce);
 }
 
 /// As if records were put in place by `rename`, which is the usual way to write a file atomically.
 #[test]
 fn a_log_whose_names_can_be_taken_twice_is_caught() {
-    let (rivals, trouble) = (&[Member, Relaunch], Trouble::None);
-    let scenario = Scenario { rivals, stages: 1, trouble, links: Links::Overwriting };
+    let (rivals, trouble, clean_up) = (&[Member], Trouble::None, CleanUp::AtOnce);
+    let scenario = Scenario { rivals, stages: 1, trouble, clean_up, links: Links::Overwriting };
     let violation = explore(scenario).unwrap_err();
-    assert!(
-        !violation.starts_with("host"),
-        "it must break a promise, not merely fail: {violation}"
-    );
+    assert!(violation.starts_with("a record has changed"), "{violation}");
 }

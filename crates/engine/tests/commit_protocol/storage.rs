@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     ffi::OsString,
+    fmt,
     io::ErrorKind,
     ops::Bound,
     path::{Path, PathBuf},
@@ -28,7 +29,7 @@ pub struct Storage {
     /// Every name, with its bytes unless it is a folder.
     names: BTreeMap<Arc<Path>, Option<Bytes>>,
     /// Whether a host has begun to delete the work behind the output.
-    is_being_cleared: bool,
+    is_being_cleaned: bool,
 }
 
 pub type Bytes = Arc<[u8]>;
@@ -64,7 +65,7 @@ pub enum Call {
     Detach,
     Forget,
     /// The host has succeeded, and has only the work left to delete. Fails if another is at that.
-    ClearUp,
+    CleanUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,7 +81,7 @@ impl Storage {
         let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
         let mut names = BTreeMap::from(folders);
         names.insert(Path::new(LISTINGS).join(MARKER).into(), Some(Bytes::default()));
-        Self { names, is_being_cleared: false }
+        Self { names, is_being_cleaned: false }
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -151,7 +152,7 @@ impl Storage {
             {
                 Reply::Failed(ErrorKind::AlreadyExists)
             }
-            Call::ClearUp if self.is_being_cleared => Reply::Failed(ErrorKind::AlreadyExists),
+            Call::CleanUp if self.is_being_cleaned => Reply::Failed(ErrorKind::AlreadyExists),
             Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => Reply::Done,
             _ => return None,
         })
@@ -177,7 +178,7 @@ impl Storage {
                 };
                 names.extend(moved.into_iter().map(|(path, bytes)| (renamed(&path).into(), bytes)));
             }
-            Call::ClearUp => self.is_being_cleared = true,
+            Call::CleanUp => self.is_being_cleaned = true,
             _ => unreachable!("{call:?} changes nothing"),
         }
     }
@@ -190,6 +191,24 @@ impl Storage {
     fn names_in(&self, folder: &Path) -> Vec<OsString> {
         let children = self.below(folder).filter(|path| path.parent() == Some(folder));
         children.filter_map(|path| Some(path.file_name()?.to_owned())).collect()
+    }
+}
+
+impl fmt::Display for Storage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut names = self.names.keys().filter(|path| !path.starts_with(PLANS));
+        names.try_for_each(|path| writeln!(f, "{}", path.display()))
+    }
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Write(path, _) => write!(f, "Write({path:?})"),
+            Self::Append(path, _) => write!(f, "Append({path:?})"),
+            Self::Checkpoint(state) => write!(f, "Checkpoint({state:.80})"),
+            call => write!(f, "{call:?}"),
+        }
     }
 }
 

@@ -148,7 +148,11 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     let mut fate = None;
     let mut check_and_publish = || {
         check_unchanged(spec, launch, &commit_log)?;
-        output::check_is_whole(sealed)?;
+        // While this host was paused, the folder may have been withdrawn and another published.
+        output::check_is_whole(sealed).or_else(|error| match commit_log.last_seal() {
+            Ok(Some(last)) if last.staging != sealed.staging => output::check_is_whole(&last),
+            _ => Err(error),
+        })?;
         if let Ok(Fate::Published) = fate.insert(publish()) {
             shared::sweep(state, &[]);
         }

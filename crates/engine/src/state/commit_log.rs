@@ -5,7 +5,7 @@ use std::{ops::Range, path::Path};
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
-    message::record::{Halt, Record},
+    message::record::{Halt, Record, Sealed},
     saved::ledger::Ledger,
     snapshot::Recovery,
 };
@@ -49,6 +49,12 @@ impl CommitLog {
         postcard::from_bytes(&bytes).with_context(|| {
             format!("{} was written by another version of logstep: use that one", path().display())
         })
+    }
+
+    /// The seal that the log ends with, if it ends with one.
+    pub fn last_seal(&self) -> Result<Option<Sealed>> {
+        let last = self.count()?.checked_sub(1).map(|last| self.read(last)).transpose()?;
+        Ok(if let Some(Record::Sealed(sealed)) = last { Some(sealed) } else { None })
     }
 
     /// Hands over some records in order.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Puts the bugs of crates/sim/old-bugs.toml back, one at a time, and prints a seed that catches each.
+"""Puts the bugs of crates/sim/old-bugs.toml back, one at a time, and prints what catches each.
 
+That is a seed of the simulator, or a violation that the model checker finds.
 It works on a copy of the committed tree, in target/old-bugs, where a seed can then be replayed.
 """
 
@@ -62,13 +63,28 @@ def first_failure(bug, seeds):
     return None
 
 
+def first_violation(bug):
+    """What the model checker finds in the bug's scenario, if that is its symptom."""
+    test = ["cargo", "test", "-q", "-p", "logstep-engine", "--test", "commit_protocol", bug["scenario"]]
+    tested = subprocess.run(test, cwd=COPY, capture_output=True, text=True)
+    if "test result" not in tested.stdout:
+        raise ValueError(f"it does not build:\n{tested.stderr}")
+    found = re.search("^violation: (.*)", tested.stdout, re.MULTILINE)
+    if found and not re.search(bug["symptom"], found[1]):
+        raise ValueError(f"it has another symptom: {found[1]}")
+    return found and found[1]
+
+
 def is_caught(name, bug, seeds):
     path = COPY / bug["file"]
     sound = path.read_text()
     try:
         path.write_text(planted(sound, bug))
-        failure = first_failure(bug, seeds)
-        print(f"{name}: {failure or f'NOT CAUGHT by {seeds} seeds'}", flush=True)
+        if "scenario" in bug:
+            failure, check = first_violation(bug), "the model checker"
+        else:
+            failure, check = first_failure(bug, seeds), f"{seeds} seeds"
+        print(f"{name}: {failure or f'NOT CAUGHT by {check}'}", flush=True)
         return failure is not None
     except ValueError as error:
         print(f"{name}: CANNOT BE PLANTED: {error}", flush=True)
@@ -84,8 +100,10 @@ def main():
     parser.add_argument("--seeds", type=int, default=20_000, help="the most to run for each")
     options = parser.parse_args()
     copy_tree()
-    shutil.copy(build(), SOUND)
-    caught = [is_caught(name, bugs[name], options.seeds) for name in options.names or bugs]
+    names = options.names or bugs
+    if any("scenario" not in bugs[name] for name in names):
+        shutil.copy(build(), SOUND)
+    caught = [is_caught(name, bugs[name], options.seeds) for name in names]
     print(f"{sum(caught)} of {len(caught)} caught")
     return 0 if all(caught) else 1
 

@@ -38,7 +38,7 @@ pub mod internals {
         },
         launch::{finish, prepare},
         node::lone_leader::LoneLeader,
-        output::{assembly, checksums},
+        output::{assembly, checksums, read_back::Bookmarks},
         state::{
             cleanup,
             commit_log::CommitLog,

@@ -7,7 +7,11 @@ use logstep_api::Stage;
 use logstep_collective::view::{Epoch, HostId, NodeId, View};
 use logstep_engine::{
     JobSpec,
-    internals::{Folders, assembly, pack_name, staging_name},
+    internals::{
+        Bookmarks, Folders,
+        assembly::{self, Site},
+        pack_name, staging_name,
+    },
 };
 use logstep_protocol::{
     file_names::{Own, WriteId, own_name},
@@ -28,7 +32,10 @@ use logstep_store::{
     sum::Sum,
 };
 
-use crate::{Trouble, storage::STAGING_AREA};
+use crate::{
+    Trouble,
+    storage::{STAGING_AREA, STATE},
+};
 
 /// The name of the output's only part.
 pub const PART: &str = "part-00000";
@@ -61,11 +68,7 @@ pub fn pairs_name(epoch: Epoch, write_id: WriteId) -> String {
 }
 
 pub fn folders() -> Folders {
-    Folders::new(
-        &Anchor::new(crate::storage::STATE.as_ref()),
-        STAGING_AREA.as_ref(),
-        Arc::default(),
-    )
+    Folders::new(&Anchor::new(STATE.as_ref()), STAGING_AREA.as_ref(), Arc::default())
 }
 
 impl Members {
@@ -132,11 +135,13 @@ impl Members {
                 self.write(&file)?;
                 let body = Body::File(Content { sum: Sum::of(file.as_bytes()), file, offset: 0 });
                 let parts = vec![SavedPart { bodies: vec![body], ..SavedPart::default() }];
-                Answer::Reduced { saved_runs: SavedRuns::default(), parts }
+                Answer::Reduced { saved_runs: SavedRuns::default(), fragments: Vec::new(), parts }
             }
-            Step::Reduce { write_id, .. } => {
-                Answer::Reduced { saved_runs: self.write_pairs(write_id, 0)?, parts: Vec::new() }
-            }
+            Step::Reduce { write_id, .. } => Answer::Reduced {
+                saved_runs: self.write_pairs(write_id, 0)?,
+                fragments: Vec::new(),
+                parts: Vec::new(),
+            },
             Step::Assemble { write_id, mut assembly } => {
                 self.assemble(write_id, assembly.remove(0).1)?
             }
@@ -150,7 +155,9 @@ impl Members {
 
     fn assemble(&mut self, write_id: WriteId, op: AssemblyOp) -> Result<Answer, Error> {
         let staging = self.folders.out.child(&staging_name(self.epoch, write_id));
-        match assembly::run(op, &self.folders, &staging) {
+        let bookmarks = Bookmarks::new(STATE.as_ref());
+        let site = Site { folders: &self.folders, staging: staging.clone(), bookmarks, launch: 0 };
+        match assembly::run(op, &site, &|| Ok(())) {
             Ok(content) => {
                 if mem::replace(&mut self.trouble, Trouble::None) == Trouble::Damage {
                     let bytes = vec![0; content.sum.bytes as usize];

@@ -6,8 +6,8 @@
 //! slow host to hold up, and one that comes late needs nothing but a view.
 //!
 //! The view's first host is the *read planner*. It *leases* stretches of chunks to itself and to
-//! its subscribers, which read them from storage. It leases a chunk a second time only if the swarm
-//! has gone quiet and the chunk has not appeared.
+//! its subscribers, which read them from storage. A reader that is left idle while chunks are
+//! missing chooses some for itself, so neither a slow reader nor a slow read planner is waited for.
 //!
 //! After any `handle_*`, and at [`Swarm::poll_timeout`], call [`Swarm::poll_action`] until it
 //! returns nothing. Times count from any fixed moment.
@@ -25,6 +25,7 @@ mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 
+use logstep_timing::PULL_WINDOW;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunks::Chunk;
@@ -34,8 +35,11 @@ use self::{
 };
 use crate::view::HostId;
 
-/// How often an unfinished host looks for overdue requests and lost leases.
-const TICK: Duration = Duration::from_millis(50);
+/// The most chunks in one request to storage. A longer sequential read would wake a file system's
+/// own read-ahead.
+const MOST_READ: usize = 16;
+/// A host that is further behind a supplier reads nothing, since it would be slow to pass that on.
+const MOST_LAG: usize = 128;
 
 /// One host's part in an allgather.
 #[derive(Debug)]
@@ -49,6 +53,9 @@ pub struct Swarm {
     subscribers: Subscribers,
     reader: Reader,
     read_planner: Option<ReadPlanner>,
+    /// Until a first chunk has appeared, the read planner may just be late to start, or storage
+    /// slow to open a file. That is waited out until this time.
+    impatient_from: Duration,
     actions: VecDeque<Action>,
 }
 
@@ -111,14 +118,15 @@ impl Swarm {
             members: Vec::new(),
             is_member: false,
             patience,
-            inventory: Inventory::new(chunks, now),
+            inventory: Inventory::new(chunks),
             suppliers: Suppliers::new(me, chunks, now),
             subscribers: Subscribers::default(),
-            reader: Reader::default(),
+            reader: Reader::new(me, now),
             read_planner,
+            impatient_from: now + patience,
             actions: VecDeque::new(),
         };
-        swarm.handle_view(members, now);
+        swarm.handle_view(members);
         swarm
     }
 
@@ -128,10 +136,10 @@ impl Swarm {
     }
 
     /// A new view has these hosts.
-    pub fn handle_view(&mut self, members: Vec<HostId>, now: Duration) {
+    pub fn handle_view(&mut self, members: Vec<HostId>) {
         if members.first() == Some(&self.me) {
-            let successor = || ReadPlanner::successor(self.inventory.total(), now);
-            self.read_planner.get_or_insert_with(successor).handle_view(&members, now);
+            let chunks = self.inventory.total();
+            self.read_planner.get_or_insert_with(|| ReadPlanner::successor(chunks));
         } else {
             self.read_planner = None;
         }
@@ -160,12 +168,13 @@ impl Swarm {
             Notice::Have(chunks) => {
                 for chunk in chunks {
                     if self.suppliers.note(supplier, chunk) {
-                        self.inventory.hear_of(chunk, now);
+                        self.impatient_from = self.impatient_from.min(now);
+                        self.reader.handle_offer(chunk, now);
                     }
                 }
             }
             Notice::Lease(chunks) => {
-                self.reader.forget_request(supplier);
+                self.reader.handle_lease(now);
                 self.read(chunks, now);
             }
         }
@@ -187,18 +196,18 @@ impl Swarm {
     /// A chunk has come from a supplier, and is checked and stored.
     pub fn handle_chunk(&mut self, supplier: HostId, chunk: Chunk, now: Duration) {
         self.suppliers.deliver(supplier, chunk, now);
-        self.gain(chunk, now);
+        self.gain(chunk);
     }
 
     /// A chunk has been read from storage, and is stored.
     pub fn handle_read(&mut self, chunk: Chunk, now: Duration) {
         self.reader.finish(chunk, now);
         // With only two hosts, count the chunk as passed on at once. Otherwise the reader would be
-        // held to its one subscriber's pace.
-        if self.members.len() <= 2 {
+        // held to its one subscriber's pace. Nor does anybody wait for a chunk that was read twice.
+        if self.members.len() <= 2 || self.suppliers.offer(chunk) {
             self.reader.pass_on(chunk, now);
         }
-        self.gain(chunk, now);
+        self.gain(chunk);
     }
 
     /// The next thing to do.
@@ -215,44 +224,62 @@ impl Swarm {
 
     /// When to poll again if nothing happens.
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
-        let tick = (!self.is_complete()).then_some(now + TICK);
+        let tick = (!self.is_complete()).then_some(now + PULL_WINDOW);
         self.subscribers.next_notice(&self.inventory).into_iter().chain(tick).min()
     }
 
-    fn gain(&mut self, chunk: Chunk, now: Duration) {
-        if self.inventory.gain(chunk, now) && self.is_complete() {
+    fn gain(&mut self, chunk: Chunk) {
+        if self.inventory.gain(chunk) && self.is_complete() {
             self.suppliers.choose(&[], &mut self.actions);
         }
     }
 
     fn read(&mut self, mut chunks: Vec<Chunk>, now: Duration) {
-        chunks.retain(|&chunk| self.inventory.lacks(chunk));
-        if self.is_member && !chunks.is_empty() {
-            self.reader.start(&chunks, now);
-            self.actions.push_back(Action::Read { chunks, sequential: self.members.len() == 1 });
+        chunks.retain(|&chunk| self.suppliers.is_missing(chunk, &self.inventory));
+        if !self.is_member {
+            return;
         }
+        self.reader.start(&chunks, now);
+        let sequential = self.members.len() == 1;
+        let mut reads: Vec<_> = chunks.chunks(MOST_READ).collect();
+        if !sequential {
+            reads.reverse();
+        }
+        let reads = reads.into_iter().map(|it| Action::Read { chunks: it.to_vec(), sequential });
+        self.actions.extend(reads);
     }
 
-    /// Asks the read planner for something to read or, as the read planner, answers.
+    /// Finds this host something to read and, as the read planner, answers those who have asked.
     fn lease(&mut self, now: Duration) {
-        let appetite = self.reader.appetite(now, self.patience);
-        let Some(read_planner) = &mut self.read_planner else {
-            if let (Some(chunks), Some(&read_planner)) = (appetite, self.members.first())
-                && self.is_member
-                && self.suppliers.is_open(read_planner)
-                && self.reader.request_from(read_planner)
-            {
-                self.actions.push_back(Action::Request(read_planner, Request::Lease(chunks)));
+        let keeps_up = self.suppliers.best_count() <= self.inventory.arrivals().len() + MOST_LAG;
+        let appetite = self.reader.appetite(now, self.patience).filter(|_| keeps_up);
+        let missing = |chunk| self.suppliers.is_missing(chunk, &self.inventory);
+        if let Some(read_planner) = &mut self.read_planner {
+            let mine = appetite.and_then(|chunks| read_planner.deal(chunks, missing));
+            self.subscribers.grant_leases(&mut self.actions, |subscriber, chunks| {
+                let may = read_planner.has_undealt() && self.members.contains(&subscriber);
+                may.then(|| read_planner.deal(chunks, missing)).flatten()
+            });
+            if let Some(mine) = mine {
+                self.reader.handle_lease(now);
+                return self.read(mine, now);
             }
+        }
+        // The readers are the read planner and the members that subscribe to it.
+        let (Some(most), Some(&first)) = (appetite, self.members.first()) else { return };
+        if !self.is_member || (first != self.me && !self.suppliers.includes(first)) {
             return;
-        };
-        let on_offer = |chunk| self.suppliers.offer(chunk);
-        read_planner.recall(&self.inventory, on_offer, now, self.patience);
-        let mine = appetite.and_then(|chunks| read_planner.deal(self.me, chunks, now));
-        self.subscribers.grant_leases(&mut self.actions, |subscriber, chunks| {
-            let may = read_planner.has_unread() && self.members.contains(&subscriber);
-            may.then(|| read_planner.deal(subscriber, chunks, now)).flatten()
-        });
-        self.read(mine.unwrap_or_default(), now);
+        }
+        if self.suppliers.is_open(first) && self.reader.request_from(first, now) {
+            self.actions.push_back(Action::Request(first, Request::Lease(most)));
+        }
+        // While there is more to pull, the missing ones may just be further back in the swarm.
+        if self.reader.chooses_for_itself()
+            || (self.reader.is_neglected(self.impatient_from, now)
+                && self.suppliers.are_drained(&self.inventory))
+        {
+            let chosen = self.reader.choose(most, self.suppliers.missing(&self.inventory));
+            self.read(chosen, now);
+        }
     }
 }

@@ -18,6 +18,7 @@ use logstep_collective::{
     view::{Epoch, HostId, View},
 };
 use logstep_io::time::{Instant, sleep_until};
+use logstep_timing::KNOCK;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 
@@ -73,7 +74,7 @@ impl Allgather {
     /// Starts to fill `replica`, from `storage` and from `peers`.
     pub fn start(peers: Peers, replica: Arc<Replica>, storage: impl Storage) -> io::Result<Self> {
         // Giving up a link wastes a chunk or two, so wait out short pauses.
-        let patience = peers.patience.max(Duration::from_secs(2));
+        let patience = peers.patience.max(KNOCK);
         let Peers { endpoint, me, launch, mut views, .. } = peers;
         let members = members(&views.borrow_and_update());
         let (sender, events) = mpsc::unbounded_channel();
@@ -124,7 +125,7 @@ impl Allgather {
             }
             Ok(()) = self.views.changed() => {
                 let members = members(&self.views.borrow_and_update());
-                self.swarm.handle_view(members, self.began.elapsed());
+                self.swarm.handle_view(members);
             }
             () = sleep_until(timeout.unwrap_or(self.began)), if timeout.is_some() => {}
         }

@@ -15,6 +15,7 @@ use logstep_io::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use logstep_timing::{CROWDED, HANDSHAKE, HELLO, POLL};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -24,11 +25,6 @@ use self::{
 };
 use crate::{Channel, Label, Link, LinkError};
 
-/// How long a connection may stay silent before its hello.
-const HELLO_LIMIT: Duration = Duration::from_secs(10);
-/// How long a peer may take over a step of the handshake. It is long, because a peer whose
-/// machine acknowledges our bytes is most likely waiting for a core.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
 /// How often to dial again after being displaced or timed out as a silent connection.
 const REDIALS: u32 = 6;
 
@@ -89,7 +85,7 @@ impl Endpoint {
                 patience,
                 is_within_host,
             );
-            match timeout(HANDSHAKE_LIMIT, call).await.map_err(io::Error::from)? {
+            match timeout(HANDSHAKE, call).await.map_err(io::Error::from)? {
                 Ok(Some(link)) => return Ok(link),
                 // The peer is ours and alive, and has more callers than places. Some of them get
                 // through each time, so there is no limit to these attempts.
@@ -97,7 +93,7 @@ impl Endpoint {
                 Err(LinkError::Closed) if redials < REDIALS => redials += 1,
                 Err(error) => return Err(error),
             }
-            sleep(Duration::from_millis(1 << redials)).await;
+            sleep(CROWDED.after(redials - 1)).await;
         }
     }
 
@@ -216,7 +212,7 @@ async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lob
                 // Out of descriptors, most likely. The caller waits in the backlog.
                 Err(_) => {
                     unproven.displace_one();
-                    sleep(Duration::from_millis(10)).await;
+                    sleep(POLL.first).await;
                 }
             },
         }
@@ -224,7 +220,7 @@ async fn answer_all(listener: Listener, credentials: Credentials, lobby: Arc<Lob
 }
 
 async fn hear(mut stream: Stream, credentials: Credentials) -> Option<(Stream, Hello)> {
-    let hello = timeout(HELLO_LIMIT, handshake::hear(&mut stream, credentials)).await.ok()?.ok()?;
+    let hello = timeout(HELLO, handshake::hear(&mut stream, credentials)).await.ok()?.ok()?;
     Some((stream, hello))
 }
 
@@ -236,6 +232,6 @@ async fn challenge(
 ) -> Option<()> {
     stream.configure(socket_options(hello.label.channel, hello.patience())).ok()?;
     let challenge = handshake::challenge(stream, credentials, &hello);
-    lobby.park(hello.label, timeout(HANDSHAKE_LIMIT, challenge).await.ok()?.ok()?);
+    lobby.park(hello.label, timeout(HANDSHAKE, challenge).await.ok()?.ok()?);
     Some(())
 }

@@ -1,8 +1,9 @@
 //! The engine's fixed durations, in one table.
 //!
 //! Only [`DATE_LAG`] and [`CACHE_LIFE`] bear on what is believed of a file. With any other, a wrong
-//! value costs time and never safety. Before you add one, look for the one that already does that job. Those that follow from `--suspect-after` and from
-//! the number of hosts are in `logstep_collective::membership`.
+//! value costs time and never safety. Before you add one, look for the one that already does that
+//! job. Those that follow from `--suspect-after` and from the number of hosts are derived from these
+//! in `logstep_collective::membership`.
 
 mod backoff;
 
@@ -40,7 +41,8 @@ pub const TICK_COST: Duration = Duration::from_micros(25);
 /// Tiny tasks are run in batches of about this long, which are sorted and claimed as one.
 pub const BATCH_TIME: Duration = milliseconds(40);
 
-/// The least time that a task runs before it may be dealt a second time.
+/// The least time that a task runs before it may be dealt a second time, and that a chunk of the
+/// shared files is awaited before it is read a second time.
 pub const STRAGGLING: Duration = milliseconds(500);
 
 /// The same while no task has been timed in this epoch. Without it, a hung task that is the only one
@@ -95,6 +97,20 @@ pub const POLL: Backoff = Backoff { first: milliseconds(20), factor: 2, limit: s
 /// A host that finds a finished job's inputs checked longer ago than this belongs to another run.
 pub const VERDICT_LIFE: Duration = seconds(10);
 
+// ---- Loading shared files ----
+
+/// The least time between two notices of new chunks on a link. A notice for each chunk would make
+/// most packets notices.
+pub const NOTICE_GAP: Duration = milliseconds(20);
+
+/// A supplier is asked for as many chunks as it delivers in this long, which lasts until its next
+/// notice has been answered.
+pub const PULL_WINDOW: Duration = NOTICE_GAP.saturating_mul(2);
+
+/// A reader takes on as many chunks as it passes on in this long. It holds up to two such leases,
+/// and should be through both before it counts as straggling.
+pub const LEASE_TIME: Duration = milliseconds(200);
+
 // ---- Hosts and their links ----
 
 /// How often the leader's host rewrites its heartbeat file. Storage that takes longer to answer is in
@@ -104,12 +120,28 @@ pub const HEARTBEAT: Duration = seconds(1);
 /// A heartbeat that stands still for this long has missed a few beats.
 pub const FALTERING: Duration = seconds(3);
 
-/// How often a sign of life is looked for: a node's by its host, and the heartbeat file by the outsider
-/// that would take over the job.
+/// How often a sign of life is looked for: a node's by its host, storage's by the first few members,
+/// and the heartbeat file by the outsider that would take over the job.
 pub const LOOK_OFTEN: Duration = milliseconds(500);
 
 /// The pause before a link that has failed is tried again.
 pub const REDIAL: Backoff = Backoff { first: milliseconds(50), factor: 2, limit: seconds(6) };
+
+/// The pause before a peer that has more callers than places is dialled again.
+pub const CROWDED: Backoff = Backoff { first: milliseconds(2), factor: 2, limit: milliseconds(64) };
+
+/// How long a new connection may stay silent.
+pub const HELLO: Duration = seconds(10);
+
+/// How long a peer may take over a step of the handshake. It is long, because a peer whose machine
+/// acknowledges our bytes is most likely waiting for a core.
+pub const HANDSHAKE: Duration = seconds(120);
+
+/// What each host adds to the time that a roll call takes, up to a thousand hosts.
+pub const ROLL_CALL_PER_HOST: Duration = milliseconds(3);
+
+/// The time between two probes of storage by a large cluster, taking all its hosts together.
+pub const PROBE_GAP: Duration = milliseconds(10);
 
 /// How long to wait when testing whether a host is dead. Its machine refuses the connection within
 /// one round trip, or never answers.

@@ -8,6 +8,9 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::{
+    HEARTBEAT, IDLE_TICK, LONGEST_TICK, LOOK_OFTEN, PROBE_GAP, ROLL_CALL_PER_HOST, SHORTEST_TICK,
+};
 use serde::{Deserialize, Serialize};
 
 use super::message::Header;
@@ -132,30 +135,29 @@ impl Seat {
 
 impl Timing {
     pub fn new(config: &Config) -> Self {
-        let ms = Duration::from_millis;
-        let hosts = config.roster.size() as u64;
+        let hosts = config.roster.size() as u32;
         let suspect_after = config.suspect_after;
-        let beat = (suspect_after / 8).clamp(ms(20), ms(500));
-        let idle = beat.min(ms(200));
-        let quiet = ms(600 + 3 * hosts.min(1000));
+        let beat = (suspect_after / 8).clamp(2 * SHORTEST_TICK, HEARTBEAT / 2);
+        let idle = beat.min(LONGEST_TICK);
+        let quiet = 3 * LONGEST_TICK + hosts.min(1000) * ROLL_CALL_PER_HOST;
         Self {
             suspect_after,
             beat,
-            batch: ms(5 + hosts.min(1000) / 16).min(idle),
+            batch: (SHORTEST_TICK / 2 + hosts.min(1000) / 16 * IDLE_TICK).min(idle),
             idle,
             quiet,
             inquiry: 2 * quiet + beat,
-            stale: 3 * quiet + ms(1000),
+            stale: 3 * quiet + HEARTBEAT,
             takeover: 2 * suspect_after + 5 * quiet,
             brief: 3 * suspect_after + 10 * quiet,
-            probe_often: ms(500),
-            probe_rarely: ms(500.max(10 * hosts)),
+            probe_often: LOOK_OFTEN,
+            probe_rarely: LOOK_OFTEN.max(hosts * PROBE_GAP),
         }
     }
 
     /// How long one side of a partition, with `side` of the `whole` hosts, waits before it proposes
     /// a view. Smaller sides wait longer, so that the largest goes first.
     pub fn handicap(&self, side: usize, whole: usize) -> Duration {
-        2 * self.quiet + Duration::from_secs(1).mul_f64(1.0 - side as f64 / whole as f64)
+        2 * self.quiet + HEARTBEAT.mul_f64(1.0 - side as f64 / whole as f64)
     }
 }

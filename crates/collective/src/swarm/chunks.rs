@@ -1,6 +1,6 @@
 //! Chunks, and sets of them.
 
-use std::{iter, time::Duration};
+use std::iter;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,6 @@ pub(super) struct Inventory {
     held: ChunkSet,
     /// The chunks in order of arrival, so that one index records what a subscriber has been told.
     arrivals: Vec<Chunk>,
-    heard_of: ChunkSet,
-    last_news: Duration,
 }
 
 /// A bitmap. A chunk beyond its end, as a peer may name, is never in it.
@@ -33,9 +31,8 @@ impl Chunk {
 }
 
 impl Inventory {
-    pub fn new(total: u32, now: Duration) -> Self {
-        let none = ChunkSet::new(total);
-        Self { held: none.clone(), arrivals: Vec::new(), heard_of: none, last_news: now }
+    pub fn new(total: u32) -> Self {
+        Self { held: ChunkSet::new(total), arrivals: Vec::new() }
     }
 
     pub fn total(&self) -> u32 {
@@ -50,11 +47,6 @@ impl Inventory {
         &self.arrivals
     }
 
-    /// When this host last learnt of a chunk that is in the swarm.
-    pub fn last_news(&self) -> Duration {
-        self.last_news
-    }
-
     pub fn is_complete(&self) -> bool {
         self.arrivals.len() == self.total() as usize
     }
@@ -67,15 +59,8 @@ impl Inventory {
         chunk.0 < self.total() && !self.has(chunk)
     }
 
-    pub fn hear_of(&mut self, chunk: Chunk, now: Duration) {
-        if self.heard_of.insert(chunk) {
-            self.last_news = now;
-        }
-    }
-
     /// Returns whether the chunk is new.
-    pub fn gain(&mut self, chunk: Chunk, now: Duration) -> bool {
-        self.hear_of(chunk, now);
+    pub fn gain(&mut self, chunk: Chunk) -> bool {
         let new = self.held.insert(chunk);
         self.arrivals.extend(new.then_some(chunk));
         new
@@ -85,6 +70,12 @@ impl Inventory {
 impl ChunkSet {
     pub fn new(total: u32) -> Self {
         Self { words: vec![0; total.div_ceil(64) as usize], total }
+    }
+
+    pub fn full(total: u32) -> Self {
+        let mut words = vec![u64::MAX; total as usize / 64];
+        words.extend((!total.is_multiple_of(64)).then_some((1 << (total % 64)) - 1));
+        Self { words, total }
     }
 
     pub fn contains(&self, chunk: Chunk) -> bool {

@@ -12,6 +12,12 @@ impl<const N: usize> Pace<N> {
         self.0.truncate(N);
     }
 
+    /// How many events a `span` would see at the rate of those recorded, on a clock that began at 0.
+    pub fn expected_in(&self, span: Duration, now: Duration) -> usize {
+        let since = self.0.get(N - 1).copied().unwrap_or_default();
+        (span.as_micros() * self.0.len() as u128 / (1 + (now - since).as_micros())) as usize
+    }
+
     /// How many events the last `span` has seen, up to `N`.
     pub fn within(&self, span: Duration, now: Duration) -> usize {
         self.0.partition_point(|&time| time + span >= now)

@@ -2,6 +2,7 @@
 //!
 //! Time is counted in chunks: a link of speed 1 carries one in [`CHUNK_TIME`]. Each host has an
 //! uplink and a downlink, storage has an uplink, and a chunk queues for one and then for the other.
+//! Other messages take no room, but they wait in the same queues, so a slow host also answers late.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +16,8 @@ use crate::view::HostId;
 pub const CHUNK_TIME: Duration = Duration::from_micros(4_194);
 pub const PATIENCE: Duration = Duration::from_secs(10);
 const DELAY: Duration = Duration::from_micros(500);
+/// A hobbled host runs for the first tenth of each such period.
+const HOBBLE: Duration = Duration::from_millis(100);
 
 pub struct Cluster {
     pub now: Duration,
@@ -35,6 +38,8 @@ pub struct Host {
     pub downlink: Pipe,
     /// It hears and says nothing, and closes no link.
     pub silent: bool,
+    /// Its process is stopped for nine tenths of the time.
+    pub hobbled: bool,
     pub held: BTreeSet<Chunk>,
     pub suppliers: BTreeSet<HostId>,
     pub finished: Option<Duration>,
@@ -84,6 +89,7 @@ impl Cluster {
             uplink: Pipe::FULL_SPEED,
             downlink: Pipe::FULL_SPEED,
             silent: false,
+            hobbled: false,
             held: BTreeSet::new(),
             suppliers: BTreeSet::new(),
             finished: None,
@@ -98,7 +104,7 @@ impl Cluster {
         let live = (0..self.hosts.len()).filter(|&host| !self.hosts[host].silent);
         self.members = live.map(|host| HostId(host as u64)).collect();
         for HostId(host) in self.members.clone() {
-            self.hosts[host as usize].swarm.handle_view(self.members.clone(), self.now);
+            self.hosts[host as usize].swarm.handle_view(self.members.clone());
             self.poll(host as usize);
         }
     }
@@ -108,7 +114,10 @@ impl Cluster {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), (host, event)) = next.remove_entry();
             self.now = at;
-            if !self.hosts[host].silent {
+            let phase = Duration::from_nanos((at.as_nanos() % HOBBLE.as_nanos()) as u64);
+            if self.hosts[host].hobbled && phase > HOBBLE / 10 {
+                self.schedule(at - phase + HOBBLE, host, event);
+            } else if !self.hosts[host].silent {
                 self.deliver(host, event);
                 self.poll(host);
             }
@@ -121,6 +130,19 @@ impl Cluster {
         self.run_for(Duration::from_secs(300));
         let live = self.hosts.iter().filter(|host| !host.silent);
         live.map(|host| host.finished.expect("a host is stuck")).max().unwrap()
+    }
+
+    /// Runs until all hosts but the `sick` have all chunks, and returns when the last one had.
+    pub fn finish_without(&mut self, sick: &[usize]) -> Duration {
+        loop {
+            let sound = (0..self.hosts.len()).filter(|host| !sick.contains(host));
+            let times: Option<Vec<_>> = sound.map(|host| self.hosts[host].finished).collect();
+            match times {
+                Some(times) => return times.into_iter().max().unwrap(),
+                None => self.run_for(Duration::from_secs(1)),
+            }
+            assert!(self.now < Duration::from_secs(600), "a sound host is stuck");
+        }
     }
 
     /// The chunks that storage has been asked for.
@@ -198,6 +220,10 @@ impl Cluster {
 
     fn send(&mut self, from: usize, HostId(to): HostId, at: Duration, event: Event) {
         let to = to as usize;
+        let at = match event {
+            Event::Arriving(..) => at,
+            _ => at.max(self.hosts[from].uplink.free).max(self.hosts[to].downlink.free),
+        };
         if !self.cuts.contains(&(from.min(to), from.max(to))) {
             self.schedule(at + DELAY, to, event);
         }
@@ -206,6 +232,12 @@ impl Cluster {
     fn schedule(&mut self, at: Duration, host: usize, event: Event) {
         self.scheduled += 1;
         self.events.insert((at, self.scheduled), (host, event));
+    }
+}
+
+impl Host {
+    pub fn set_link(&mut self, speed: f64) {
+        (self.uplink.speed, self.downlink.speed) = (speed, speed);
     }
 }
 

@@ -5,12 +5,10 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::NOTICE_GAP;
+
 use super::{Action, Chunk, Notice, chunks::Inventory};
 use crate::view::HostId;
-
-/// The least time between two notices on a link. A notice for each chunk would make most packets
-/// notices.
-const NOTICE_GAP: Duration = Duration::from_millis(20);
 
 /// Bounds a frame, however much a late subscriber has to be told.
 const MOST_IN_A_NOTICE: usize = 4096;

@@ -54,6 +54,49 @@ fn a_slow_host_delays_only_itself_even_as_the_dealer_or_a_reader() {
     }
 }
 
+/// Makes five hosts sick in different ways, and returns the time that the others take over that of a
+/// calm run, and the chunks read over those in the file. Storage is at 0.8 of a link's speed.
+fn with_sick_hosts(hosts: usize, chunks: u32) -> Vec<(&'static str, f64, f64)> {
+    let run = |sick: &[usize], onset: u32| {
+        let mut cluster = Cluster::new(hosts, chunks);
+        cluster.storage.speed = 0.8;
+        cluster.run_for(CHUNK_TIME * onset);
+        for (&host, speed) in sick.iter().zip([0.002, 0.01, 0.05, 0.1, 1.0]) {
+            cluster.hosts[host].set_link(speed);
+            cluster.hosts[host].hobbled = speed == 1.0;
+        }
+        (cluster.finish_without(sick), f64::from(cluster.reads()) / f64::from(chunks))
+    };
+    let [a, b, c, d] = [1, 2, 4, 8].map(|step| hosts - step);
+    let cases = [
+        ("readers", [a, b, c, d, 1], 0),
+        ("the read planner's link", [0, a, b, c, d], 0),
+        ("the read planner's processor", [a, b, c, d, 0], 0),
+        ("the read planner's link, in mid-run", [0, a, b, c, d], chunks / 2),
+    ];
+    let (calm, _) = run(&[], 0);
+    let outcomes = cases.map(|(name, sick, onset)| (name, run(&sick, onset)));
+    outcomes.map(|(name, (took, read))| (name, took.div_duration_f64(calm), read)).into()
+}
+
+#[test]
+fn five_sick_hosts_of_sixteen_hardly_delay_the_others() {
+    for (sick, time, read) in with_sick_hosts(16, 4_096) {
+        assert!(time < 1.1 && read < 1.05, "{time} of the time, {read} of the reads with {sick}");
+    }
+}
+
+/// Prints the figures of journal/allgather.md.
+#[test]
+#[ignore = "takes minutes, and at 8,000 hosts gigabytes"]
+fn sick_hosts_in_a_large_cluster() {
+    let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    for (sick, time, read) in with_sick_hosts(number("HOSTS", 125), number("CHUNKS", 4_096) as u32)
+    {
+        println!("{sick}: {time:.3} of the time, {read:.3} of the reads");
+    }
+}
+
 #[test]
 fn late_hosts_pull_from_peers_and_never_from_storage() {
     for hosts in [1, 2, 9] {
@@ -78,11 +121,11 @@ fn only_what_was_lost_with_a_reader_or_the_dealer_is_read_again() {
         let saved = live.flat_map(|host| &host.held).collect::<BTreeSet<_>>();
         let gone = &cluster.hosts[lost];
         let passed_on = gone.held.iter().filter(|chunk| saved.contains(chunk)).count();
-        assert!(gone.read > 50 && passed_on > 300);
+        assert!(gone.read > 10 && passed_on > 300);
         cluster.change_view();
         assert!(cluster.finish() < CHUNK_TIME * 1_500);
         let again = cluster.reads() - 1_000;
-        assert!((1..=2 * reader::MOST_LEASE as u32).contains(&again), "{again} read again");
+        assert!((1..=32).contains(&again), "{again} read again");
     }
 }
 
@@ -100,8 +143,10 @@ fn a_reader_that_hangs_but_stays_in_the_view_is_worked_around() {
 #[test]
 fn a_host_cut_from_all_its_suppliers_finds_another() {
     let mut cluster = Cluster::new(16, 100);
-    cluster.cuts.extend([(3, 4), (3, 5), (3, 7), (3, 11)]);
+    let suppliers = [4, 5, 7, 11, 2, 1, 0, 15, 14, 13];
+    cluster.cuts.extend(suppliers.map(|supplier| (supplier.min(3), supplier.max(3))));
     cluster.finish();
+    assert!(cluster.hosts[3].suppliers.len() > suppliers.len());
     assert_eq!(cluster.reads(), 100);
 }
 

@@ -1,21 +1,20 @@
 //! The link to one supplier: requests go out, notices and chunks come in.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use logstep_collective::{
     swarm::Request,
     view::{HostId, View},
 };
 use logstep_io::{task::JoinSet, time::sleep};
+use logstep_timing::REDIAL;
 use tokio::sync::{mpsc, watch};
 
 use super::{
     Context, Event, replica,
     wire::{self, Supplied},
 };
-use crate::{LinkError, Receiver, frame::FrameError};
-
-const REDIAL_AFTER: Duration = Duration::from_millis(200);
+use crate::{Link, LinkError, Receiver, frame::FrameError};
 
 /// Dials again whenever the link fails, until it is dropped.
 pub(super) struct Subscription {
@@ -29,14 +28,21 @@ impl Subscription {
         let views = views.clone();
         let mut task = JoinSet::new();
         task.spawn(async move {
+            let mut failures = 0;
             loop {
                 let address = views.borrow().hosts.iter().find(|h| h.id == host).map(|h| h.address);
                 if let Some(address) = address {
                     // On any error, dial again. Only membership decides that a supplier is dead.
-                    _ = subscribe(host, address, &mut queue, &context).await;
-                    context.tell(Event::Supplier { host, open: false });
+                    let Context { endpoint, label, patience, .. } = &context;
+                    if let Ok(link) = endpoint.dial(address, Some(host.0), *label, *patience).await
+                    {
+                        _ = subscribe(host, link, &mut queue, &context).await;
+                        context.tell(Event::Supplier { host, open: false });
+                        failures = 0;
+                    }
                 }
-                sleep(REDIAL_AFTER).await;
+                sleep(REDIAL.after(failures)).await;
+                failures += 1;
             }
         });
         Self { requests, _task: task }
@@ -49,12 +55,10 @@ impl Subscription {
 
 async fn subscribe(
     host: HostId,
-    address: SocketAddr,
+    link: Link,
     requests: &mut mpsc::UnboundedReceiver<Request>,
     context: &Context,
 ) -> Result<(), LinkError> {
-    let Context { endpoint, label, patience, .. } = context;
-    let link = endpoint.dial(address, Some(host.0), *label, *patience).await?;
     // Drop the requests that were queued for the previous link.
     while requests.try_recv().is_ok() {}
     context.tell(Event::Supplier { host, open: true });

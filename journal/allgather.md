@@ -51,7 +51,7 @@ with the two equal.
 - *Fixed slices* were the plan. But a slow host's slice is late for everyone, however the rest travels. Hence leases.
 - *A slow read planner* then held everyone up: 13.6 and 19.0 s in the race above. A reader sized its lease by its last 200 ms,
   most of which it had spent waiting for the read planner, so leases shrank just when they should have grown. Counting only
-  its busy time (a1c3e1d) gave 7.0 and 8.2 s. So a slow read planner still costs the others 2 to 3 s here.
+  its busy time (a1c3e1d) gave 7.0 and 8.2 s. A slow read planner then still cost the others 2 to 3 s; see [Sick hosts](#sick-hosts).
 - *Pacing a reader by its subscribers* ties two hosts together: the simulator showed the quick one taking ten times the
   floor. With two hosts there is now no pacing.
 
@@ -59,11 +59,49 @@ with the two equal.
 
 - **Read-ahead** would fetch another reader's bytes. Leases descend through the file and are at most 8 MiB, so that no
   reader looks sequential. Each turns the kernel's read-ahead off, and asks for just its own range ahead of the read.
-- **A lost reader's chunks** are read again only once the read planner has heard of nothing new for half a second. That needs
-  no agreement on who holds what, and a mistake costs one lease. A new read planner starts the same way.
 - **CPU.** A chunk is received into a buffer, checked, and written to the memfd; `sendfile` sent it on, until [links were encrypted](encryption.md). In a profile of
   one host the largest item was the kernel's allocation of pages, at eight times the checksum.
 - **Sealing** uses `F_SEAL_FUTURE_WRITE`, since `F_SEAL_WRITE` fails while a socket holds any of the pages.
+
+## Sick hosts
+
+**The problem.** On 125 machines, five sick hosts made the index take 58 s instead of 23. The simulation had missed that, because
+its requests and notices never waited behind chunks. Once they did, it gave 58.3 s against 22.0 with five sick readers among 125, and with a read
+planner at 2 Mbit/s the others had not finished after ten minutes. There were three causes:
+
+- A chunk that a slow reader *had* counted as safe, so everybody waited for it to cross that one link. The link was
+  full of other chunks, which its subscribers could have had anywhere.
+- Every lease crosses the read planner's link, behind chunks.
+- Among 16 hosts, each had four suppliers and there were five readers. Five sick hosts can be all of either.
+
+**Chosen: a reader that is left idle chooses for itself.** After half a second and the time of its own last lease, it reads chunks
+that no prompt supplier has, working down from a random place. That covers a slow or lost read planner and a slow, hung or lost
+reader alike. So the read planner's table of loans, its doubts and its recall are gone: it deals each chunk once and forgets it. Besides:
+
+- A supplier whose last request was overdue is asked only for what no other has.
+- A host that is 128 chunks behind a supplier reads nothing.
+- A reader that ran dry while it waited for a lease asks for a longer one, so a read planner that is only somewhat slow costs no second reads.
+- Every host has at least ten suppliers, as it had from 513 hosts on.
+
+The sound hosts' time and storage's bytes, over those of a calm run. In the simulation, the five have links at 0.002, 0.01,
+0.05 and 0.1 and a processor at a tenth, and among 8,000 another 79 are sick in the same ways. It has no model of loss.
+`HOSTS=125 CHUNKS=4096 cargo test -p logstep-collective sick_hosts_in_a -- --ignored --nocapture`:
+
+| The sick include | 16 hosts, 2 GiB | 125 hosts, 2 GiB |
+| --- | --- | --- |
+| Five readers | 1.02, 1.00 | 1.06, 1.00 |
+| The read planner, by its link | 1.03, 1.02 | 1.04, 1.04 |
+| The read planner, by its processor | 1.02, 1.00 | 1.03, 1.00 |
+| The read planner's link, from mid-run | 1.06, 1.03 | 1.06, 1.05 |
+
+**What failed.** Leases sized by the read planner's delay grew without need, since reads end in bursts that look like a high
+rate; with 400 chunks under way, a new read planner dealt 348 of 1,000 again. Readers that chose for themselves followed on each other's
+heels, and read up to 45% twice; now one that finds its chunk on offer jumps elsewhere, and all take less as less is left.
+Waiting until *nothing* was on its way before choosing left most readers idle for good, at 1.74 times the floor.
+
+**What it costs.** The price of not conferring is a few percent read twice when the read planner is sick. On links of 100 Mbit/s, where a chunk takes 42 ms a hop,
+even a calm simulation reads 1% to 3% twice. Ten suppliers make a small file slower among few hosts: 32 MiB on 16 takes 2.2 times its floor of
+0.34 s in the simulation, and 1.7 times with four.
 
 ## A surprise
 

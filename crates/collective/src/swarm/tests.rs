@@ -54,14 +54,15 @@ fn a_slow_host_delays_only_itself_even_as_the_dealer_or_a_reader() {
     }
 }
 
-/// Makes five hosts sick in different ways, and returns the time that the others take over that of a
-/// calm run, and the chunks read over those in the file. Storage is at 0.8 of a link's speed.
+/// Makes five hosts sick in different ways, and in a large cluster every hundredth too. Returns the
+/// time that the others take over that of a calm run, and the chunks read over those in the file.
+/// Storage is at 0.8 of a link's speed.
 fn with_sick_hosts(hosts: usize, chunks: u32) -> Vec<(&'static str, f64, f64)> {
     let run = |sick: &[usize], onset: u32| {
         let mut cluster = Cluster::new(hosts, chunks);
         cluster.storage.speed = 0.8;
         cluster.run_for(CHUNK_TIME * onset);
-        for (&host, speed) in sick.iter().zip([0.002, 0.01, 0.05, 0.1, 1.0]) {
+        for (&host, speed) in sick.iter().zip([0.002, 0.01, 0.05, 0.1, 1.0].into_iter().cycle()) {
             cluster.hosts[host].set_link(speed);
             cluster.hosts[host].hobbled = speed == 1.0;
         }
@@ -74,9 +75,15 @@ fn with_sick_hosts(hosts: usize, chunks: u32) -> Vec<(&'static str, f64, f64)> {
         ("the read planner's processor", [a, b, c, d, 0], 0),
         ("the read planner's link, in mid-run", [0, a, b, c, d], chunks / 2),
     ];
-    let (calm, _) = run(&[], 0);
-    let outcomes = cases.map(|(name, sick, onset)| (name, run(&sick, onset)));
-    outcomes.map(|(name, (took, read))| (name, took.div_duration_f64(calm), read)).into()
+    std::thread::scope(|scope| {
+        let runs = cases.map(|(name, sick, onset)| {
+            let sick: Vec<_> = sick.into_iter().chain((150..hosts).step_by(100)).collect();
+            (name, scope.spawn(move || run(&sick, onset)))
+        });
+        let (calm, _) = run(&[], 0);
+        let outcomes = runs.map(|(name, run)| (name, run.join().unwrap()));
+        outcomes.map(|(name, (took, read))| (name, took.div_duration_f64(calm), read)).into()
+    })
 }
 
 #[test]

@@ -53,7 +53,7 @@ Two hosts share their only link, so it cannot tell them apart. If it crawls, the
 ### Returning
 An excluded host does the kind of work that went badly, outside the view: real map tasks on all its threads, whose pairs
 are dropped, or a durable write, or a transfer to another host. It must do as well as half the median that convicted it,
-three times in a row. Each relapse keeps it out four times as long. Hosts that have passed are let in together, between
+three times in a row and over ten seconds. Each relapse keeps it out four times as long. Hosts that have passed are let in together, between
 waves, and not once the map is nearly done, unless they would add a quarter.
 
 | Option | |
@@ -73,6 +73,11 @@ the standard comes from the other hosts' real work, and that no other traffic is
 - **That a stuck write convicts.** File servers leave a request hanging now and then, on any host. The first only ends the epoch.
 - **That each task is a measurement.** A host is dealt neighbouring tasks, which are alike, so a run of long ones looked
   like a streak. Tasks of one deal now count as one.
+- **That three passes in a row show a host to be mended.** A link that fails for 3 s in every 6 passed them between two
+  failures. The host came back three times in a run of 148 s, which took 1.24x. The passes must now span ten seconds.
+- **That a slow leader costs no more than another slow host.** The [throttle](throttle.md) took the leader's slow link for a
+  congested file server, and held the whole cluster to a quarter of its rate. The judge saw nobody waiting, so the leader
+  stayed for 34 s, and the run took 1.20x. Time under the throttle now counts against a leader that is in doubt.
 - **That hosts can be excluded as they are found.** In the model of 8,000 hosts with 80 sick, the first design took eight
   epochs, since the gauges convict at different speeds. Hence the wait for those in doubt.
 

@@ -52,6 +52,7 @@ use saves::{Saved, Saves};
 pub use vigil::Vigil;
 
 use crate::{
+    judge::Holdup,
     members::Members,
     message::{
         health::Failure,
@@ -187,16 +188,14 @@ impl Coordinator {
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self.map.handle_listings(listed, now).err();
 
-        let needs_everyone = self.activity.needs_everyone();
-        let delays = &report.health.delays;
-        self.health.handle_evidence(
-            report.evidence,
-            delays,
-            &silent,
-            needs_everyone,
-            &self.members,
-            now,
-        );
+        let holdup = Holdup {
+            needs_everyone: self.activity.needs_everyone(),
+            needs_leader: self.map.throttle.is_below(self.members.threads()),
+            at_step: &report.health.delays.ranks,
+            at_save: &report.health.delays.saving,
+            silent: &silent,
+        };
+        self.health.handle_evidence(report.evidence, &holdup, &self.members, now);
         self.health.handle_report(report.health, &mut self.map.scheduler, &mut self.members, now);
 
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as

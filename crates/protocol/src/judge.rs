@@ -54,6 +54,9 @@ pub struct Judge {
 pub struct Holdup<'a> {
     /// Whether it is at work that goes only as fast as its slowest host, such as a shuffle.
     pub needs_everyone: bool,
+    /// Whether the leader's host sets the pace: it has yet to load the plan, or it holds tasks back
+    /// since storage is slow to answer it.
+    pub needs_leader: bool,
     /// The ranks that have been at a step for over a round.
     pub at_step: &'a RangeSet,
     /// The same for a save.

@@ -3,7 +3,7 @@
 //! The [judge](crate::judge) excludes a host with a [`Trial`]: the kind of work that went badly,
 //! and how well the other hosts do it. The host does that work outside the view, where it has no
 //! range and relays nothing, so that a failure holds nobody up. It applies to join again once it
-//! has passed a few times in a row.
+//! has kept passing for a while.
 
 use std::time::Duration;
 
@@ -15,6 +15,10 @@ pub const TRIAL_BYTES: usize = 1 << 20;
 
 /// One pass is too few, since a lossy link is quick now and then.
 const PASSES: u32 = 3;
+
+/// The passes must also span this time, since a link that keeps failing works in between. It is the
+/// end of the probation, and all of the first.
+const STEADY: Duration = PROBATION.first;
 
 /// Whether one host may apply to join.
 #[derive(Debug, Default)]
@@ -49,8 +53,9 @@ enum State {
 #[derive(Debug)]
 struct Record {
     trial: Trial,
-    /// In a row.
+    /// In a row, and when the first of them was.
     passes: u32,
+    passing_since: Option<Duration>,
     failures: u32,
 }
 
@@ -62,8 +67,9 @@ impl Probation {
         if is_news {
             let is_relapse = self.last_return.is_some_and(|then| now < then + FORGIVEN);
             self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
-            let record = Record { trial, passes: 0, failures: 0 };
-            self.state = State::Resting { until: now + PROBATION.after(self.relapses), record };
+            let record = Record { trial, passes: 0, passing_since: None, failures: 0 };
+            let until = now + PROBATION.after(self.relapses) - STEADY;
+            self.state = State::Resting { until, record };
         }
         is_news
     }
@@ -106,7 +112,8 @@ impl Probation {
         };
         let has_passed = took.is_some_and(|took| record.trial.limit().is_none_or(|it| took <= it));
         record.passes = if has_passed { record.passes + 1 } else { 0 };
-        if record.passes >= PASSES {
+        record.passing_since = record.passing_since.or(Some(now)).filter(|_| has_passed);
+        if record.passes >= PASSES && record.passing_since.is_some_and(|it| now >= it + STEADY) {
             (self.state, self.last_return) = (State::Passed, Some(now));
             return true;
         }
@@ -142,17 +149,17 @@ mod tests {
     }
 
     #[test]
-    fn a_host_returns_only_after_three_passes_in_a_row() {
-        assert_eq!(serve(&mut Probation::default(), 0, |_| Some(SECOND)), Some(12));
+    fn a_host_returns_only_once_it_passes_steadily() {
+        assert_eq!(serve(&mut Probation::default(), 0, |_| Some(SECOND)), Some(10));
         assert_eq!(serve(&mut Probation::default(), 0, |_| Some(2 * SECOND)), None);
-        assert_eq!(serve(&mut Probation::default(), 0, |n| (n % 3 > 0).then_some(SECOND)), None);
+        assert_eq!(serve(&mut Probation::default(), 0, |n| (n % 8 > 0).then_some(SECOND)), None);
     }
 
     #[test]
     fn each_relapse_keeps_it_out_four_times_as_long_until_it_is_forgiven() {
         let mut probation = Probation::default();
         let back = [0, 100, 200, 5000].map(|from| serve(&mut probation, from, |_| Some(SECOND)));
-        assert_eq!(back, [12, 142, 362, 5012].map(Some));
+        assert_eq!(back, [10, 140, 360, 5010].map(Some));
     }
 
     #[test]

@@ -178,7 +178,7 @@ pub const HICCUP: Duration = milliseconds(250);
 pub const EPOCH_COST: Duration = seconds(2);
 
 /// Work that should take a moment, and has taken this long, is overdue: a write to storage, a
-/// trial of a host, or the shared files on a host when most others have them.
+/// plan, a trial of a host, or the shared files on a host when most others have them.
 pub const OVERDUE: Duration = seconds(5);
 
 /// Work that has made no progress for this long has stalled. If it stalls again elsewhere it is
@@ -201,9 +201,6 @@ pub const TRIALS: Backoff = Backoff { first: seconds(1), factor: 2, limit: secon
 
 /// An epoch runs this long before it ends only to let a few hosts in, so that they come together.
 pub const ADMISSIONS: Duration = seconds(10);
-
-/// If a host has planned a launch for this long, the next host starts to plan too.
-pub const PLANNING: Duration = seconds(10);
 
 /// How long another host has to give a second opinion. On a slow link that is full, each round trip
 /// takes seconds.

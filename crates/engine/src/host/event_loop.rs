@@ -16,7 +16,7 @@ use logstep_protocol::message::{
     health::{Cause, Failure},
     record::{EpochRecord, Halt},
 };
-use logstep_timing::{FAREWELL, PLANNING, ROUND};
+use logstep_timing::{FAREWELL, OVERDUE, ROUND};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -268,7 +268,7 @@ impl EventLoop {
     /// Has the next host plan too, if this one takes long. The log takes whichever plan comes first.
     fn share_slow_planning(&mut self) {
         let now = self.started.elapsed();
-        if self.launching.take_if(|since| now > *since + PLANNING).is_some() {
+        if self.launching.take_if(|since| now > *since + OVERDUE).is_some() {
             let reason =
                 "its link is slow, or its storage: another host planned the job far sooner";
             let (address, trial) = (self.address, Trial::Send { within: ROUND });

@@ -15,7 +15,7 @@ use logstep_store::{
     log::{LogError, Protocol},
     storage::{Folder, block_on, knock, refresh},
 };
-use logstep_timing::{FAREWELL, PLANNING};
+use logstep_timing::{FAREWELL, OVERDUE};
 use tokio::sync::oneshot;
 
 use super::{
@@ -204,7 +204,7 @@ impl LogClient {
             },
         };
         // A host that this one has overtaken in planning is slow only if planning is quick here.
-        if matches!(next, Next::Launch) && began.elapsed() > PLANNING / 2 {
+        if matches!(next, Next::Launch) && began.elapsed() > OVERDUE / 2 {
             view.excluded.retain(|exclusion| !matches!(exclusion.trial, Trial::Send { .. }));
         }
         let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();

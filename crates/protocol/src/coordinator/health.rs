@@ -27,7 +27,7 @@ use crate::{
     members::Members,
     message::{
         evidence::Evidence,
-        health::{Delays, Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
+        health::{Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
     },
     saved::{ledger::Ledger, progress::LongestRunning},
 };
@@ -121,15 +121,11 @@ impl Health {
     pub fn handle_evidence(
         &mut self,
         evidence: Evidence,
-        delays: &Delays,
-        silent: &RangeSet,
-        needs_everyone: bool,
+        holdup: &Holdup,
         members: &Members,
         now: Duration,
     ) {
-        let holdup =
-            Holdup { needs_everyone, at_step: &delays.ranks, at_save: &delays.saving, silent };
-        self.judge.handle_evidence(evidence, &holdup, members, now);
+        self.judge.handle_evidence(evidence, holdup, members, now);
     }
 
     pub fn handle_shuffle_end(&mut self, took: Duration) {

@@ -10,6 +10,7 @@ use logstep_timing::LONGEST_TICK;
 
 use super::{Memory, Renewal, health::Health, pacing::RecentLosses};
 use crate::{
+    judge::Holdup,
     members::Members,
     message::{
         orders::{Assignment, Orders, Pace, Supply},
@@ -41,7 +42,14 @@ impl Vigil {
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
         let Report { evidence, health, silent, .. } = report;
-        self.health.handle_evidence(evidence, &health.delays, &silent, true, &self.members, now);
+        let holdup = Holdup {
+            needs_everyone: false,
+            needs_leader: true,
+            at_step: &health.delays.ranks,
+            at_save: &health.delays.saving,
+            silent: &silent,
+        };
+        self.health.handle_evidence(evidence, &holdup, &self.members, now);
         let renewal = self.health.handle_early_report(health, &self.members);
         let pace = Pace { pause: LONGEST_TICK, supply: Supply::Unknown, ..Pace::default() };
         let assignment = Assignment { pace, ..Assignment::default() };

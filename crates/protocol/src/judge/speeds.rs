@@ -42,6 +42,7 @@ pub struct Speeds {
     /// When the epoch began, and when most of its nodes had the shared files.
     loading: (Duration, Option<Duration>),
     is_crawling: bool,
+    leader: Option<Party>,
     cases: BTreeMap<Party, Case>,
     /// Those whose write has held the job up once, and was done again in a new epoch.
     warned: BTreeSet<Party>,
@@ -88,6 +89,7 @@ impl Speeds {
             measurements.fresh.retain(|party, _| is_here(party));
             measurements.latest.retain(|party, _| is_here(party));
         }
+        self.leader = members.party_at(Rank::LEADER);
         // A roll call of thousands of hosts takes seconds.
         self.epoch_cost = EPOCH_COST * (1 + members.hosts().len() as u32 / 4000);
         // Nodes that have yet to report have not fallen silent.
@@ -121,11 +123,16 @@ impl Speeds {
 
     /// Those that are slow beyond chance and cost more than they give, if together they have cost
     /// more than a new epoch does. While others are in doubt it is worth waiting for a few
-    /// epochs' cost, so that one epoch may do for all.
+    /// epochs' cost, so that one epoch may do for all. But a slow leader goes at once, since it slows
+    /// the evidence too.
     pub(super) fn too_costly(&self) -> Vec<(Party, &Case)> {
         let sick = || self.cases.iter().filter(|(_, it)| it.finding == Finding::Sick);
-        let patience = self.epoch_cost * if sick().count() < self.cases.len() { 4 } else { 1 };
-        match sick().any(|(_, case)| case.debt > patience.as_secs_f64()) {
+        let others_are_in_doubt = sick().count() < self.cases.len();
+        let patience = |party| match others_are_in_doubt && Some(party) != self.leader {
+            true => 4 * self.epoch_cost,
+            false => self.epoch_cost,
+        };
+        match sick().any(|(&party, case)| case.debt > patience(party).as_secs_f64()) {
             true => {
                 sick().filter(|(_, it)| it.debt > 0.0).map(|(&party, it)| (party, it)).collect()
             }
@@ -170,6 +177,7 @@ impl Speeds {
         let suspects = members.ranks_of_all(self.cases.keys().copied());
         let are_last = |ranks: &RangeSet| !ranks.is_empty() && suspects.covers(ranks);
         let waits = holdup.needs_everyone
+            || holdup.needs_leader && suspects.contains(Rank::LEADER.0.into())
             || are_last(holdup.at_step)
             || are_last(holdup.at_save)
             || holdup.silent.meets(&suspects);

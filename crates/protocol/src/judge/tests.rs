@@ -133,6 +133,7 @@ impl Campaign {
         }
         let holdup = Holdup {
             needs_everyone: in_wave < shuffle_ticks,
+            needs_leader: false,
             at_step: &RangeSet::default(),
             at_save: &at_save.into_iter().collect(),
             silent: &silent.into_iter().collect(),

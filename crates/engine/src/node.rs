@@ -22,18 +22,19 @@ mod mapper;
 mod member;
 mod meter;
 mod monitor;
+mod node_files;
 mod node_state;
 mod outbox;
 mod pack;
 mod pair_reader;
 mod parking;
-mod pending_writes;
 mod reducer;
 mod runtime;
 mod saved_pieces;
 mod steps;
 mod subranges;
 mod trial;
+mod uplink;
 
 use std::{
     future::{Future, pending},
@@ -76,7 +77,10 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 endpoint.retire_before(opening.view.epoch);
 
                 // No copy of the state folder that was made before this epoch has its record.
-                node_state.anchor.expect(Log::anchored(&node_state.anchor, "").path(position));
+                node_state
+                    .files
+                    .anchor
+                    .expect(Log::anchored(&node_state.files.anchor, "").path(position));
                 node_state.handovers.enter(opening.clone());
                 epoch = Box::pin(member::take_part(
                     node_state.clone(),
@@ -90,7 +94,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());
                 drop(blocking(move || {
                     start_work(&node_state, &runtime, loaded)
-                        .map_err(|error| node_state.fail(&error))
+                        .map_err(|error| node_state.uplink.fail(&error))
                 }));
             }
             Some(ToNode::History { epoch, failures, has_recovered }) => {
@@ -101,13 +105,13 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 task::spawn(async move {
                     let runtime = runtime.wait().await.clone();
                     let took = blocking(move || trial::run(&runtime, tasks, is_timed)).await;
-                    node_state.tell_host(ToHost::Tried(took.ok()));
+                    node_state.uplink.tell_host(ToHost::Tried(took.ok()));
                 });
             }
             Some(ToNode::EpochDue(is_due)) => node_state.memory.lock().is_epoch_due = is_due,
-            Some(ToNode::Stop) => node_state.request_stop(),
+            Some(ToNode::Stop) => node_state.uplink.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
-                node_state.pending_writes.handle_answer(request_id, answer)
+                node_state.uplink.handle_answer(request_id, answer)
             }
             None => return,
         }
@@ -123,7 +127,7 @@ fn start_work(
     let runtime = JobRuntime::open(node_state, loaded)?;
     if slot.set(runtime.clone()).is_ok() {
         map_worker::start_workers(&runtime)?;
-        node_state.news.notify_one();
+        node_state.uplink.news.notify_one();
     }
     Ok(())
 }

@@ -127,7 +127,7 @@ impl<'a> Collector<'a> {
                     .runtime
                     .folders
                     .runs
-                    .create(self.runtime.node_state.file_name(Own::Large))?;
+                    .create(self.runtime.node_state.files.new_name(Own::Large))?;
                 none.insert((LargeWriter::new(file), owner))
             }
         };

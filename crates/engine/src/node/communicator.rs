@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use logstep_collective::view::{NodeId, Rank, View};
+use logstep_launcher::options::ClusterOptions;
 use logstep_net::{BrokenLink, Endpoint, Mesh};
 use logstep_protocol::budget::Budget;
 
-use super::node_state::NodeState;
+use super::uplink::Uplink;
 
 /// One node's place among them, and its links for their shuffles.
 pub struct Communicator {
@@ -26,18 +27,19 @@ impl Communicator {
     /// Sets up the links among the nodes of `view`. If memory is too small for the shuffle's
     /// buffers, it fails the job.
     pub fn open(
-        node_state: &NodeState,
+        uplink: &Uplink,
+        options: &ClusterOptions,
         endpoint: &Endpoint,
         view: &View,
         patience: Duration,
     ) -> Option<Self> {
-        let me = view.rank_of(node_state.id)?;
+        let me = view.rank_of(uplink.id)?;
         let buffers =
             view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
-        let radix = node_state.spec.options.radix.clone();
+        let radix = options.radix.clone();
         let mesh =
             Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience);
-        let mesh = mesh.map_err(|too_small| node_state.fail(&too_small.into())).ok()?;
+        let mesh = mesh.map_err(|too_small| uplink.fail(&too_small.into())).ok()?;
         Some(Self { nodes: view.node_ids().collect(), me, mesh })
     }
 

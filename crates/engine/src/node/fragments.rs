@@ -70,7 +70,7 @@ impl Fragments {
 
     /// What the leader needs to know. `place` is that of the node's first range of keys.
     pub fn describe(&self, place: u32, runtime: &JobRuntime) -> Vec<Fragment> {
-        let holder = runtime.node_state.id;
+        let holder = runtime.node_state.uplink.id;
         let describe = |(of, chunks): (&OutputName, &Chunks)| Fragment {
             of: of.clone(),
             holder,
@@ -123,9 +123,11 @@ impl Gatherer {
             None => {
                 let (file, owner) = match spill {
                     Some(spill) => spill,
-                    none => none.insert(folders.runs.create(node_state.file_name(Own::Spill))?),
+                    none => {
+                        none.insert(folders.runs.create(node_state.files.new_name(Own::Spill))?)
+                    }
                 };
-                node_state.usage().spilled_bytes += pending.len() as u64;
+                node_state.uplink.usage().spilled_bytes += pending.len() as u64;
                 Chunk::Spilled(owner.clone(), Extent::of(pending, file.append(pending)?))
             }
         });

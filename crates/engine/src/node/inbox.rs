@@ -82,7 +82,7 @@ impl Inbox {
 
     /// Gives all that has arrived, as sorted pieces.
     pub fn take(&self) -> Vec<Piece> {
-        self.runtime.node_state.measure_memory();
+        self.runtime.node_state.uplink.measure_memory();
         let Contents { by_origin, mut stored, .. } = mem::take(&mut *self.contents.lock());
         stored.extend(pieces_of(by_origin));
         stored
@@ -92,7 +92,7 @@ impl Inbox {
     fn make_room(&self, bytes: usize) -> Result<(), Error> {
         let (node_state, mut contents) = (&self.runtime.node_state, self.contents.lock());
         if contents.bytes + bytes > node_state.budget.inbox && !contents.by_origin.is_empty() {
-            node_state.measure_memory();
+            node_state.uplink.measure_memory();
             let blocks = contents.by_origin.values().flatten();
             contents.bytes -= blocks.map(|block| block.len() + BLOCK_OVERHEAD).sum::<usize>();
             let full: Vec<_> = pieces_of(mem::take(&mut contents.by_origin)).collect();

@@ -78,8 +78,8 @@ impl Leader {
         let now = node_state.mapper.started.elapsed();
         let vigil = Vigil::new(&opening.view, &mut node_state.memory.lock(), now);
         let epoch = opening.view.epoch;
-        let state =
-            State::Loading(vigil, EpochWriter::new(node_state.clone(), opening, position + 1));
+        let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
+        let state = State::Loading(vigil, EpochWriter::new(uplink, anchor, opening, position + 1));
         Self { node_state, runtime, epoch, state, usage: Usage::default(), started: Instant::now() }
     }
 
@@ -110,7 +110,7 @@ impl Leader {
             State::Changing => unreachable!("a change of state was left unfinished"),
         };
         if let Some(Renewal { without }) = renewal {
-            self.node_state.tell_host(ToHost::Renew { epoch: self.epoch, without });
+            self.node_state.uplink.tell_host(ToHost::Renew { epoch: self.epoch, without });
         }
         orders
     }
@@ -133,13 +133,16 @@ impl Leader {
     /// Starts to read the log once the plan is here, or halts the launch if that will never be.
     fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
         let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
-        let stopped = node_state.is_stopping().then_some(Halt::Stopped);
-        match (self.runtime.get().cloned(), node_state.failure().map(Halt::Failed).or(stopped)) {
+        let stopped = node_state.uplink.is_stopping().then_some(Halt::Stopped);
+        match (
+            self.runtime.get().cloned(),
+            node_state.uplink.failure().map(Halt::Failed).or(stopped),
+        ) {
             (Some(runtime), _) => drop(blocking(move || {
                 if let Some(recovered) = Committer::recover(writer, runtime) {
                     let _ = done.send(recovered);
                 }
-                node_state.news.notify_one();
+                node_state.uplink.news.notify_one();
             })),
             (None, Some(halt)) => drop(blocking(move || writer.halt(halt))),
             (None, None) => return State::Loading(vigil, writer),
@@ -184,7 +187,7 @@ impl Leading {
         self.coordinator.handle_report(report, now);
         let orders = self.coordinator.poll_orders(now);
         for failure in self.coordinator.poll_findings() {
-            node_state.tell_host(ToHost::Failed(failure));
+            node_state.uplink.tell_host(ToHost::Failed(failure));
         }
         self.start_effect(usage, node_state);
         let admission = self.coordinator.admission(now);
@@ -211,7 +214,7 @@ impl Leading {
             let _watched = watched;
             if let Some(outcome) = committer.carry_out(effect, usage) {
                 let _ = done.send((committer, outcome));
-                node_state.news.notify_one();
+                node_state.uplink.news.notify_one();
             }
         }));
     }
@@ -230,14 +233,18 @@ impl Leading {
     fn tell_host(&mut self, node_state: &NodeState, now: Duration) {
         let (progress, admission) = (self.coordinator.progress(), self.coordinator.admission(now));
         self.told_host = Some((Instant::now(), admission));
-        node_state.tell_host(ToHost::Progress { progress, log_len: self.log_len, admission });
+        node_state.uplink.tell_host(ToHost::Progress {
+            progress,
+            log_len: self.log_len,
+            admission,
+        });
     }
 }
 
 impl Drop for Leader {
     /// Hands back to the node what the next epoch's leader is to know.
     fn drop(&mut self) {
-        self.node_state.usage().add(mem::take(&mut self.usage));
+        self.node_state.uplink.usage().add(mem::take(&mut self.usage));
         let memory = &mut *self.node_state.memory.lock();
         match mem::replace(&mut self.state, State::Changing) {
             State::Loading(vigil, _) | State::Recovering(vigil, _) => vigil.retire(memory),

@@ -49,9 +49,9 @@ impl Lister {
             let runtime = logstep_io::thread::block_on(runtime.wait());
             let listings =
                 list(&batch, launch, &idle, runtime).map_err(|error| format!("{error:#}"));
-            node_state.measure_memory();
+            node_state.uplink.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });
-            node_state.news.notify_one();
+            node_state.uplink.news.notify_one();
         }));
     }
 

@@ -35,20 +35,20 @@ pub(super) fn save(
         };
         let run = node_state.meter.time_write(bytes, write)?;
         let units = memory.iter().map(|piece| &piece.units).collect();
-        let saved = SavedPiece { run, units, writer: node_state.id };
+        let saved = SavedPiece { run, units, writer: node_state.uplink.id };
         node_state.map_output.keep_copy(stage, &saved, memory);
         saved_runs.pieces.push(saved);
     }
     for Piece { run, units } in runs.pieces {
         if let Run::Stored { run, owner, .. } = run {
             owner.inspect(|file| file.keep());
-            saved_runs.pieces.push(SavedPiece { run, units, writer: node_state.id });
+            saved_runs.pieces.push(SavedPiece { run, units, writer: node_state.uplink.id });
         }
     }
     for (file, units) in runs.large {
         file.keep();
         saved_runs.large.push((file.name().to_owned(), units));
     }
-    node_state.own_pieces.remember(ManifestId { epoch, write_id }, &saved_runs.pieces);
+    node_state.files.own_pieces.remember(ManifestId { epoch, write_id }, &saved_runs.pieces);
     Ok(saved_runs)
 }

@@ -68,7 +68,7 @@ impl<'a> Worker<'a> {
             let output = self.attempt(&batch, &cx);
             let failed = output.is_none();
             let Output { done, local_runs, counters } = output.unwrap_or_default();
-            node_state.usage().add_tasks(done.len(), started.elapsed());
+            node_state.uplink.usage().add_tasks(done.len(), started.elapsed());
             // Hold the queue's lock while storing the pairs, so that no task is claimed before its
             // pairs are stored.
             let mut state = node_state.mapper.state.lock();
@@ -83,7 +83,7 @@ impl<'a> Worker<'a> {
             );
             node_state.map_output.add(&kept, local_runs, counters);
             if state.task_queue.is_idle() || failed {
-                node_state.news.notify_one();
+                node_state.uplink.news.notify_one();
             }
             if batch.mode == Mode::Alone {
                 node_state.mapper.work_dealt.notify_all();

@@ -35,6 +35,7 @@ use super::{
     node_state::NodeState,
     runtime::RuntimeSlot,
     steps::{Order, Steps},
+    uplink::Uplink,
 };
 use crate::host::messages::ToHost;
 
@@ -50,7 +51,7 @@ pub async fn take_part(
     position: u64,
 ) {
     let view = &opening.view;
-    let Some(me) = view.rank_of(node_state.id) else { return pending().await };
+    let Some(me) = view.rank_of(node_state.uplink.id) else { return pending().await };
     node_state.enter(view);
     // Wait a little longer than a host does, so that a paused node is reported first by its own
     // host.
@@ -58,11 +59,12 @@ pub async fn take_part(
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
     let mut tree = Tree::open(&endpoint, view, me, patience);
-    let mut communicator = Communicator::open(&node_state, &endpoint, view, patience);
+    let mut communicator =
+        Communicator::open(&node_state.uplink, &node_state.spec.options, &endpoint, view, patience);
     let neighbours = communicator.iter().flat_map(Communicator::peers);
     let peers: BTreeSet<_> =
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
-    node_state.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
+    node_state.uplink.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
 
     // A broken link ends waves for this epoch, but mapping goes on over the rest of the tree. Keep
     // the other links open until the next epoch, since closing them would look like a failure to
@@ -95,17 +97,17 @@ pub async fn take_part(
     let reporting = async {
         // Report only the first break. Later ones are mostly its consequences.
         if let Some(first) = broken.recv().await {
-            report_break(&node_state, view.epoch, first).await;
+            report_break(&node_state.uplink, view.epoch, first).await;
         }
     };
     let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
     pending().await
 }
 
-async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }: Break) {
+async fn report_break(uplink: &Uplink, epoch: Epoch, Break { peer, link }: Break) {
     tracing::debug!(%epoch, error = %link, "a link broke");
     if let LinkError::TooLarge { .. } = link.error {
-        node_state.fail_for_good(&anyhow!(
+        uplink.fail_for_good(&anyhow!(
             "{}: please report this, with the job's counts of hosts, threads and samples",
             link.error
         ));
@@ -115,7 +117,7 @@ async fn report_break(node_state: &NodeState, epoch: Epoch, Break { peer, link }
         sleep(CLOSED_LINK).await;
     }
     if let Some(peer) = peer {
-        node_state.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
+        uplink.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
     }
 }
 
@@ -170,7 +172,7 @@ impl Member<'_> {
                     let own = self.report();
                     // If the host has died, its shared files are gone, and a command that missed
                     // them may have succeeded with the wrong output. So report nothing more.
-                    if !process::shows_its_files(self.node_state.host_pid) {
+                    if !process::shows_its_files(self.node_state.uplink.host_pid) {
                         return;
                     }
                     let start = thread_time();
@@ -183,9 +185,9 @@ impl Member<'_> {
                         None => self.note_message(tree.send_up(&sum)),
                     }
                     let slowest_tick = thread_time().saturating_sub(start);
-                    self.node_state.usage().add(Usage { slowest_tick, ..Usage::default() });
+                    self.node_state.uplink.usage().add(Usage { slowest_tick, ..Usage::default() });
                 }
-                () = self.node_state.news.notified(), if deadline.is_some() => {}
+                () = self.node_state.uplink.news.notified(), if deadline.is_some() => {}
             }
         }
     }
@@ -218,6 +220,7 @@ impl Member<'_> {
 
     fn note_message(&self, bytes: usize) {
         self.node_state
+            .uplink
             .usage()
             .add(Usage { largest_message_bytes: bytes as u64, ..Usage::default() });
     }
@@ -243,14 +246,14 @@ impl Member<'_> {
         }
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
             if task_queue.is_wedged(now) {
-                node_state.tell_host(ToHost::Stuck);
+                node_state.uplink.tell_host(ToHost::Stuck);
             }
             let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
             evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
             task_queue.poll_claims(hungry, now)
         });
         if !claims.finished.is_empty() {
-            node_state.measure_memory();
+            node_state.uplink.measure_memory();
         }
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
@@ -264,8 +267,8 @@ impl Member<'_> {
             listed: self.lister.take_results(),
             fullest,
             evidence,
-            stop: node_state.is_stopping(),
-            failure: node_state.failure(),
+            stop: node_state.uplink.is_stopping(),
+            failure: node_state.uplink.failure(),
             // Taken last, so that the leader never hears of a returned task or a failed step before
             // the failure that caused it.
             health: node_state.monitor.report(self.me),
@@ -292,7 +295,7 @@ impl Member<'_> {
                     }
                 }
                 Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
-                Command::Release(manifests) => self.node_state.own_pieces.forget(&manifests),
+                Command::Release(manifests) => self.node_state.files.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
                     let tasks = map_output.tasks_in(&files);
                     task_queue.handle_lost(&tasks);
@@ -345,14 +348,14 @@ impl Member<'_> {
             });
             let saved = match saved.transpose() {
                 Ok(saved_runs) => Ok((tasks.into(), saved_runs.unwrap_or_default())),
-                Err(error) => Err(node_state.describe(&error.into())),
+                Err(error) => Err(node_state.uplink.describe(&error.into())),
             };
             match &saved {
                 Err(message) => watched.fail(message.clone()),
                 Ok(_) => drop(watched),
             }
             let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, saved });
-            node_state.news.notify_one();
+            node_state.uplink.news.notify_one();
         }));
     }
 }

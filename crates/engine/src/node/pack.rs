@@ -6,23 +6,23 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock},
 };
 
 use logstep_io::{
     fs::{File, MountId},
-    sync::{Mutex, mpsc},
+    sync::Mutex,
 };
 use logstep_store::run::{Folder, Medium};
 
-use super::{node_state::NodeState, pending_writes::PendingWrites};
-use crate::host::messages::{RequestId, Segment, ToHost, WriteRequest};
+use super::uplink::Uplink;
+use crate::host::messages::{Segment, ToHost, WriteRequest};
 
 /// With more than this, the bytes cost more than the requests, and the node writes them itself.
 const SMALL_BYTES: usize = 64 << 10;
 
 pub struct Pack {
-    node_state: Arc<NodeState>,
+    uplink: Arc<Uplink>,
     folder: Folder,
     name: String,
     unwritten: Mutex<Vec<Segment>>,
@@ -30,17 +30,13 @@ pub struct Pack {
 }
 
 impl Pack {
-    pub fn new(node_state: Arc<NodeState>, folder: Folder, name: String) -> Self {
-        Self { node_state, folder, name, unwritten: Mutex::default(), file: OnceLock::new() }
+    pub fn new(uplink: Arc<Uplink>, folder: Folder, name: String) -> Self {
+        Self { uplink, folder, name, unwritten: Mutex::default(), file: OnceLock::new() }
     }
 
     fn ask(&self, request: WriteRequest) -> io::Result<u64> {
-        let PendingWrites { next_id, waiting } = &self.node_state.pending_writes;
-        let (request_id, (answer, answered)) =
-            (RequestId(next_id.fetch_add(1, Relaxed)), mpsc::channel());
-        waiting.lock().insert(request_id, answer);
         let path = self.folder.path_of(&self.name);
-        self.node_state.tell_host(ToHost::Ask { request_id, path, request });
+        let answered = self.uplink.ask_host(|request_id| ToHost::Ask { request_id, path, request });
         answered.recv().map_err(io::Error::other)?.map_err(io::Error::from_raw_os_error)
     }
 }

@@ -120,7 +120,7 @@ impl Reduction<'_> {
         } else if runtime.plan.shape.is_last(delivery.stage) {
             delivery.bound_fan_in(runtime)?;
             parts = Vec::from_iter(self.reduce_all(&delivery)?);
-            runtime.node_state.measure_memory();
+            runtime.node_state.uplink.measure_memory();
         } else {
             let next = delivery.stage.next();
             saved_runs = local_runs::save(
@@ -148,7 +148,7 @@ impl Reduction<'_> {
                 chained.append(runs);
                 appended.append(fragments);
             }
-            self.runtime.node_state.measure_memory();
+            self.runtime.node_state.uplink.measure_memory();
         }
         Ok(chained)
     }
@@ -185,7 +185,7 @@ impl Reduction<'_> {
                 counters: cx.take_counters(),
                 ..Usage::default()
             };
-            runtime.node_state.usage().add(usage);
+            runtime.node_state.uplink.usage().add(usage);
             done.with_context(|| format!("{named} failed"))
         };
         parallel::each(&delivery.ranges, reduce).into_iter().collect()
@@ -263,7 +263,7 @@ impl Reduction<'_> {
     }
 
     fn reduce_to_own_file(&self, pair_reader: &mut PairReader, cx: &Context) -> Result<Written> {
-        let name = self.runtime.node_state.file_name(Own::Part);
+        let name = self.runtime.node_state.files.new_name(Own::Part);
         let (file, owner) = self.runtime.folders.out.create(name.clone())?;
         let bytes =
             |summer: Summer| Bytes::OwnFile(Content { file: name, offset: 0, sum: summer.sum() });
@@ -282,7 +282,7 @@ impl Reduction<'_> {
     ) -> Result<Written> {
         let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
         let buffer_bytes = node_state.budget.sorter.clamp(1 << 16, 1 << 20);
-        let create = move || out.create(node_state.file_name(Own::Part));
+        let create = move || out.create(node_state.files.new_name(Own::Part));
         let named = named::Attempt::new(create, buffer_bytes);
         let cx = &cx.with_outputs(named.outputs.clone());
         let mut writer = Writer::new(file, buffer_bytes);

@@ -57,8 +57,9 @@ impl JobRuntime {
 
     /// Opens this host's pack for a phase.
     pub fn pack(&self, epoch: Epoch, write_id: WriteId) -> Appender {
-        let name = files::pack_name(epoch, write_id, self.node_state.id.host);
-        let pack = Pack::new(self.node_state.clone(), self.folders.runs.clone(), name.clone());
+        let name = files::pack_name(epoch, write_id, self.node_state.uplink.id.host);
+        let pack =
+            Pack::new(self.node_state.uplink.clone(), self.folders.runs.clone(), name.clone());
         self.folders.runs.write_through(name, pack)
     }
 
@@ -75,12 +76,12 @@ impl JobRuntime {
         keys: &KeyRange,
         durability: Durability,
     ) -> Result<Piece, Error> {
-        let (file, owner) = self.folders.runs.create(self.node_state.file_name(Own::Spill))?;
+        let (file, owner) = self.folders.runs.create(self.node_state.files.new_name(Own::Spill))?;
         let run = StoredRun::write(&self.slices(pieces, keys)?, keys, &file)?;
         if durability == Durability::Synced {
             file.sync()?;
         }
-        self.node_state.usage().spilled_bytes += run.bytes;
+        self.node_state.uplink.usage().spilled_bytes += run.bytes;
         let units: RangeSet = pieces.iter().map(|piece| &piece.units).collect();
         Ok(Piece { run: Run::Stored { run, index: None, owner: Some(owner) }, units })
     }
@@ -123,7 +124,8 @@ impl JobRuntime {
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, took, storage_read_bytes, .. } = loaded;
         let (plan, [data, listed]) = plans::open_node_plan(&dir)?;
-        let folders = Folders::new(&node_state.anchor, &plan.out, node_state.traffic.clone());
+        let folders =
+            Folders::new(&node_state.files.anchor, &plan.out, node_state.files.traffic.clone());
         folders.settle();
         if let Some(directory) = plan.items {
             node_state.items.insert_in_memory(listed.clone(), [(0..u64::MAX, directory)]);
@@ -145,9 +147,15 @@ impl JobRuntime {
         runtime.node_context.set_items(node_state.items.clone());
         let logger = node_state.clone();
         runtime.node_context.set_log(move |task, text| {
-            logger.tell_host(ToHost::Log { task: task.map(|task| task.0), text: text.to_owned() });
+            logger
+                .uplink
+                .tell_host(ToHost::Log { task: task.map(|task| task.0), text: text.to_owned() });
         });
-        node_state.usage().add(Usage { shared_load: took, storage_read_bytes, ..Usage::default() });
+        node_state.uplink.usage().add(Usage {
+            shared_load: took,
+            storage_read_bytes,
+            ..Usage::default()
+        });
         Ok(runtime)
     }
 }

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use anyhow::{Error, Result, anyhow, ensure};
 use logstep_api::{Context, Stage, parallel};
-use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
 use logstep_net::BrokenLink;
 use logstep_protocol::{
     message::{
@@ -27,7 +27,6 @@ use super::{
     fragments::{Fragments, Stripes},
     inbox::Inbox,
     map_output::LocalRuns,
-    node_state::NodeState,
     outbox::{Outbox, Routes},
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
@@ -113,10 +112,11 @@ impl Steps {
                     answer
                 }
                 Err(Trouble::Link(link)) => return Err(peers.blame(link)),
-                Err(Trouble::Errors(errors)) => match all_damage(errors, &node_state) {
+                Err(Trouble::Errors(errors)) => match all_damage(errors, node_state.uplink.id.host)
+                {
                     Ok(damage) => Answer::Damaged(damage),
                     Err(error) => {
-                        let message = node_state.describe(&error);
+                        let message = node_state.uplink.describe(&error);
                         // A step is cancelled when one of its reducers times out. That timeout has
                         // been reported already, so do not report the step too.
                         match work {
@@ -131,7 +131,7 @@ impl Steps {
                 },
             };
             let _ = answers.send(answer);
-            node_state.news.notify_one();
+            node_state.uplink.news.notify_one();
         }
     }
 
@@ -274,7 +274,8 @@ fn survey(
     members: &[NodeId],
     runtime: &JobRuntime,
 ) -> Result<(Survey, Outbox), Trouble> {
-    let NodeState { own_pieces, map_output, .. } = &*runtime.node_state;
+    let (own_pieces, map_output) =
+        (&runtime.node_state.files.own_pieces, &runtime.node_state.map_output);
     let scans: Vec<_> = scans.into_iter().map(|(_, scan)| scan).collect();
     let saved = own_pieces.share(&manifests, &scans, members.iter().copied(), &runtime.folders)?;
     let recalled = saved.pieces.into_iter().flat_map(|piece| map_output.recall(piece));
@@ -338,26 +339,28 @@ fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, T
     let mut opinions = Opinions::default();
     for found in parallel::map(reported, look) {
         match found {
-            Ok(file) => opinions.sound.push((runtime.node_state.id.host, file)),
-            Err(error) => opinions.damaged.push(damage_in(error.into(), &runtime.node_state)?),
+            Ok(file) => opinions.sound.push((runtime.node_state.uplink.id.host, file)),
+            Err(error) => {
+                opinions.damaged.push(damage_in(error.into(), runtime.node_state.uplink.id.host)?)
+            }
         }
     }
     Ok(Answer::Verified(opinions))
 }
 
 /// The damaged file that an error is about, which the leader can repair, or else the error.
-pub fn damage_in(error: Error, node_state: &NodeState) -> Result<Damage> {
+pub fn damage_in(error: Error, seen_by: HostId) -> Result<Damage> {
     let Some(run::Error::Damaged { path, flaw }) = error.downcast_ref() else { return Err(error) };
     Ok(Damage {
         file: path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
         folder: path.parent().unwrap_or(path).to_owned(),
         flaw: *flaw,
-        seen_by: node_state.id.host,
+        seen_by,
     })
 }
 
-fn all_damage(errors: Vec<Error>, node_state: &NodeState) -> Result<Vec<Damage>> {
-    errors.into_iter().map(|error| damage_in(error, node_state)).collect()
+fn all_damage(errors: Vec<Error>, seen_by: HostId) -> Result<Vec<Damage>> {
+    errors.into_iter().map(|error| damage_in(error, seen_by)).collect()
 }
 
 /// Whether it was the engine's own reading or writing that failed, however the job passed that on.

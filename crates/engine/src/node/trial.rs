@@ -17,7 +17,7 @@ pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Du
     ensure!(!tasks.is_empty(), "the trial has no task");
     let node_state = &runtime.node_state;
     // No leader has told this node where the listings lie.
-    let log = CommitLog::anchored(&node_state.anchor, "trial");
+    let log = CommitLog::anchored(&node_state.files.anchor, "trial");
     if let Some(ledger) = log.ledger(log.count()?)? {
         node_state.items.insert_stored(&ledger.listings().cloned().collect::<Vec<_>>());
     }

@@ -134,7 +134,9 @@ impl Committer {
                 self.output = Output::Staged(name, Box::new(staged));
                 OutputOutcome::Staged(assembly)
             }
-            Err(error) => OutputOutcome::Damaged(vec![damage_in(error, &runtime.node_state)?]),
+            Err(error) => {
+                OutputOutcome::Damaged(vec![damage_in(error, runtime.node_state.uplink.id.host)?])
+            }
         }))
     }
 
@@ -221,9 +223,9 @@ fn read_ledger(writer: &EpochWriter, runtime: &Arc<JobRuntime>) -> Result<(Ledge
 /// Records why the epoch is over, where that is possible, and tells the host.
 fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     let node_state = &runtime.node_state;
-    let failed = |error| Halt::Failed(node_state.describe(error));
+    let failed = |error| Halt::Failed(node_state.uplink.describe(error));
     match &why {
-        Stop::Fenced => node_state.tell_host(ToHost::Fenced),
+        Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
         Stop::Halt(halt) => writer.halt(halt.clone()),
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(writer, runtime, error) => {}
         Stop::Error(error) => writer.halt(failed(error)),
@@ -231,7 +233,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Sealed(published) => {
             shared::sweep(&node_state.spec.state, &writer.opening.view.hosts);
             let failure = published.as_ref().err().map(failed);
-            node_state.tell_host(ToHost::Ended(failure.map_or(Ending::Complete, Ending::Halted)));
+            node_state
+                .uplink
+                .tell_host(ToHost::Ended(failure.map_or(Ending::Complete, Ending::Halted)));
         }
     }
 }
@@ -243,6 +247,6 @@ fn hand_over(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool 
     let Some(wrong) = files::wrong_mount_in(error).cloned().or_else(wrong_now) else {
         return false;
     };
-    runtime.node_state.tell_host(ToHost::WrongMount(wrong.to_string()));
+    runtime.node_state.uplink.tell_host(ToHost::WrongMount(wrong.to_string()));
     writer.opening.view.hosts.len() > 1
 }

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use anyhow::{Error, Result};
 use logstep_io::process;
 use logstep_protocol::message::record::{EpochRecord, Halt, Record};
+use logstep_store::anchor::Anchor;
 
 use crate::{
     host::messages::{Ending, ToHost},
-    node::node_state::NodeState,
+    node::uplink::Uplink,
     state::commit_log::CommitLog,
 };
 
 /// The leader's end of the commit log.
 pub struct EpochWriter {
-    node_state: Arc<NodeState>,
+    anchor: Anchor,
+    uplink: Arc<Uplink>,
     pub opening: Arc<EpochRecord>,
     /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
     next: u64,
@@ -33,8 +35,8 @@ pub enum Stop {
 }
 
 impl EpochWriter {
-    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
-        Self { node_state, opening, next }
+    pub fn new(uplink: Arc<Uplink>, anchor: Anchor, opening: Arc<EpochRecord>, next: u64) -> Self {
+        Self { uplink, anchor, opening, next }
     }
 
     /// The number of records in the log.
@@ -43,8 +45,8 @@ impl EpochWriter {
     }
 
     pub fn log(&self) -> CommitLog {
-        let writer = format!("{}-{}", self.node_state.id, self.opening.view.epoch);
-        CommitLog::anchored(&self.node_state.anchor, &writer)
+        let writer = format!("{}-{}", self.uplink.id, self.opening.view.epoch);
+        CommitLog::anchored(&self.anchor, &writer)
     }
 
     /// Succeeds only once the record is durable.
@@ -60,10 +62,10 @@ impl EpochWriter {
     pub fn halt(&self, halt: Halt) {
         // If this node's host has been killed, the error probably comes from its shared files being
         // gone. That must not fail the whole job.
-        if !process::shows_its_files(self.node_state.host_pid) {
+        if !process::shows_its_files(self.uplink.host_pid) {
             return;
         }
-        self.node_state.tell_host(
+        self.uplink.tell_host(
             match self.log().append_last(self.next, &Record::Halt(halt.clone())) {
                 Ok(false) => ToHost::Fenced,
                 Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),

@@ -1,0 +1,48 @@
+//! What a node knows of the files that it writes.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use logstep_collective::view::{Epoch, NodeId};
+use logstep_protocol::file_names::{Own, own_name};
+use logstep_store::{anchor::Anchor, run::Traffic};
+
+use super::{saved_pieces::OwnPieces, uplink::Uplink};
+use crate::host::messages::ToHost;
+
+/// A node's hold on shared storage. It outlives epochs.
+pub struct NodeFiles {
+    /// The state folder. It tells the host of any wrong mount that this node meets.
+    pub anchor: Anchor,
+    pub own_pieces: OwnPieces,
+    pub traffic: Arc<Traffic>,
+    node: NodeId,
+    epoch: AtomicU32,
+    made: AtomicU64,
+}
+
+impl NodeFiles {
+    pub fn new(state: &Path, uplink: Arc<Uplink>) -> Self {
+        let node = uplink.id;
+        let anchor = Anchor::with_alarm(state, move |wrong| {
+            uplink.tell_host(ToHost::WrongMount(wrong.to_string()));
+        });
+        let (own_pieces, traffic, epoch, made) = Default::default();
+        Self { anchor, own_pieces, traffic, node, epoch, made }
+    }
+
+    pub fn handle_epoch(&self, epoch: Epoch) {
+        self.epoch.store(epoch.0, Relaxed);
+    }
+
+    /// A name for a new file of this node's own.
+    pub fn new_name(&self, kind: Own) -> String {
+        let epoch = Epoch(self.epoch.load(Relaxed));
+        own_name(epoch, self.node, self.made.fetch_add(1, Relaxed), kind)
+    }
+}

@@ -311,6 +311,9 @@ impl EventLoop {
     fn stand_outside(&mut self) {
         if let Some(epoch) = self.latest_epoch() {
             self.fitness.handle_outsider(&epoch, self.started.elapsed());
+            if self.fitness.is_on_probation() {
+                self.nodes.forget_failures();
+            }
             self.tell(Local::Probation(self.fitness.is_on_probation()));
         }
     }

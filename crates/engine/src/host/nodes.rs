@@ -261,6 +261,11 @@ impl Nodes {
         for serial in self.serials(|process| process.port().is_some()) {
             self.kill(serial, Lifecycle::Retired);
         }
+    }
+
+    /// Forgets the failures that this host was excluded for. One that was merely left out keeps them:
+    /// it may have been left out because a crashed node was slow to exit.
+    pub fn forget_failures(&mut self) {
         self.history = AttemptHistory::default();
     }
 

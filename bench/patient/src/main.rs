@@ -25,6 +25,9 @@ struct Args {
     output: PathBuf,
     #[arg(long, default_value_t = 10.0)]
     depth: f64,
+    /// Give a hundredth of the genome X times the depth of the rest; --depth is still the mean
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    skew: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -33,10 +36,10 @@ struct Args {
 const CHUNK_PAIRS: u64 = 10_000;
 
 fn main() -> Result<()> {
-    let Args { reference, output, depth, seed } = Args::parse();
+    let Args { reference, output, depth, skew, seed } = Args::parse();
     let fasta =
         fs::read(&reference).with_context(|| format!("cannot read {}", reference.display()))?;
-    let person = Person::draw(&fasta, seed);
+    let person = Person::draw(&fasta, skew, seed);
     drop(fasta);
     fs::create_dir_all(&output)?;
     fs::write(output.join("truth.vcf"), person.truth("patient"))?;

@@ -8,7 +8,14 @@ use rayon::prelude::*;
 const MEAN_SPACING: f64 = 700.0;
 const LONGEST_INDEL: usize = 30;
 
-pub struct Person(Vec<Chromosome>);
+/// The hot region's share of the genome. It starts in the middle.
+const HOT_SHARE: f64 = 0.01;
+
+pub struct Person {
+    chromosomes: Vec<Chromosome>,
+    /// The hot region has this many times the depth of the rest.
+    skew: f64,
+}
 
 struct Chromosome {
     name: String,
@@ -23,17 +30,17 @@ struct Variant {
 }
 
 impl Person {
-    pub fn draw(fasta: &[u8], seed: u64) -> Self {
+    pub fn draw(fasta: &[u8], skew: f64, seed: u64) -> Self {
         let records: Vec<_> = fasta.split(|&byte| byte == b'>').skip(1).collect();
         let mut rng = Rng::with_seed(seed);
         let seeds: Vec<_> = records.iter().map(|_| rng.u64(..)).collect();
         let draw = |(record, seed)| Chromosome::draw(record, &mut Rng::with_seed(seed));
-        Self(records.into_par_iter().zip(seeds).map(draw).collect())
+        Self { chromosomes: records.into_par_iter().zip(seeds).map(draw).collect(), skew }
     }
 
     /// The length of the reference.
     pub fn bases(&self) -> usize {
-        self.0.iter().map(|chromosome| chromosome.bases.len()).sum()
+        self.chromosomes.iter().map(|chromosome| chromosome.bases.len()).sum()
     }
 
     /// Appends `length` bases from anywhere in either haplotype, none of them unknown.
@@ -41,8 +48,8 @@ impl Person {
         let start = out.len();
         while out.len() < start + length || out[start..].contains(&b'N') {
             out.truncate(start);
-            let mut at = rng.usize(..self.bases());
-            for chromosome in &self.0 {
+            let mut at = self.draw_start(rng);
+            for chromosome in &self.chromosomes {
                 if at < chromosome.bases.len() {
                     chromosome.spell(rng.usize(..2), at, length, out);
                     break;
@@ -52,11 +59,19 @@ impl Person {
         }
     }
 
+    fn draw_start(&self, rng: &mut Rng) -> usize {
+        let (bases, extra) = (self.bases(), HOT_SHARE * (self.skew - 1.0));
+        match extra > 0.0 && rng.f64() < extra / (1.0 + extra) {
+            true => bases / 2 + rng.usize(..=(bases as f64 * HOT_SHARE) as usize),
+            false => rng.usize(..bases),
+        }
+    }
+
     /// The variants, as VCF.
     pub fn truth(&self, sample: &str) -> String {
         let columns = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
         let mut vcf = format!("##fileformat=VCFv4.2\n{columns}\t{sample}\n");
-        for Chromosome { name, bases, variants } in &self.0 {
+        for Chromosome { name, bases, variants } in &self.chromosomes {
             for Variant { replaces, with, is_on } in variants {
                 let [old, new] = [&bases[replaces.clone()], with].map(String::from_utf8_lossy);
                 let (at, first) = (replaces.start + 1, u8::from(*is_on == [true; 2]));

@@ -180,11 +180,16 @@ impl Members {
     /// Those that get a range of keys each, as a rank and a number of its threads, ascending. They
     /// are single threads, unless that would be too many. Then they are whole nodes.
     pub(crate) fn reducers(&self) -> Vec<(Rank, u16)> {
-        let nodes = self.able().map(|rank| (rank, self.threads[rank.index()]));
         if self.all_threads > MOST_RANGES {
-            return nodes.collect();
+            return self.reducing_nodes();
         }
+        let nodes = self.reducing_nodes().into_iter();
         nodes.flat_map(|(rank, threads)| std::iter::repeat_n((rank, 1), threads.into())).collect()
+    }
+
+    /// The same as whole nodes.
+    pub(crate) fn reducing_nodes(&self) -> Vec<(Rank, u16)> {
+        self.able().map(|rank| (rank, self.threads[rank.index()])).collect()
     }
 
     /// Gives each part of the output to the node that wrote it, which can check it from its page

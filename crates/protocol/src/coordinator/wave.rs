@@ -186,7 +186,12 @@ impl Wave {
             (Kind::Sample, Answer::Sampled(sketch, _)) => {
                 self.step = Kind::Shuffle;
                 self.measures.planning += took;
-                let starts = splitters::ranges(&sketch, &self.scope.keys.from, &members.reducers());
+                // A key that outweighs its thread's share of memory must take from its node's other
+                // threads, or the node would spill. So then the ranges are whole nodes'.
+                let is_uneven = sketch.weights().any(|it| it > members.bytes_a_reducer());
+                let reducers =
+                    if is_uneven { members.reducing_nodes() } else { members.reducers() };
+                let starts = splitters::ranges(&sketch, &self.scope.keys.from, &reducers);
                 let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
                 let bytes_per_pair = sketch.weight() / u64::from(members.nodes()).pow(2);
                 let giant = members.inbox_bytes().max(PARKED_BYTES * u64::from(members.nodes()));
@@ -246,9 +251,9 @@ impl Wave {
         let reducers = members.reducers();
         let threads: u64 = reducers.iter().map(|&(_, threads)| u64::from(threads)).sum();
         let reducers = reducers.len() as u64;
-        let share = members.bytes_a_reducer();
+        let (capacity, heavy) = (threads * members.bytes_a_reducer(), members.inbox_bytes());
         let limit = self.limit.map_or(u64::MAX, |limit| limit.of(survey.sketch.weight()));
-        if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(threads * share), share) {
+        if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
             if whole.is_empty() {

@@ -40,7 +40,7 @@ pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
-pub use plan::{FileStamp, Input, Plan, Setting};
+pub use plan::{FileStamp, Input, Plan, Proportions, Setting};
 use serde::{Deserialize, Serialize};
 
 /// A MapReduce job. Every process builds its own from the same command line, so building one must
@@ -62,6 +62,11 @@ pub trait Job: Send + Sync + 'static {
     /// leave room for them before there is a plan.
     fn shared_files(&self) -> Vec<PathBuf> {
         Vec::new()
+    }
+
+    /// Estimates its sizes for `--dry-run`, if it can. It may read a little of the input.
+    fn proportions(&self, _plan: &Plan) -> Result<Option<Proportions>> {
+        Ok(None)
     }
 
     /// Turns one task into pairs.

@@ -59,6 +59,20 @@ pub struct Plan {
     pub data: Vec<u8>,
 }
 
+/// About how many bytes a job makes of each byte of its input. `--dry-run` foretells storage's traffic
+/// from these.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Proportions {
+    /// The pairs that the tasks emit, after any combiner.
+    pub mapped: f64,
+    /// The pairs of each later stage.
+    pub chained: f64,
+    /// The files that the stage before the last appends to.
+    pub appended: f64,
+    /// The rest of the output.
+    pub reduced: f64,
+}
+
 /// Something that tasks read. If it changes after one of them is saved, the job refuses to resume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {

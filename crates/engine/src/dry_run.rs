@@ -1,5 +1,7 @@
 //! `--dry-run`: every check that a launch makes, and what the job would need. Nothing is left behind.
 
+mod forecast;
+
 use std::{
     io::{ErrorKind, Write},
     path::Path,
@@ -7,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Stage, size::format_size};
+use logstep_api::{Proportions, Stage, size::format_size};
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
 use logstep_io::{fs, time::Instant};
 use logstep_launcher::{
@@ -22,14 +24,19 @@ use logstep_protocol::{
 };
 use logstep_store::storage::sync_dir;
 
+use self::forecast::{Cluster, Workload};
 use crate::{
     JobSpec,
     host::secret,
     launch::{self, Planned, resume},
     listing::changes,
-    output,
+    output, panics,
     state::{commit_log::CommitLog, files, plans::Dependencies},
 };
+
+/// For a job that gives no estimates of its own.
+const AS_LARGE_AS_THE_INPUT: Proportions =
+    Proportions { mapped: 1.0, chained: 1.0, appended: 0.0, reduced: 1.0 };
 
 /// Prints the plan for the hosts of `--hosts` or of the allocation, or else for this one. The hosts
 /// need not exist: each is taken to be like this machine.
@@ -38,7 +45,9 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     if secret::find(state)?.is_none() {
         files::check_state_is_free(state)?;
     }
-    let Planned { plan, dependencies, shared, .. } = launch::plan(spec)?;
+    let plan = panics::catch("plan", || spec.job.plan())?;
+    let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
+    let Planned { plan, dependencies, shared, .. } = launch::complete(spec, plan)?;
     let commit_log = CommitLog::open(state, "dry-run")?;
     let ledger = saved_work(spec, &commit_log, &dependencies)?;
     let (tasks, input) = match &plan.sources[..] {
@@ -59,14 +68,16 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 
     let nodes = topology.node_count() as u64;
     let groups = dependencies.shape.groups(Stage::FIRST).len();
-    let wave = nodes * budget.wave_bytes() as u64;
-    let waves = input.div_ceil(wave).max(1) + u64::from(plan.stages) - 1;
-    // A group that fits one wave is never written, apart from what waits too long for its turn.
-    let kept = if input / groups <= wave { input.min(wave) } else { input / groups };
+    let (stages, proportions) = (plan.stages, estimated.unwrap_or(AS_LARGE_AS_THE_INPUT));
+    let workload = Workload { input, shared: shared_bytes, tasks, groups, stages, proportions };
+    let cluster = Cluster { nodes, threads, memory };
+    let waves = workload.pairs().div_ceil(cluster.wave()).max(1) + u64::from(stages) - 1;
     let peers = (topology.max_peers() as u64 + u64::from(FAN_OUT) + 1).min(nodes - 1);
     let a_host = u64::from(nodes_a_host) * (memory + PROGRAM_BYTES) + shared_bytes;
-    let [input, shared, wave, kept, free, memory, a_host] =
-        [input, shared_bytes, wave, kept, free, memory, a_host].map(format_size);
+    let [input, shared, wave, free, memory, a_host] =
+        [input, shared_bytes, cluster.wave(), free, memory, a_host].map(format_size);
+    let [pairs, output, kept] =
+        [workload.pairs(), workload.output(), workload.kept(cluster)].map(format_size);
     let save_every = humantime::format_duration(options.save_every);
     let shuffle = match (topology.rounds(), topology.plan_for(u64::MAX)) {
         (0, _) => "none, with one node".to_owned(),
@@ -82,11 +93,21 @@ pub fn run(spec: &JobSpec) -> Result<()> {
             "phases",
             format!("about {waves}, of up to {wave} each, and at least one every {save_every}"),
         ),
-        ("storage", format!("up to about {kept} of checkpoints, and the output; {free} is free")),
+        ("pairs", format!("about {pairs}")),
+        ("storage", format!("about {output} of output, and {kept} of work; {free} is free")),
+        ("traffic", workload.traffic(cluster).to_string()),
+        ("spills", workload.advice(cluster).unwrap_or_else(|| "none".to_owned())),
         ("file system", format!("links and renames work; a durable file takes {commit_time:.0?}")),
     ];
     let table: String = rows.iter().map(|(name, value)| format!("{name:12} {value}\n")).collect();
-    let caveat = "The phases and the storage assume that the pairs are as large as the input.";
+    let sizes = match estimated {
+        Some(_) => "The sizes are estimated from a little of the input.",
+        None => "The sizes assume that the pairs and the output are as large as the input.",
+    };
+    let caveat = format!(
+        "{sizes}\nPairs are also written if they wait over {save_every} for the rest of their group: \
+         a longer --save-every avoids that."
+    );
     Ok(writeln!(std::io::stdout(), "{table}\n{caveat}")?)
 }
 

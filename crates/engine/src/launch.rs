@@ -191,7 +191,11 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 
 /// The job's plan, with what saved work would depend on, and its shared files.
 pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
-    let mut plan = panics::catch("plan", || spec.job.plan())?;
+    complete(spec, panics::catch("plan", || spec.job.plan())?)
+}
+
+/// Lists a plan's sources if they are few, and stamps its shared files.
+pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     let expanded = listing::expand(&*spec.job, &mut plan)?;
     let mut inputs = std::mem::take(&mut plan.inputs);
     let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();

@@ -84,6 +84,34 @@ fn bash(job: &Job, script: &str) {
 }
 
 #[test]
+fn a_dry_run_foretells_the_traffic_and_what_avoids_a_spill() {
+    let _turn = machine::take_turn(2);
+    let call = "logstep call --reference ref.fa --samples samples.csv --nodes 2 --threads 1";
+    let job = Job::new().args(call.split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 1M --depth 100");
+    job.sh("logstep index ref.fa");
+    let foretell = |options: &str, row: &str| {
+        job.sh(&format!("{call} --output out {options} --dry-run | sed -n 's/^{row}  *//p'"))
+    };
+    let advice = foretell("--cram --memory 16MiB", "spills");
+    let memory = advice.split("--memory ").nth(1).and_then(|it| it.split(',').next()).unwrap();
+    for (options, spills) in [
+        ("--memory 1GiB".to_owned(), false),
+        ("--cram --memory 16MiB".to_owned(), true),
+        (format!("--cram --memory {}", memory.trim()), false),
+    ] {
+        let traffic = foretell(&options, "traffic");
+        let mebibytes = traffic.strip_prefix("about ").and_then(|it| it.split_once(" MiB:"));
+        let foretold = 1048576.0 * mebibytes.unwrap().0.parse::<f64>().unwrap();
+        job.run(&options).assert_success();
+        let moved = job.reported("storage_read_bytes") + job.reported("storage_written_bytes");
+        assert!((0.75..1.25).contains(&(foretold / moved)), "{options}: {moved}, and {traffic}");
+        assert_eq!(job.reported("spilled_bytes") > 0.0, spills, "{options}");
+        job.reset();
+    }
+}
+
+#[test]
 fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
     let _turn = machine::take_turn(4);
     let job =

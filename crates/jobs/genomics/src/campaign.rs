@@ -2,6 +2,7 @@
 
 mod joint;
 mod plan;
+mod proportions;
 mod relay;
 mod weigher;
 mod work;
@@ -15,8 +16,8 @@ use std::{
 use anyhow::Context as _;
 use logstep_align::Index;
 use logstep_api::{
-    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId,
-    Values, WrittenPart,
+    Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Proportions, Result, Setting, Source,
+    Stage, TaskId, Values, WrittenPart,
 };
 
 use self::{
@@ -160,6 +161,10 @@ impl Job for Campaign {
 
     fn shared_files(&self) -> Vec<PathBuf> {
         crate::index::shared_files(&self.reference)
+    }
+
+    fn proportions(&self, plan: &Plan) -> Result<Option<Proportions>> {
+        proportions::estimate(&plan.sources, &self.folders, &self.options).map(Some)
     }
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {

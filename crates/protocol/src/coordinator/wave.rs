@@ -186,8 +186,8 @@ impl Wave {
             (Kind::Sample, Answer::Sampled(sketch, _)) => {
                 self.step = Kind::Shuffle;
                 self.measures.planning += took;
-                // A key that outweighs its thread's share of memory must take from its node's other
-                // threads, or the node would spill. So then the ranges are whole nodes'.
+                // If a key outweighs one thread's share of memory, its node must get fewer other
+                // keys, or it would spill. So cut a range for each node, and not for each thread.
                 let is_uneven = sketch.weights().any(|it| it > members.bytes_a_reducer());
                 let reducers =
                     if is_uneven { members.reducing_nodes() } else { members.reducers() };

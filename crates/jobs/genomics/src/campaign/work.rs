@@ -82,7 +82,12 @@ impl Rows {
 
 impl Work {
     pub fn of(task: TaskId, task_size: Option<NonZeroU64>, cx: &Context) -> Result<Self> {
-        let (mut item, index) = cx.item_of(task)?;
+        let (item, index) = cx.item_of(task)?;
+        Self::of_item(item, index, task_size).with_context(|| format!("task {task}"))
+    }
+
+    /// That of an item's task of this `index`.
+    pub fn of_item(mut item: Item, index: u64, task_size: Option<NonZeroU64>) -> Result<Self> {
         match item.data.pop() {
             Some(LANE) => {
                 let (lane, slice) = Lane::of_item(item, index, task_size)?;
@@ -92,7 +97,7 @@ impl Work {
                 let (sample, archived) = postcard::from_bytes(&item.data)?;
                 Ok(Self::Archived { sample, archived })
             }
-            _ => bail!("the listing of task {task} is damaged"),
+            _ => bail!("its listing is damaged"),
         }
     }
 }

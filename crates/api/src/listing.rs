@@ -1,8 +1,8 @@
 //! Inputs that are too many for one process to plan.
 //!
 //! A job can name its [`Source`]s in [`Plan::sources`](crate::Plan::sources), and leave it to
-//! [`Job::list`](crate::Job::list) to find the [`Item`]s of each. If there are more than some
-//! thousands of files, the nodes do that, side by side and while the first tasks already run.
+//! [`Job::list`](crate::Job::list) to find the [`Item`]s of each. The nodes do that, side by
+//! side and while the first tasks already run. A source may be listed more than once.
 //!
 //! ```
 //! # use logstep_api::*;
@@ -59,8 +59,8 @@ pub trait Items: Send + Sync {
 }
 
 impl Source {
-    /// The most tasks that a source can have. When nodes do the listing, each source has this many
-    /// task numbers to itself, so that none has to wait for the count of another.
+    /// The most tasks that a source can have. Each source has this many task numbers to
+    /// itself, so that none has to wait for the count of another.
     pub const MAX_TASKS: u64 = 10_000_000;
 
     /// A source with only a name.

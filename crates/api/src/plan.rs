@@ -33,7 +33,7 @@ pub struct Plan {
     /// [`Handover`](super::Handover). They are scheduled so that they seldom wait for each other.
     pub sequences: Vec<(Range<u64>, Width)>,
     /// Where to find the tasks, for a job that leaves that to [`Job::list`](super::Job::list). The
-    /// engine then works out `tasks` and `groups`, and adds each file that is found to `inputs`.
+    /// engine then works out `tasks` and `groups`, and treats each file that is found as an input.
     pub sources: Vec<Source>,
     /// The number of shuffles.
     pub stages: u8,

@@ -29,9 +29,9 @@ use crate::{
     JobSpec,
     host::secret,
     launch::{self, Planned, resume},
-    listing::changes,
+    listing::checks::{self, Size},
     output, panics,
-    state::{commit_log::CommitLog, files, plans::Dependencies},
+    state::{commit_log::CommitLog, files},
 };
 
 /// For a job that gives no estimates of its own.
@@ -47,12 +47,12 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     }
     let plan = panics::catch("plan", || spec.job.plan())?;
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
-    let Planned { plan, dependencies, shared, .. } = launch::complete(spec, plan)?;
-    let commit_log = CommitLog::open(state, "dry-run")?;
-    let ledger = saved_work(spec, &commit_log, &dependencies)?;
-    let (tasks, input) = match &plan.sources[..] {
-        [] => (plan.tasks, dependencies.input_bytes(&shared)),
-        sources => changes::check_all(&*spec.job, sources, ledger.as_ref(), state)?,
+    let mut planned = launch::complete(spec, plan)?;
+    let ledger = saved_work(spec, &CommitLog::open(state, "dry-run")?, &mut planned)?;
+    let Planned { plan, dependencies, shared } = planned;
+    let Size { tasks, bytes: input } = match &plan.sources[..] {
+        [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
+        sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
     };
     let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
     let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
@@ -115,7 +115,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 fn saved_work(
     spec: &JobSpec,
     commit_log: &CommitLog,
-    new: &Dependencies,
+    planned: &mut Planned,
 ) -> Result<Option<Ledger>> {
     let (records, mut launch, mut is_sealed) = (commit_log.count()?, 0, false);
     commit_log.replay(0..records, |record| match record {
@@ -125,10 +125,10 @@ fn saved_work(
     })?;
     let mut ledger = commit_log.ledger(records)?;
     if is_sealed {
-        resume::check_finished(&spec.state, launch, new)?;
+        resume::check_finished(&spec.state, launch, &planned.dependencies)?;
     } else {
         let bad = commit_log.bad_tasks(records)?;
-        ledger = ledger.map(|ledger| resume::check(&spec.state, ledger, &bad, new)).transpose()?;
+        ledger = ledger.map(|ledger| planned.resume(spec, ledger, &bad)).transpose()?;
         output::check_output_is_free(&spec.output)?;
     }
     Ok(ledger)

@@ -18,12 +18,16 @@ use logstep_protocol::{
     saved::ledger::Ledger,
     shape::Shape,
 };
-use logstep_store::anchor::Anchor;
+use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use crate::{
     JobSpec,
     date::unix_ms,
-    listing::{self, Expanded, changes},
+    listing::{
+        self,
+        checks::{self, Preview, Size},
+        repairs,
+    },
     output::{self, Fate},
     panics, shared,
     state::{
@@ -38,10 +42,19 @@ use crate::{
 pub(crate) struct Planned {
     /// The plan, without its inputs and settings, which are in `dependencies`.
     pub plan: Plan,
-    /// What has become of its sources, if it had any.
-    pub expanded: Option<Expanded>,
     pub dependencies: Dependencies,
     pub shared: Vec<SharedFile>,
+}
+
+impl Planned {
+    /// Gives the saved work that this plan can go on from, or refuses the plan. `bad` are the tasks
+    /// that made the last launch fail, whose inputs may have been repaired.
+    pub fn resume(&mut self, spec: &JobSpec, ledger: Ledger, bad: &RangeSet) -> Result<Ledger> {
+        let JobSpec { job, state, .. } = spec;
+        self.dependencies.repaired =
+            repairs::find(&**job, &self.plan.sources, &ledger, bad, state)?;
+        resume::check(state, ledger, &self.dependencies)
+    }
 }
 
 /// Plans the job, checks the plan against the saved work, and writes it to storage for all hosts.
@@ -52,43 +65,37 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
     output::check_output_is_free(output)?;
-    let Planned { plan, expanded, dependencies, mut shared } = plan(spec)?;
+    let mut planned = plan(spec)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
     let records = commit_log.count()?;
     let out = out_folder(output, state)?;
+    let mut saved = None;
     if let Some(ledger) = commit_log.ledger(records)? {
         check_parts_are_in(&out, state, &ledger)?;
-        resume::check(state, ledger, &commit_log.bad_tasks(records)?, &dependencies)?;
+        saved = Some(planned.resume(spec, ledger, &commit_log.bad_tasks(records)?)?);
     }
+    let Planned { plan, dependencies, mut shared } = planned;
+    let preview = match &plan.sources[..] {
+        [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) }),
+        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
+    };
+    let (tasks, seen) = match preview {
+        Preview::All(size) => (size.tasks, size),
+        Preview::Some(size) => (0, size),
+    };
 
     Folders::new(anchor, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
-    let mean_bytes = dependencies.input_bytes(&shared) / plan.tasks.max(1);
-    let (tasks, task_bytes, items, listed) = match expanded {
-        None => (plan.tasks, mean_bytes, None, Vec::new()),
-        Some(Expanded::Listed { pages, directory }) => {
-            (plan.tasks, mean_bytes, Some(directory), pages)
-        }
-        Some(Expanded::Deferred { task_bytes }) => {
-            (0, task_bytes, None, postcard::to_stdvec(&plan.sources)?)
-        }
-    };
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,
         layout: plan.layout,
-        task_bytes,
+        task_bytes: seen.bytes / seen.tasks.max(1),
         out,
         data_bytes: plan.data.len(),
-        items,
     };
-    shared.push(plans::write(
-        anchor,
-        id,
-        &dependencies,
-        &node_plan,
-        &[plan.data, listed].concat(),
-    )?);
+    let data = postcard::to_extend(&plan.sources, plan.data)?;
+    shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
     Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared })
 }
 
@@ -194,9 +201,9 @@ pub(crate) fn plan(spec: &JobSpec) -> Result<Planned> {
     complete(spec, panics::catch("plan", || spec.job.plan())?)
 }
 
-/// Lists a plan's sources if they are few, and stamps its shared files.
+/// Numbers a plan's sources, and stamps its shared files.
 pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
-    let expanded = listing::expand(&*spec.job, &mut plan)?;
+    listing::set_numbers_aside(&mut plan)?;
     let mut inputs = std::mem::take(&mut plan.inputs);
     let settings = [settings(spec), std::mem::take(&mut plan.settings)].concat();
     let mut shared = Vec::new();
@@ -212,8 +219,9 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         }
         shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum });
     }
-    let dependencies = Dependencies { shape: Shape::of(&plan)?, settings, inputs };
-    Ok(Planned { plan, expanded, dependencies, shared })
+    let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
+    let dependencies = Dependencies { shape, settings, inputs, repaired };
+    Ok(Planned { plan, dependencies, shared })
 }
 
 /// Refuses any change to a job that `launch` has finished.
@@ -222,7 +230,7 @@ fn check_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> R
     resume::check_finished(&spec.state, launch.id, &dependencies)?;
     if !plan.sources.is_empty() {
         let ledger = commit_log.ledger(commit_log.count()?)?;
-        changes::check_all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;
+        checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;
     }
     Ok(())
 }

@@ -1,39 +1,68 @@
 //! Finding a job's tasks by listing its sources, and finding a task's item again.
 //!
-//! A small input is listed by the host that plans the launch ([`expand()`]), and its items travel
-//! with the plan. A large one is listed by the nodes, which store their listings as [`pages`]. So
-//! no process holds a record for every file: a node reads only the page that its task is on
-//! ([`ItemTable`]), and a new launch compares the old listing with the new one as two streams
-//! ([`changes`]).
+//! The nodes list the sources, and store their listings as [`pages`]. So no process holds a record
+//! for every file: a node reads only the page that its task is on ([`ItemTable`]), and a new launch
+//! compares the old listing with the new one as two streams ([`changes`]). Before a launch, the
+//! planning host looks at the first files and keeps nothing ([`checks`]), so that most mistakes are
+//! refused at once.
 
 pub mod changes;
-mod expand;
+pub mod checks;
 pub mod pages;
+pub mod repairs;
 mod table;
 
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-pub use expand::{Expanded, expand};
-use logstep_api::{Item, Job, Source};
+use logstep_api::{Input, Item, Job, Plan, Source};
+use logstep_protocol::{saved::listing::Totals, shape::reserved_for};
 pub use table::ItemTable;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::panics;
 
-/// Lists a source whose first task is `first`, and gives `add` each item with its tasks.
+/// Fills in the tasks, groups and inputs of a plan that has sources. Each source gets task numbers
+/// of its own, so that none has to wait for the count of another.
+pub fn set_numbers_aside(plan: &mut Plan) -> Result<()> {
+    ensure!(
+        plan.sources.is_empty() || plan.tasks == 0 && plan.groups.is_empty(),
+        "the job's plan has both tasks and sources"
+    );
+    let mut group = None;
+    for (place, source) in (0..).zip(&plan.sources) {
+        let tasks = reserved_for(place);
+        if group.replace(source.group) != Some(source.group) {
+            plan.groups.push(tasks.start);
+        }
+        plan.tasks = tasks.end;
+        plan.inputs.push(Input { tasks, ..Input::of_all_tasks(&source.name, "a source") });
+    }
+    Ok(())
+}
+
+/// Lists source number `place`, and gives `add` each item with its tasks.
 pub fn list(
     job: &dyn Job,
-    source: &Source,
-    first: u64,
+    (place, source): (u32, &Source),
     mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
-) -> Result<()> {
-    let mut next = first;
+) -> Result<Totals> {
+    let (numbers, mut totals) = (reserved_for(place), Totals::default());
     let mut number = |item: Item| {
-        let tasks = next..next.saturating_add(item.tasks);
+        let start = numbers.start + totals.tasks;
+        let tasks = start..start.saturating_add(item.tasks);
         let (name, limit) = (&source.name, Source::MAX_TASKS);
-        ensure!(tasks.end - first <= limit, "{name} has over {limit} tasks: split it in several");
-        next = tasks.end;
-        if tasks.is_empty() { Ok(()) } else { add(tasks, item) }
+        ensure!(tasks.end <= numbers.end, "{name} has over {limit} tasks: split it in several");
+        if tasks.is_empty() {
+            return Ok(());
+        }
+        totals = Totals {
+            tasks: totals.tasks + item.tasks,
+            bytes: totals.bytes.saturating_add(item.bytes()),
+            digest: xxh3_64_with_seed(&postcard::to_stdvec(&item)?, totals.digest),
+        };
+        add(tasks, item)
     };
-    panics::catch("list", || job.list(source, &mut number))
+    panics::catch("list", || job.list(source, &mut number))?;
+    Ok(totals)
 }

@@ -14,7 +14,7 @@ use logstep_protocol::{
         record::{EpochRecord, ExcludedHost, Record, SavedPhase, Sealed},
         usage::{Usage, add_classes, add_counters},
     },
-    saved::{entry::Entry, progress::Progress},
+    saved::{entry::Entry, listing::Listing, progress::Progress},
 };
 use logstep_store::storage;
 use serde::Serialize;
@@ -69,6 +69,9 @@ pub struct JobReport {
     /// What the job read. Too many for `report.json`.
     #[serde(skip)]
     pub inputs: Vec<Input>,
+    /// The last launch's listing of each source.
+    #[serde(skip)]
+    pub(crate) listings: BTreeMap<u32, Listing>,
 }
 
 /// What some launches took.
@@ -168,7 +171,7 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
         return;
     };
     let files = [
-        (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report))),
+        (provenance::NAME, serde_json::to_vec_pretty(&provenance::Provenance::of(&report, state))),
         (multiqc::NAME, serde_json::to_vec_pretty(&multiqc::content(&report))),
         ("report.html", Ok(html::page(&report).into_bytes())),
         ("report.json", serde_json::to_vec_pretty(&report)),
@@ -217,8 +220,6 @@ pub(crate) struct Reader {
     unix_ms: u64,
     progress: Progress,
     saved_before_launch: u64,
-    /// The size of each source that the last launch's nodes listed.
-    listed_bytes: BTreeMap<u32, u64>,
 }
 
 impl JobReport {
@@ -228,8 +229,7 @@ impl JobReport {
             reader.progress = sealed.progress.clone();
         }
 
-        let Reader { mut report, opening, saved_before_launch, listed_bytes, progress, .. } =
-            reader;
+        let Reader { mut report, opening, saved_before_launch, progress, .. } = reader;
         let EpochRecord { view, launch, excluded, .. } = opening.context("the log has no epoch")?;
         let (total_tasks, saved_tasks) =
             (progress.total_tasks.max(launch.tasks), progress.saved_tasks);
@@ -252,7 +252,7 @@ impl JobReport {
             threads: view.nodes().map(|(host, _)| u64::from(host.threads)).sum(),
             node_memory_bytes: view.hosts.iter().map(|host| host.memory_bytes).min().unwrap_or(0),
             input_bytes: dependencies.input_bytes(&launch.shared)
-                + listed_bytes.values().sum::<u64>(),
+                + report.listings.values().map(|it| it.totals.bytes).sum::<u64>(),
             shared_bytes,
             output_bytes: sealed.map_or(0, |sealed| sealed.bytes),
             version: env!("CARGO_PKG_VERSION"),
@@ -293,7 +293,7 @@ impl Reader {
         let before = self.opening.take().filter(|before| before.launch.id == opening.launch.id);
         if before.is_none() {
             self.report.launches += 1;
-            self.listed_bytes.clear();
+            self.report.listings.clear();
             self.report.last_launch = Totals::default();
             (self.unix_ms, self.saved_before_launch) =
                 (opening.launch.unix_ms, self.progress.saved_tasks);
@@ -318,7 +318,7 @@ impl Reader {
                 EventKind::Save { tasks: tasks.len(), bytes: manifest.map_or(0, |it| it.bytes) }
             }
             Entry::Listed(listings) => {
-                self.listed_bytes.extend(listings.iter().map(|it| (it.source, it.bytes)));
+                self.report.listings.extend(listings.into_iter().map(|it| (it.source, it)));
                 return;
             }
             Entry::Discarded(loss) => EventKind::Repair { files: loss.files },

@@ -31,9 +31,9 @@ impl Job for Spec {
     fn plan(&self) -> Result<Plan> {
         let input =
             |(path, tasks): (PathBuf, _)| Ok(Input::file(&path, FileStamp::of(&path)?, tasks));
-        let tasks = match self.lister {
-            Some(_) => Plan::of_sources(sources::all(self)?),
-            None => Plan {
+        let tasks = match self.has_sources {
+            true => Plan::of_sources(sources::all(self)?),
+            false => Plan {
                 groups: self.groups.clone(),
                 sequences: sources::stretches(self)
                     .filter(|(_, tasks)| !tasks.is_empty())

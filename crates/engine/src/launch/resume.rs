@@ -1,6 +1,5 @@
 //! Whether saved work is still good under a new plan.
 
-mod repairs;
 #[cfg(test)]
 mod tests;
 
@@ -23,14 +22,14 @@ use crate::state::{
 const RENUMBERED: &str = "the input is cut into other tasks or groups than it was";
 
 /// Returns the saved work that a new plan can go on from, or refuses the plan if any of that work
-/// would have come out differently under it. `bad` are the tasks that made the last launch fail.
-pub fn check(state: &Path, ledger: Ledger, bad: &RangeSet, new: &Dependencies) -> Result<Ledger> {
+/// would have come out differently under it.
+pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Ledger> {
     if !ledger.has_work() {
         return Ok(ledger);
     }
     let old = plans::read_dependencies(state, ledger.launch())?;
-    compare(repairs::allow(ledger, bad, &old, new), &old, new)
-        .map_err(|differences| refusal(state, differences))
+    ledger.redo(&new.repaired);
+    compare(ledger, &old, new).map_err(|differences| refusal(state, differences))
 }
 
 /// Refuses any change to a job that `launch` has finished.

@@ -2,20 +2,29 @@
 //!
 //! Neighbouring items have much in common, so each page is compressed.
 
-use std::ops::Range;
+use std::{iter, ops::Range, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use logstep_api::Item;
-use logstep_store::run::{Extent, Reader};
+use logstep_protocol::saved::listing::Listing;
+use logstep_store::{
+    anchor::Anchor,
+    run::{Extent, Reader},
+};
+
+use crate::state::files;
 
 const ITEMS_A_PAGE: usize = 64;
 
 /// The limit on a page's size, so that a corrupt size cannot cause a huge allocation.
 const MAX_PAGE_BYTES: usize = 1 << 28;
 
-/// Consecutive items, each with its tasks.
-pub type Page = Vec<(Range<u64>, Item)>;
+/// An item with its tasks.
+pub type Numbered = (Range<u64>, Item);
+
+/// Consecutive items.
+pub type Page = Vec<Numbered>;
 
 /// The first task of each page, and where the page lies.
 pub type Directory = Vec<(u64, Extent)>;
@@ -106,18 +115,34 @@ impl Stored<'_> {
         match self {
             Self::Memory(bytes) => {
                 let bytes = bytes.get(extent.offset as usize..extent.end() as usize);
-                Ok(bytes.context("the plan is cut short")?.to_vec())
+                Ok(bytes.context("a listing is cut short")?.to_vec())
             }
             Self::File(file) => file.read(extent).map_err(unreadable),
         }
     }
 }
 
+/// The items of a listing in the folder `state`, read a page at a time.
+pub fn items(listing: &Listing, state: &Path) -> impl Iterator<Item = Result<Numbered>> + use<> {
+    let open = || {
+        let file = files::listings(&Anchor::new(state)).open(&listing.batch.file());
+        let stored = Stored::File(file.map_err(unreadable)?);
+        let directory = stored.directory(listing.directory)?;
+        Ok(directory.into_iter().flat_map(move |(_, page)| each_of(stored.page(page))))
+    };
+    each_of(open()).map(Result::flatten)
+}
+
+/// Each of several things, or else the error that came in their place.
+fn each_of<I: IntoIterator>(all: Result<I>) -> impl Iterator<Item = Result<I::Item>> {
+    let (all, error) = all.map_or_else(|error| (None, Some(error)), |all| (Some(all), None));
+    iter::chain(all.into_iter().flatten().map(Ok), error.map(Err))
+}
+
 /// Turns damage to a listing into a plain error. Unlike a damaged run, it is not something that the
-/// leader can repair.
+/// leader can repair, but the next launch makes a new one.
 pub fn unreadable(error: logstep_store::run::Error) -> anyhow::Error {
     anyhow::anyhow!(
-        "cannot read the list of inputs: {error}; check this host's mount, restore the file, or \
-         start again with another --state"
+        "cannot read the list of inputs: {error}; check this host's mount, and run the job again"
     )
 }

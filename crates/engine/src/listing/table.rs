@@ -41,7 +41,7 @@ struct Location {
 
 #[derive(Clone)]
 enum Place {
-    Memory(Arc<dyn AsRef<[u8]> + Send + Sync>),
+    Memory(Arc<[u8]>),
     File(BatchId),
 }
 
@@ -52,13 +52,13 @@ impl ItemTable {
         Self { folder, listings, has_grown, recent }
     }
 
-    /// Takes listings that lie in `pages`, each given by its tasks and its directory.
+    /// Takes the serial run's listings, which lie in `pages`, each given by its tasks and its directory.
     pub fn insert_in_memory(
         &self,
-        pages: impl AsRef<[u8]> + Send + Sync + 'static,
+        pages: Vec<u8>,
         listings: impl IntoIterator<Item = (Range<u64>, Extent)>,
     ) {
-        let place = Place::Memory(Arc::new(pages));
+        let place = Place::Memory(pages.into());
         for (tasks, directory) in listings {
             self.insert(tasks, place.clone(), directory);
         }
@@ -97,7 +97,7 @@ impl ItemTable {
             Place::File(batch) => {
                 Stored::File(self.folder.open(&batch.file()).map_err(pages::unreadable)?)
             }
-            Place::Memory(pages) => Stored::Memory((**pages).as_ref()),
+            Place::Memory(pages) => Stored::Memory(pages),
         };
         let directory = stored.directory(directory)?;
         let before = &directory[..directory.partition_point(|&(first, _)| first <= task)];

@@ -79,18 +79,17 @@ fn list(
     let sources = runtime.sources.select(batch.sources.iter().map(|(place, _)| *place))?;
     for (place, expected) in &batch.sources {
         let source = sources.get(place).context("the leader named a source that the plan lacks")?;
-        let (mut count, mut bytes, mut sequences) = (0, 0, Vec::new());
+        let mut sequences = Vec::new();
         let (job, expected) = (runtime.job(), expected.as_ref());
-        changes::list_checked(job, (*place, source), expected, state, |tasks, item| {
-            (count, bytes) = (count + item.tasks, bytes + item.bytes());
-            sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
-            writer.add(tasks, item)?;
-            Ok(write(writer.take_bytes(WRITE_BYTES)).map(drop)?)
-        })?;
+        let totals =
+            changes::list_checked(job, (*place, source), expected, state, |tasks, item| {
+                sequences.extend(item.sequence.map(|width| (tasks.clone(), width)));
+                writer.add(tasks, item)?;
+                Ok(write(writer.take_bytes(WRITE_BYTES)).map(drop)?)
+            })?;
         let (source, directory) = (*place, writer.end_listing()?);
         let sequences = Sequences::summary(&sequences, SEQUENCE_RANGES);
-        let (batch, tasks) = (id, count);
-        listings.push(Listing { source, launch, batch, directory, tasks, bytes, sequences });
+        listings.push(Listing { source, launch, batch: id, directory, totals, sequences });
     }
     write(writer.take_bytes(0))?;
     file.sync()?;

@@ -30,7 +30,7 @@ pub struct JobRuntime {
     pub plan: NodePlan,
     pub node_context: Arc<logstep_api::NodeContext>,
     pub folders: Folders,
-    /// The sources, if the nodes list them.
+    /// The plan's sources.
     pub sources: Section,
 }
 
@@ -123,13 +123,10 @@ impl JobRuntime {
     /// Reads the plan from the shared files.
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
         let Loaded { dir, took, storage_read_bytes, .. } = loaded;
-        let (plan, [data, listed]) = plans::open_node_plan(&dir)?;
+        let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
         let folders =
             Folders::new(&node_state.files.anchor, &plan.out, node_state.files.traffic.clone());
         folders.settle();
-        if let Some(directory) = plan.items {
-            node_state.items.insert_in_memory(listed.clone(), [(0..u64::MAX, directory)]);
-        }
         let runtime = Arc::new(Self {
             node_state: node_state.clone(),
             node_context: logstep_api::NodeContext::in_cluster(
@@ -142,7 +139,7 @@ impl JobRuntime {
             ),
             folders,
             plan,
-            sources: listed,
+            sources,
         });
         runtime.node_context.set_items(node_state.items.clone());
         let logger = node_state.clone();

@@ -1,12 +1,25 @@
 //! What it takes to make the same output again: the version, the options and the inputs.
 
-use logstep_api::Setting;
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use logstep_api::{Input, Setting, parallel};
 use logstep_io::process;
+use logstep_protocol::saved::listing::Listing;
 use serde::Serialize;
 
 use super::JobReport;
+use crate::listing::pages;
 
 pub const NAME: &str = "provenance.json";
+
+/// The files of a job's sources are named if there are at most this many.
+const MOST_NAMED: u64 = 1 << 15;
+
+/// Listings that are read at once. On a network file system each mostly waits.
+const THREADS: usize = 32;
 
 #[derive(Serialize)]
 pub struct Provenance<'a> {
@@ -14,23 +27,21 @@ pub struct Provenance<'a> {
     /// Of the launch that finished the job.
     command: Vec<String>,
     settings: &'a [Setting],
-    inputs: Vec<Source<'a>>,
+    inputs: Vec<Source>,
 }
 
 #[derive(Serialize)]
-struct Source<'a> {
-    name: &'a str,
-    version: &'a str,
+struct Source {
+    name: String,
+    version: String,
     bytes: u64,
 }
 
 impl<'a> Provenance<'a> {
-    pub fn of(report: &'a JobReport) -> Self {
-        let inputs = report.inputs.iter().map(|input| Source {
-            name: &input.name,
-            version: &input.version,
-            bytes: input.bytes,
-        });
+    pub fn of(report: &'a JobReport, state: &Path) -> Self {
+        let inputs = report.inputs.iter().cloned().chain(files_of_sources(report, state));
+        let inputs =
+            inputs.map(|Input { name, version, bytes, .. }| Source { name, version, bytes });
         Self {
             version: report.version,
             command: process::command_line()
@@ -42,4 +53,22 @@ impl<'a> Provenance<'a> {
             inputs: inputs.collect(),
         }
     }
+}
+
+/// Nothing, if there are too many or a listing cannot be read.
+fn files_of_sources(report: &JobReport, state: &Path) -> Vec<Input> {
+    let count = AtomicU64::new(0);
+    let has_room = |more: usize| count.fetch_add(more as u64, Relaxed) + more as u64 <= MOST_NAMED;
+    let read = |listing: &&Listing| {
+        let (mut files, items) = (Vec::new(), has_room(0).then(|| pages::items(listing, state))?);
+        for item in items {
+            let (tasks, item) = item.ok().filter(|(_, item)| has_room(item.files.len()))?;
+            let input = |(path, stamp): (PathBuf, _)| Input::file(&path, stamp, tasks.clone());
+            files.extend(item.files.into_iter().map(input));
+        }
+        Some(files)
+    };
+    let listings = Vec::from_iter(report.listings.values());
+    let files: Option<Vec<_>> = parallel::map_on(THREADS, &listings, read).into_iter().collect();
+    files.unwrap_or_default().concat()
 }

@@ -14,7 +14,7 @@ use logstep_io::{
     time,
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
-use logstep_store::{anchor::Anchor, run::Extent, storage};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, storage};
 use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const SHARED_NAME: &str = ".logstep-plan";
 
 /// What every node needs of the plan. It travels as a shared file, followed by the job's own data,
-/// and then by the items of its sources or, if the nodes list those, by the sources themselves.
+/// and then by its sources.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodePlan {
     pub shape: Shape,
@@ -35,16 +35,16 @@ pub struct NodePlan {
     pub out: PathBuf,
     /// The size of the job's own data.
     pub data_bytes: usize,
-    /// Where the directory of the items lies among them, if they follow.
-    pub items: Option<Extent>,
 }
 
-/// What the saved work of a launch depends on. Only a later launch reads it.
+/// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dependencies {
     pub shape: Shape,
     pub settings: Vec<Setting>,
     pub inputs: Vec<Input>,
+    /// The tasks whose earlier work it drops, since their input has been repaired.
+    pub repaired: RangeSet,
 }
 
 /// A stretch of the plan, in the host's one copy.
@@ -94,9 +94,9 @@ pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
     let open = || {
         let file = File::open(&path)?.map_sealed()?;
         let (node_plan, rest): (NodePlan, _) = decode((*file).as_ref())?;
-        let listed = rest.get(node_plan.data_bytes..).context("it is cut short")?;
+        let sources = rest.get(node_plan.data_bytes..).context("it is cut short")?;
         let end = (*file).as_ref().len();
-        let (start, middle, file) = (end - rest.len(), end - listed.len(), Arc::new(file));
+        let (start, middle, file) = (end - rest.len(), end - sources.len(), Arc::new(file));
         let sections =
             [start..middle, middle..end].map(|bytes| Section { file: file.clone(), bytes });
         anyhow::Ok((node_plan, sections))

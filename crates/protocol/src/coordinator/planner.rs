@@ -150,7 +150,8 @@ impl Planner {
                 self.unfound.remove(&sources_of(&listings));
                 let Experience { sources, tasks, longest } = &mut self.experience;
                 *sources += listings.len() as u64;
-                *tasks = listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.tasks));
+                *tasks =
+                    listings.iter().fold(*tasks, |sum, it| sum.saturating_add(it.totals.tasks));
                 *longest = (*longest).max(Some(now - attempt.since));
                 self.found.extend(listings);
                 // Stop waiting for other attempts at the same sources, which may have hung.

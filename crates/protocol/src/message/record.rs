@@ -57,7 +57,7 @@ pub struct Launch {
     pub unix_ms: u64,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
-    /// The number of map tasks, or 0 if it is for the nodes to find them.
+    /// The number of map tasks, or 0 if that is unknown until the nodes have listed them.
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.
     pub shared: Vec<SharedFile>,

@@ -32,7 +32,7 @@ pub struct Ledger {
     /// The launch whose plan the work is numbered by.
     launch: u64,
     shape: Shape,
-    /// The latest listing of each source, if the nodes list them.
+    /// The latest listing of each source.
     listings: BTreeMap<u32, Listing>,
     stages: Vec<StageLedger>,
     /// The manifests of the output's parts, in key order.

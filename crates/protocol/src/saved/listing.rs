@@ -23,12 +23,21 @@ pub struct Listing {
     pub batch: BatchId,
     /// Where their directory lies in that file.
     pub directory: Extent,
+    /// What the items come to.
+    pub totals: Totals,
+    /// The items that are sequences.
+    pub sequences: Sequences,
+}
+
+/// What the items of one source come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
     /// The number of their tasks.
     pub tasks: u64,
     /// The size of their files.
     pub bytes: u64,
-    /// The items that are sequences.
-    pub sequences: Sequences,
+    /// Changes if any item does.
+    pub digest: u64,
 }
 
 /// Names one attempt at listing some sources, and the file that it may begin.
@@ -71,7 +80,7 @@ impl Listing {
     /// The numbers of its tasks.
     pub fn task_range(&self) -> Range<u64> {
         let reserved = reserved_for(self.source);
-        reserved.start..reserved.start + self.tasks.min(Source::MAX_TASKS)
+        reserved.start..reserved.start + self.totals.tasks.min(Source::MAX_TASKS)
     }
 }
 

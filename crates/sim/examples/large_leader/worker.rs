@@ -18,7 +18,7 @@ use logstep_protocol::{
     },
     saved::{
         files::{Body, Content, InPack, SavedPart, SavedPiece, SavedRuns},
-        listing::{Batch, BatchResult, Listing, SEQUENCE_RANGES},
+        listing::{Batch, BatchResult, Listing, SEQUENCE_RANGES, Totals},
     },
     sequences::Sequences,
     shape::{prefix, reserved_for},
@@ -149,8 +149,9 @@ impl Worker {
             let first = reserved_for(source).start;
             let sequence = self.options.width().map(|width| (first..first + tasks, width));
             let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
-            let (launch, batch, directory, bytes) = (LAUNCH, batch.id, extent(), 1 << 40);
-            Listing { source, launch, batch, directory, tasks, bytes, sequences }
+            let totals = Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..) };
+            let (launch, batch, directory) = (LAUNCH, batch.id, extent());
+            Listing { source, launch, batch, directory, totals, sequences }
         };
         BatchResult { id: batch.id, listings: Ok(batch.sources.iter().map(listing).collect()) }
     }

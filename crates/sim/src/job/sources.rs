@@ -3,14 +3,11 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use logstep_api::{Context, FileStamp, Item, Source, TaskId};
+use logstep_api::{Context, Item, Source, TaskId};
 
-use super::spec::{Lister, Spec};
+use super::spec::Spec;
 
 const TASKS_A_SOURCE: usize = 7;
-
-/// More files than the planning host lists itself.
-const BALLAST_FILES: usize = 1 << 15;
 
 /// A few stretches of tasks for each group. An empty group has an empty one.
 pub fn stretches(spec: &Spec) -> impl Iterator<Item = (u64, Range<u64>)> {
@@ -41,23 +38,16 @@ pub fn list(spec: &Spec, source: &Source, add: &mut dyn FnMut(Item) -> Result<()
     let tasks = if sequence.is_some() { (stretch.end - stretch.start).max(1) } else { 1 };
     for task in stretch.step_by(tasks as usize) {
         let data = postcard::to_stdvec(&task)?;
-        let mut item = Item { data, tasks, sequence, ..Item::file(spec.input_of(task).0)? };
-        if task == 0 && spec.lister == Some(Lister::Nodes) {
-            let ballast = (<_>::default(), FileStamp { bytes: 0, modified_ns: 0 });
-            item.files.resize(1 + BALLAST_FILES, ballast);
-        }
-        add(item)?;
+        add(Item { data, tasks, sequence, ..Item::file(spec.input_of(task).0)? })?;
     }
     Ok(())
 }
 
 /// A task's number in the job's own counting.
 pub fn number_of(spec: &Spec, task: TaskId, cx: &Context) -> Result<u64> {
-    match spec.lister {
-        None => Ok(task.0),
-        Some(_) => {
-            let (item, place) = cx.item_of(task)?;
-            Ok(postcard::from_bytes::<u64>(&item.data)? + place)
-        }
+    if !spec.has_sources {
+        return Ok(task.0);
     }
+    let (item, place) = cx.item_of(task)?;
+    Ok(postcard::from_bytes::<u64>(&item.data)? + place)
 }

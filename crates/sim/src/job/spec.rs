@@ -37,8 +37,8 @@ pub struct Spec {
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
     has_large_pairs: bool,
-    /// Who finds the tasks, unless the plan has them.
-    pub lister: Option<Lister>,
+    /// Whether the nodes find the tasks. If not, the plan has them.
+    pub has_sources: bool,
     /// Whether each task of a stretch needs a cursor from the one before.
     pub has_sequences: bool,
     /// One key in so many has a file of its own.
@@ -49,13 +49,6 @@ pub struct Spec {
     hot_percent: u64,
     /// The usual size of a value.
     value_bytes: usize,
-}
-
-/// Who lists a job's sources.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lister {
-    Host,
-    Nodes,
 }
 
 /// What a value says. Its digest never depends on the attempt.
@@ -97,11 +90,7 @@ impl Spec {
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
-            lister: if chance::one_in(10) {
-                Some(Lister::Nodes)
-            } else {
-                chance::among([None, Some(Lister::Host)])
-            },
+            has_sources: chance::one_in(10) || chance::among([false, true]),
             has_sequences: chance::one_in(5),
             named_outputs: chance::among([None, None, None, None, Some(16), Some(1)]),
             pairs_a_task: chance::among([1, 4, 12]),

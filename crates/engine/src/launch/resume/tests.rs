@@ -19,7 +19,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
     let inputs: Vec<_> = inputs.iter().map(input).collect();
     let groups = inputs.iter().map(|input| input.tasks.start).collect();
     let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
-    Dependencies { shape, settings: Vec::new(), inputs }
+    Dependencies { shape, settings: Vec::new(), inputs, repaired: RangeSet::default() }
 }
 
 /// The refusal, if any, of new inputs after a launch on `a` and `b` has saved some changes.
@@ -76,34 +76,4 @@ fn a_new_reducer_drops_the_parts_and_a_new_mapper_is_refused() {
     let kept = compare(saved.clone(), &old, &with("m", "R")).unwrap();
     assert!(kept.parts().is_empty() && kept.saved_tasks() == saved.saved_tasks());
     assert!(compare(saved, &old, &with("M", "r")).is_err());
-}
-
-#[test]
-fn a_large_file_may_be_repaired_after_it_has_made_a_task_fail() {
-    let large = |version, tasks| {
-        let mut plan = dependencies(&[("a", "1", 10), ("b", version, tasks), ("c", "1", 10)]);
-        let (groups, sequence) = (vec![0, 10, 10 + tasks], 10..10 + tasks);
-        let shape = Plan {
-            groups,
-            sequences: vec![(sequence, logstep_api::Width::Narrow)],
-            stages: 2,
-            ..Plan::new(20 + tasks)
-        };
-        plan.shape = Shape::of(&shape).unwrap();
-        plan
-    };
-    let old = large("1", 10);
-    let saved =
-        [reduced(Stage(0), 0..1, None, 1), mapped(2, 10..15), reduced(Stage(0), 2..3, None, 3)];
-    let kept = |bad: u64, new: Dependencies| {
-        let ledger =
-            repairs::allow(ledger(old.shape.clone(), saved.clone()), &bad.into(), &old, &new);
-        compare(ledger, &old, &new)
-            .ok()
-            .map(|ledger| ledger.saved_tasks().iter().collect::<Vec<_>>())
-    };
-    assert_eq!(kept(17, large("1", 10)), Some((0..15).chain(20..30).collect()));
-    assert_eq!(kept(17, large("2", 10)), Some((0..10).chain(20..30).collect()));
-    assert_eq!(kept(17, large("2", 12)), Some((0..10).collect()));
-    assert_eq!(kept(25, large("2", 10)), None);
 }

@@ -210,8 +210,7 @@ fn read_ledger(writer: &EpochWriter, runtime: &Arc<JobRuntime>) -> Result<(Ledge
         // The plan was checked against the saved work before this launch's first epoch. Check
         // again, since the previous launch may have saved more after that.
         let planned = plans::read_dependencies(state, launch)?;
-        let bad = log.bad_tasks(writer.log_len())?;
-        ledger = resume::check(state, ledger, &bad, &planned)?.resumed_by(launch, shape.clone());
+        ledger = resume::check(state, ledger, &planned)?.resumed_by(launch, shape.clone());
     }
     // Sweep by the ledger as it is in the log. Work that this launch drops must keep its files
     // until a record says so.

@@ -50,8 +50,7 @@ impl Bench {
             launch: self.ledger.launch(),
             batch: batch.id,
             directory: Extent::of(&[], 0),
-            tasks: 5,
-            bytes: 0,
+            totals: crate::saved::listing::Totals { tasks: 5, ..Default::default() },
             sequences: Default::default(),
         };
         let listings = Ok(batch.sources.iter().map(listing).collect());

@@ -28,17 +28,25 @@ A task's number decides the order of its values, so it must depend on the input 
 | **Set ten million numbers aside for each source** | The groups are known from the start. Sets of tasks are stored as stretches, so the unused numbers cost nothing. An error may name `task 9990000017`, but it names the file too. |
 
 ### Small inputs
-The planning host first tries to list all sources itself, and gives up beyond 32,768 files. We doubted
-that the second path was worth having, and ran both (the limit is `MOST_FILES`, set to 0 for the second
-row). `bench/planning --hosts 4`: 27,800 files, a server at 100 Mbit/s, on a busy machine, alternately.
+At first the planning host tried to list all sources itself, and gave up beyond 32,768 files. We doubted
+that the second path was worth having, and ran both. `bench/planning --hosts 4`: 27,800 files, a server at
+100 Mbit/s, on a busy machine, alternately.
 
 | Who lists | Until the first epoch | The whole job | Served |
 | --- | --- | --- | --- |
 | The planning host | 1.36, 1.34, 1.60 s | 31.1, 32.0, 32.5 s | 313 to 314 MB |
 | The nodes | 0.50, 0.45, 0.54 s | 31.7, 31.5, 32.4 s | 320 to 323 MB |
 
-We had expected the nodes to be slower, and they are not. The first path stays for what the user sees: a
-mistake is refused before anything is written, tasks are numbered from 0, and their total is known at once.
+We had expected the nodes to be slower, and they are not. We kept the first path even so, for what the user sees, and that
+was a mistake. It meant two ways to number tasks, to store items and to find a change, and the real campaign would have used the
+ones that almost no test did. A large file could be repaired only on the first path.
+
+**Now the nodes list every source.** The planning host *previews* the first 32,768 files with the same code, and keeps
+only their count and size. So a mistake in a small cohort is still refused before anything is saved, and the total is
+known at once. The price is a second look at those files, a read of one page for most tasks, and task numbers with gaps.
+
+A listing has a digest of its items. If a stored listing is damaged, the launch fails, and the next one goes on
+if its own listing has the same digest. `provenance.json` takes the files' names from the listings, up to 32,768.
 
 ## Measured
 `bench/many-files --nodes 4` runs a sheet of 1,000 patterns over millions of empty files, and checks the VCF.
@@ -68,6 +76,6 @@ The look takes as long as listing does, so with millions of files "exits at once
 - A source is listed by one process, and `call` holds its files while it sorts them. One pattern
   over millions of files, or many patterns over one such folder, takes memory in proportion.
 - A sheet that names each file in a row of its own is held whole by the planning host.
-- `stream` still plans on one host, since its tasks must be numbered from 0 and lines run from file to file.
-- A listing that is damaged is not made again if saved work depends on it. It is the only record of what
-  that work read.
+- `stream` names no sources. Its plan has its tasks, since they must be numbered from 0 and lines run from file to file.
+- If a listing is damaged and one of its files has changed too, the job is refused. That listing was the only record of what
+  the saved work read.

@@ -1,4 +1,4 @@
-//! Inputs that are too many for one host to plan are listed by the nodes.
+//! The nodes list a job's sources, and check them against the saved work.
 
 use std::fs;
 
@@ -6,7 +6,7 @@ use tempfile::TempDir;
 
 use crate::harness::Job;
 
-/// For each of four samples. Together they are more than the planning host lists.
+/// For each of four samples. Together they are more than the planning host previews.
 const EMPTY_FILES: usize = 9000;
 
 /// A campaign whose samples have thousands of empty lanes too, which must not change its calls.
@@ -69,6 +69,28 @@ fn a_file_that_saved_work_has_read_is_refused_by_name_if_it_changes_comes_or_goe
     assert_eq!(job.reported("tasks_run"), unsaved as f64);
     refuses_changes();
     job.finish([job.start("")]);
+}
+
+#[test]
+fn a_damaged_listing_is_made_again_unless_its_files_have_changed() {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job =
+        Job::call(data.path(), "--patients 2 --genome-size 30000 --depth 20 --task-pairs 100000");
+    std::os::unix::fs::symlink(data.path(), job.path("data")).unwrap();
+    let files = job.sh("ls data/reads/*/*_R1.fq.gz");
+    let (saved, bad) = (files.lines().next().unwrap(), files.lines().last().unwrap());
+    job.sh(&format!("mv {bad} good; echo 'not FASTQ' >{bad}"));
+    job.run("--nodes 2 --keep-going").assert_refused(&[bad.rsplit_once('/').unwrap().1]);
+    job.sh(&format!("mv good {bad}"));
+    job.sh("find out.state/listings -type f -exec truncate -s 9 {} +");
+
+    job.sh(&format!("cp -p {saved} kept; touch -d yesterday {saved}"));
+    job.run("--nodes 2").assert_refused(&["have changed", "cannot read the list of inputs"]);
+    job.sh(&format!("mv kept {saved}"));
+    job.finish([job.start("--nodes 2")]);
+    assert_eq!(job.reported("tasks_run"), 1.0);
+    let named = job.sh("grep -c '_R1.fq.gz\",$' out.state/provenance.json");
+    assert!(named.trim().parse::<usize>().unwrap() >= files.lines().count());
 }
 
 #[test]

@@ -10,7 +10,9 @@ PROGRAM_MIB = 48
 AT_ONCE_SECONDS = 10
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
-KEPT_FILES = re.compile(r"[^/]+|(log|plans|listings)/.+|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)")
+KEPT_FILES = re.compile(
+    r"[^/]+|(log|plans)/.+|listings/.+\.listing|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)"
+)
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
     epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers
     peak_node_memory_bytes""".split()

@@ -166,7 +166,15 @@ class Call(Workload):
     def read(output):
         """Every file but the evidence, whose bytes may depend on the cluster."""
         files = sorted(p for p in output.rglob("*") if p.is_file() and p.parent.name != "evidence")
-        sums = [(str(path.relative_to(output)), digest(path.read_bytes())) for path in files]
+
+        def content(path):
+            if path != output / "checksums.tsv":
+                return path.read_bytes()
+            # It lists the evidence too, and ends with a checksum of that list.
+            lines = path.read_bytes().splitlines(keepends=True)
+            return b"".join(it for it in lines if b"\tevidence/" not in it and it[:4] != b"#end")
+
+        sums = [(str(path.relative_to(output)), digest(content(path))) for path in files]
         return digest(repr(sums).encode())
 
 

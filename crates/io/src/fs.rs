@@ -4,7 +4,7 @@ mod file;
 
 use std::{
     ffi::OsString,
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -50,12 +50,7 @@ impl DirEntry {
 
 /// Reads a whole file.
 pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
-    let mut file = File::open(path)?;
-    let mut bytes = Vec::new();
-    // One more, so that the read which finds the end needs no new room.
-    bytes.try_reserve_exact(file.metadata()?.len() as usize + 1)?;
-    file.read_to_end(&mut bytes)?;
-    Ok(bytes)
+    File::open(path)?.read_all()
 }
 
 /// Reads a whole file of text.

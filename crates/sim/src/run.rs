@@ -19,7 +19,9 @@ use crate::{
     excuses::{self, Excuse, Whom},
     executor,
     fake::{
-        self, event, machines, network, processes,
+        self, event,
+        machines::{self, MachineId},
+        network, processes,
         storage::{Caching, Server, server},
     },
     fault::{self, schedule},
@@ -210,9 +212,19 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
     }
 }
 
+/// The machine of the launch's only node, not counting those of a machine that fails every task.
+fn sole_able_node_on() -> Option<MachineId> {
+    let machines = site(|site| site.clusters[0].machines.clone());
+    let able = machines.filter(|&machine| !machines::health(machine).fails_tasks);
+    let nodes: Vec<_> =
+        able.flat_map(processes::on).filter(|&it| !processes::is_command(it)).collect();
+    if let [only] = nodes[..] { Some(machines::of(only)) } else { None }
+}
+
 /// A task that stalls is done again on another thread. If there is none, the user has to step in.
 fn replace_the_only_thread() -> bool {
-    let Some(machine) = checker(|checker| checker.sole_node_on) else { return false };
+    let sole_node_on = checker(|checker| checker.sole_node_on);
+    let Some(machine) = sole_node_on.or_else(sole_able_node_on) else { return false };
     let is_hopeless = site(|site| {
         let cluster = site.clusters.iter().find(|it| it.machines.contains(&machine));
         cluster.is_some_and(Cluster::hangs_with_its_task) && mem::take(&mut site.has_stalled)

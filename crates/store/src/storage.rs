@@ -43,8 +43,8 @@ pub trait Storage {
     fn path(&self, name: &str) -> PathBuf;
 }
 
-/// A real folder, created when it is first written to. Nothing in it is written or made durable
-/// unless it lies on the shared storage.
+/// A real folder, created when it is first written to. Nothing in it is read, written or made
+/// durable unless it lies on the shared storage.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
@@ -148,7 +148,7 @@ impl Storage for Folder {
     }
 
     async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.path(name)) {
+        match self.anchor.open(&self.path(name)).and_then(File::read_all) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
         }

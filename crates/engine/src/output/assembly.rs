@@ -127,7 +127,12 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
                     folders.out.open(&part.file)?;
                     Err(Error::Io { action: "create", path, cause })
                 }
-                _ => Ok(Content { file: name, ..part }),
+                // A link goes by paths, so a wrong mount may have taken it. The leader will delete
+                // the part's saved name, and this one must be on the shared storage by then.
+                _ => match staging.anchor().open(&path) {
+                    Ok(_) => Ok(Content { file: name, ..part }),
+                    Err(cause) => Err(Error::Io { action: "create", path, cause }),
+                },
             }
         }
         AssemblyOp::Copy { name, offset, sources } => {

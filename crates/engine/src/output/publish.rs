@@ -119,13 +119,18 @@ pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
 pub fn check_is_whole(sealed: &Sealed) -> Result<()> {
     let Sealed { staging, output, list, .. } = sealed;
-    if exists(staging) || is_withdrawn(sealed) || !exists(output) || is_empty(output) {
+    let is_gone = || !exists(output) || is_empty(output);
+    if exists(staging) || is_withdrawn(sealed) || is_gone() {
         return Ok(());
     }
     let folder = Folder::new(output, Arc::default());
     let whole = List::read_sealed(&folder, *list).and_then(|list| {
         inspection::dates(&list, &folder).into_iter().try_for_each(|it| it.map(drop))
     });
+    // The user is free to move a finished output away, even while a late host is checking it.
+    if whole.is_err() && is_gone() {
+        return Ok(());
+    }
     whole.map_err(|error| match error {
         Error::Io { path, cause, .. } => anyhow::Error::new(cause).context(unreadable(&path)),
         damage => anyhow!(

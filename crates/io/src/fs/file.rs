@@ -22,6 +22,15 @@ pub struct File(Box<dyn OpenFile>);
 pub struct OpenOptions(OpenFlags);
 
 impl File {
+    /// Reads all of a file that has just been opened.
+    pub fn read_all(mut self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        // One more, so that the read which finds the end needs no new room.
+        bytes.try_reserve_exact(self.metadata()?.len() as usize + 1)?;
+        self.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
     /// Opens a file to read it, or a folder to sync it.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         Self::options().read(true).open(path)

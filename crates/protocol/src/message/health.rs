@@ -16,6 +16,9 @@ const MESSAGE_BYTES: usize = 16 << 10;
 /// cluster at once, and a few of those messages are enough to show why.
 const TEXT_BYTES: usize = 2 << 20;
 
+/// An error names this many causes beside the main one.
+const OTHER_CAUSES: usize = 3;
+
 /// Something that a node does, and that may fail or stall.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
@@ -310,6 +313,20 @@ impl Delays {
 /// In how many epochs these failures were.
 pub(crate) fn epochs_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> usize {
     failures.into_iter().map(|failure| failure.epoch).collect::<BTreeSet<_>>().len()
+}
+
+/// What to add to the error of some work that is given up, if its attempts failed for other causes
+/// than the `shown` one too. The last attempt may have failed by chance, and the rest on a full disk.
+pub(crate) fn other_causes<'a>(
+    shown: &Failure,
+    failures: impl IntoIterator<Item = &'a Failure, IntoIter: DoubleEndedIterator>,
+) -> String {
+    // Each attempt has files of its own, so two errors with one cause agree only in their last clause.
+    let cause = |it: &Failure| it.summary().rsplit(": ").next().unwrap_or_default().to_owned();
+    let mut named = BTreeSet::from([cause(shown), String::new()]);
+    let others = failures.into_iter().rev().filter(|it| named.insert(cause(it)));
+    let line = |it: &Failure| format!("\nanother attempt, on {}: {}", it.host_name, it.summary());
+    others.take(OTHER_CAUSES).map(line).collect()
 }
 
 /// The hosts that they were on.

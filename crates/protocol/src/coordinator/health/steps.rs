@@ -12,6 +12,7 @@ use crate::{
     members::Members,
     message::health::{
         Attempt, Cause, Delays, Failure, Milestone, Running, Work, epochs_of, hosts_of,
+        other_causes,
     },
 };
 
@@ -121,10 +122,11 @@ impl FailedSteps {
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
         if is_everywhere || epochs_of(errors()) >= ERRORS {
             let last = errors().max_by_key(|it| it.epoch)?;
-            return Some(match last.cause {
+            let message = match last.cause {
                 Cause::Error => last.message.clone(),
                 _ => error_message(last, epochs_of(errors())),
-            });
+            };
+            return Some(message + &other_causes(last, errors()));
         }
         let crashes = || self.open(milestone).filter(|it| it.is_crash());
         crashes().find_map(|crash| {
@@ -138,7 +140,7 @@ impl FailedSteps {
     }
 
     /// The failures whose work has not succeeded since.
-    fn open(&self, milestone: Milestone) -> impl Iterator<Item = &Failure> + Clone {
+    fn open(&self, milestone: Milestone) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
         self.failures.iter().filter(move |failure| failure.is_open(milestone))
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     coordinator::scheduler::Scheduler,
     judge::FailingHosts,
     members::Members,
-    message::health::{Cause, Failure, Mode, Retry, Work},
+    message::health::{Cause, Failure, Mode, Retry, Work, other_causes},
 };
 
 /// A task has failed for good after this many errors or timeouts.
@@ -235,9 +235,10 @@ impl Case {
         let last = self.failures.iter().max_by_key(merit)?;
         let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);
         let (times, hosts) = (self.failures.len(), self.host_names().join(", "));
+        let others = other_causes(last, &self.failures);
         Some((
             named.attempt.to_string(),
-            format!("tried {times} times, on {hosts}: {}", last.message),
+            format!("tried {times} times, on {hosts}: {}{others}", last.message),
         ))
     }
 

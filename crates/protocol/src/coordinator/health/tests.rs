@@ -117,6 +117,18 @@ fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
 }
 
 #[test]
+fn work_that_is_given_up_names_each_cause_once() {
+    let mut bench = Bench::new();
+    for (epoch, message) in [(7, "a.pack: disk full"), (8, "b.pack: disk full"), (9, "a panic")] {
+        let failure = bench.failure(1, Work::Save, Cause::Error);
+        let failures = vec![Failure { epoch: Epoch(epoch), message: message.into(), ..failure }];
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    }
+    let message = bench.health.fatal(&bench.members, false).unwrap();
+    assert_eq!(message, "a panic\nanother attempt, on n1: b.pack: disk full");
+}
+
+#[test]
 fn a_task_is_never_bad_while_it_has_failed_only_on_sick_hosts() {
     for sick in 1..HOSTS {
         let mut bench = Bench::new();

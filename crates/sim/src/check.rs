@@ -21,7 +21,7 @@ use logstep_io::traits::Exit;
 use logstep_store::sum::Sum;
 
 use crate::{
-    cluster::OUTPUT,
+    cluster::{OUTPUT, STATE},
     excuses,
     executor::Pid,
     fake::{
@@ -135,6 +135,9 @@ impl Checker {
                 _ => {}
             }
         }
+        if call == Call::Link && path.extension().is_some_and(|it| it == "part") {
+            self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
+        }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
             trace::count("seals withdrawn", 1);
             self.saved_work.note_withdrawal(path.with_extension("staging"));
@@ -196,7 +199,8 @@ impl Checker {
             violation(format!("the user is told to throw sound work away: {line}"));
         }
         // The engine gets past a stall by itself, which would hide a hang of its own making.
-        if line.contains("made no progress") {
+        // The reason for an exclusion only repeats a stall that has been judged here already.
+        if line.contains("made no progress") && !line.contains(" is excluded") {
             trace::count("stalls", 1);
             if !excuses::allow_stall(line) {
                 violation(format!("hang: nothing was held up there, and yet {line}"));

@@ -61,6 +61,14 @@ impl SavedWork {
         self.damaged.extend(names);
     }
 
+    /// Takes all names of a file that has just been given one more.
+    pub fn note_link(&mut self, names: Vec<PathBuf>) {
+        let as_sealed = |name: &PathBuf| name.to_string_lossy().replace(".withdrawn/", ".staging/");
+        if names.iter().any(|name| self.damaged.contains(&as_sealed(name).into())) {
+            self.damaged.extend(names);
+        }
+    }
+
     pub fn note_lost_writes(&mut self, spills: impl Iterator<Item = PathBuf>) {
         self.unsynced.extend(spills);
     }

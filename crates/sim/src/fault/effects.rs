@@ -38,7 +38,6 @@ impl Fault {
                 here(Excuse::failure(&["a library is missing"]));
             }
             Self::BadTask(_) => everywhere(Excuse::failure(&["task "]), Term::UntilRelaunch),
-            Self::StorageStall => everywhere(Excuse::Stall, term),
             Self::StorageErrors => {
                 everywhere(Excuse::failure(&STORAGE_ERRORS), term);
                 everywhere(Excuse::StalledCommit, term);

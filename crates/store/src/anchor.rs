@@ -125,6 +125,17 @@ impl Anchor {
         until_seen(look)?.ok_or_else(|| self.refuse(path))
     }
 
+    /// Whether the home has been deleted from the shared storage, as opposed to hidden.
+    pub fn is_deleted(&self) -> io::Result<bool> {
+        let (Some(held), Some(parent), Some(name)) =
+            (self.held(), self.home().parent(), self.home().file_name())
+        else {
+            return Ok(false);
+        };
+        let Some(parent) = open_if_there(parent)? else { return Ok(false) };
+        Ok(parent.place()?.mount == held.mount && !parent.holds(name)?)
+    }
+
     /// Raises the alarm, and gives the error.
     pub fn refuse(&self, path: &Path) -> io::Error {
         let wrong = WrongMount(path.to_owned());

@@ -29,8 +29,7 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
         }
         thread::sleep(pause);
         match files::check_state_is_free(state) {
-            Ok(()) => offer(state, &path)
-                .with_context(|| format!("cannot write in the state folder {}", state.display()))?,
+            Ok(()) => offer(state, Secret::new(random_bytes()?))?,
             // Another host has made the secret and much else meanwhile.
             Err(_) if files::is_listed(&path) => {}
             // This host's cache may still show a folder that was removed a moment ago.
@@ -64,17 +63,23 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
     Ok(Secret::new(secret))
 }
 
-/// Creates a secret, unless there is one. The file gets its name only once it is complete.
-fn offer(state: &Path, path: &Path) -> io::Result<()> {
+/// Makes a state folder with this secret, unless there is one with a secret already.
+pub(super) fn offer(state: &Path, secret: Secret) -> Result<()> {
+    write(state, secret)
+        .with_context(|| format!("cannot write in the state folder {}", state.display()))
+}
+
+/// The file gets its name only once it is complete.
+fn write(state: &Path, secret: Secret) -> io::Result<()> {
     create_dir_durably(state)?;
     let folder = state.to_owned();
     let draft = write_until_it_returns(move || {
         let draft = folder.join(format!(".secret-{:016x}", u64::from_le_bytes(random_bytes()?)));
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        let written = file.write_all(&random_bytes::<32>()?).and_then(|()| file.sync_all());
+        let written = file.write_all(&secret.to_bytes()).and_then(|()| file.sync_all());
         written.inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| draft)
     })?;
-    let linked = fs::hard_link(&draft, path);
+    let linked = fs::hard_link(&draft, state.join("secret"));
     let _ = fs::remove_file(&draft);
     match linked {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),

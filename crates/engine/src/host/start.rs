@@ -160,6 +160,7 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
     )?;
     log_client.learn_names(&placement);
     let mut secret = secret::obtain(workload.state())?;
+    log_client.secret = Some(secret);
     if placement.roster.len() > 1 && workload.meeting_place() != workload.state() {
         secret = secret::obtain(workload.meeting_place())?;
     }

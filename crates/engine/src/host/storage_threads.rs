@@ -9,7 +9,8 @@ use logstep_collective::{
 };
 use logstep_io::{fs, sync::mpsc, time::Instant};
 use logstep_launcher::Placement;
-use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt};
+use logstep_net::Secret;
+use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
 use logstep_store::{
     anchor::Anchor,
     log::{LogError, Protocol},
@@ -25,6 +26,7 @@ use super::{
     event::{Event, Events},
     failure,
     messages::Ending,
+    secret,
     supervisor::ReapLock,
 };
 use crate::{
@@ -65,6 +67,8 @@ pub(super) struct LogClient {
     epoch_log: EpochLog<Folder>,
     reap_lock: ReapLock,
     placement: Option<Placement>,
+    /// The state folder's secret, once this host has read it.
+    pub secret: Option<Secret>,
 }
 
 impl StorageThreads {
@@ -131,7 +135,8 @@ impl LogClient {
         let anchor = Anchor::new(workload.state());
         let folder = Folder::anchored(anchor.clone(), workload.state().join("log"));
         let log = Protocol::new(folder, &me.to_string(), 0);
-        Self { workload, anchor, me, epoch_log: EpochLog::new(log), reap_lock, placement: None }
+        let epoch_log = EpochLog::new(log);
+        Self { workload, anchor, me, epoch_log, reap_lock, placement: None, secret: None }
     }
 
     /// Stores the hosts' names, so that the epoch records that this host writes can name the
@@ -187,7 +192,7 @@ impl LogClient {
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),
-            Next::Launch => match self.call(|workload| workload.prepare(&self.anchor)) {
+            Next::Launch => match self.prepare() {
                 Ok(launch) => Some(launch),
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
@@ -218,6 +223,17 @@ impl LogClient {
             block_on(self.epoch_log.open(opening, &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// Plans a launch. If the first launch of a job has failed on hosts that this one could not hear,
+    /// they have removed the unused state folder. Then this host makes it again.
+    fn prepare(&self) -> Result<Launch> {
+        if let Some(secret) = self.secret.filter(|_| self.epoch_log.opened().is_none())
+            && self.anchor.is_deleted().unwrap_or(false)
+        {
+            secret::offer(self.anchor.home(), secret)?;
+        }
+        self.call(|workload| workload.prepare(&self.anchor))
     }
 
     /// Whether this machine still takes the log for absent, though another has begun it.

@@ -267,9 +267,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if beat {
             self.next_beat = now + self.host_state.timing.beat;
         }
-        if let Role::Outsider(outsider) = &mut self.role
+        if self.is_storage_stalled()
             && self.log_requests.under_way
-            && self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
+            && let Role::Outsider(outsider) = &mut self.role
         {
             // If another host overtakes its planning now, that says nothing about this one.
             outsider.withdraw_own_exclusion();
@@ -319,6 +319,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// allows. Waves may follow each other with no gap, so the leader has to be asked to leave one.
     pub fn is_epoch_due(&self) -> bool {
         matches!(&self.role, Role::Member(member) if member.is_epoch_due())
+    }
+
+    /// Whether storage has left this host's probe unanswered for longer than a busy server would.
+    pub fn is_storage_stalled(&self) -> bool {
+        self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
     }
 
     /// What holds this host up, for people.

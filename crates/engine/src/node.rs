@@ -109,6 +109,9 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                 });
             }
             Some(ToNode::EpochDue(is_due)) => node_state.memory.lock().is_epoch_due = is_due,
+            Some(ToNode::StorageStalled(is_stalled)) => {
+                node_state.memory.lock().is_storage_stalled = is_stalled
+            }
             Some(ToNode::Stop) => node_state.uplink.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.uplink.handle_answer(request_id, answer)

@@ -170,6 +170,11 @@ impl Coordinator {
         self.map.throttle.handle_delay(delay, now);
     }
 
+    /// Takes whether storage has stopped answering the leader's host.
+    pub fn handle_storage_stall(&mut self, is_stalled: bool) {
+        self.health.is_storage_stalled = is_stalled;
+    }
+
     /// Takes whether the hosts are about to open a new epoch.
     pub fn handle_epoch_due(&mut self, is_due: bool) {
         self.is_epoch_due = is_due;

@@ -68,6 +68,8 @@ pub(super) struct EventLoop {
     /// Since when this host has been planning a launch that others could plan too.
     launching: Option<Duration>,
     address: SocketAddr,
+    /// What the nodes were last told.
+    is_storage_stalled: bool,
     stopping: bool,
     interrupted: bool,
     nodes: Nodes,
@@ -117,6 +119,7 @@ impl EventLoop {
             entered: None,
             launching: None,
             address,
+            is_storage_stalled: false,
             stopping: false,
             interrupted: false,
             fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
@@ -208,6 +211,10 @@ impl EventLoop {
         self.membership.handle_timeout(self.started.elapsed());
         if self.membership.is_epoch_due() != was_due {
             self.nodes.tell_all(&ToNode::EpochDue(!was_due));
+        }
+        let is_stalled = self.membership.is_storage_stalled();
+        if std::mem::replace(&mut self.is_storage_stalled, is_stalled) != is_stalled {
+            self.nodes.tell_all(&ToNode::StorageStalled(is_stalled));
         }
         self.share_slow_planning();
         self.start_trial();

@@ -66,6 +66,8 @@ pub enum ToNode {
     /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
     /// the leader started now.
     EpochDue(bool),
+    /// Whether storage has stopped answering this host.
+    StorageStalled(bool),
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].

@@ -100,11 +100,14 @@ impl Leader {
         self.advance();
         self.usage.add(mem::take(&mut report.usage));
         let now = self.started.elapsed();
+        let is_storage_stalled = self.node_state.memory.lock().is_storage_stalled;
         let (orders, renewal) = match &mut self.state {
             State::Loading(vigil, _) | State::Recovering(vigil, _) => {
+                vigil.handle_storage_stall(is_storage_stalled);
                 vigil.handle_report(report, now)
             }
             State::Leading(leading) => {
+                leading.coordinator.handle_storage_stall(is_storage_stalled);
                 leading.decide(report, &mut self.usage, &self.node_state, now)
             }
             State::Changing => unreachable!("a change of state was left unfinished"),

@@ -35,6 +35,9 @@ use crate::{
 /// The leader's view of what is going wrong, for one epoch.
 pub struct Health {
     pub keep_going: bool,
+    /// Whether storage has stopped answering the leader's host. If it answers no host, then what it
+    /// holds up is nobody's fault. And if it answers others, membership goes on without this one.
+    pub is_storage_stalled: bool,
     judge: Judge,
     tasks: FailedTasks,
     orphans: Orphans,
@@ -92,6 +95,7 @@ impl Health {
     pub fn new(speeds: Speeds, orphans: Orphans, members: &Members) -> Self {
         Self {
             keep_going: false,
+            is_storage_stalled: false,
             judge: Judge::new(speeds, members),
             tasks: FailedTasks::default(),
             orphans,
@@ -125,7 +129,9 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
-        self.judge.handle_evidence(evidence, holdup, members, now);
+        if !self.is_storage_stalled {
+            self.judge.handle_evidence(evidence, holdup, members, now);
+        }
     }
 
     pub fn handle_shuffle_end(&mut self, took: Duration) {
@@ -164,10 +170,12 @@ impl Health {
             self.handle_failure(failure, members, now);
         }
         self.judge.failing.handle_recovered(&report.recovered, members);
+        if self.is_storage_stalled {
+            self.steps.handle_outage(now);
+        }
         if !self.is_renewing() {
-            let task_time = scheduler.task_time();
-            for stall in
-                self.steps.find_stalls(&report.delays, self.milestone(), task_time, members)
+            let (milestone, task_time) = (self.milestone(), scheduler.task_time());
+            for stall in self.steps.find_stalls(&report.delays, milestone, task_time, members, now)
             {
                 self.renew(now, Cause::Stall);
                 self.failures.found.push(stall.clone());

@@ -16,6 +16,8 @@ pub struct Memory {
     hosts: Vec<(HostId, SocketAddr)>,
     /// Whether its host is about to end this epoch, to let others in.
     pub is_epoch_due: bool,
+    /// Whether storage has stopped answering its host.
+    pub is_storage_stalled: bool,
     pub(super) losses: Losses,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,

@@ -39,6 +39,11 @@ impl Vigil {
         self.health.retire(memory);
     }
 
+    /// Takes whether storage has stopped answering the leader's host.
+    pub fn handle_storage_stall(&mut self, is_stalled: bool) {
+        self.health.is_storage_stalled = is_stalled;
+    }
+
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
         let Report { evidence, health, silent, .. } = report;

@@ -26,11 +26,17 @@ const CRASHES: usize = 5;
 #[derive(Default)]
 pub struct FailedSteps {
     failures: Vec<Failure>,
+    /// When storage was last known not to answer. Silence up to then does not count.
+    last_outage: Option<Duration>,
 }
 
 impl FailedSteps {
     pub fn handle_failure(&mut self, failure: Failure) {
         self.failures.push(failure);
+    }
+
+    pub fn handle_outage(&mut self, now: Duration) {
+        self.last_outage = Some(now);
     }
 
     /// The work that has made no progress for too long, if any.
@@ -40,6 +46,7 @@ impl FailedSteps {
         milestone: Milestone,
         task_time: Option<Duration>,
         members: &Members,
+        now: Duration,
     ) -> Vec<Failure> {
         let usual = STALL
             .first
@@ -59,7 +66,11 @@ impl FailedSteps {
             let crowd = if few_are_late || members.nodes() == 1 { 1 } else { 2 };
             Backoff { first: usual.saturating_mul(crowd), ..STALL }.after(stalls)
         };
-        let has_stalled = |it: &&Running| it.silence > usual && it.silence > patience(it);
+        let since_outage = self.last_outage.map_or(Duration::MAX, |outage| now - outage);
+        let has_stalled = |it: &&Running| {
+            let silence = it.silence.min(since_outage);
+            silence > usual && silence > patience(it)
+        };
         // A node may wait long for its turn in a shuffle, which stalls only if nothing moves at all.
         let held_up = delays.most_silent.iter().filter(|it| it.work != Work::Send);
         let Some(first) = held_up.clone().chain(&delays.shuffle).find(has_stalled) else {

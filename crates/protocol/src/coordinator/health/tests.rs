@@ -117,6 +117,17 @@ fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
 }
 
 #[test]
+fn silence_counts_only_from_when_storage_answers_again() {
+    let mut bench = Bench::new();
+    bench.health.is_storage_stalled = true;
+    assert!(!bench.gives_up(100));
+    bench.health.is_storage_stalled = false;
+    let recovered = bench.now;
+    while !bench.gives_up(100) {}
+    assert!((20..30).contains(&(bench.now - recovered).as_secs()));
+}
+
+#[test]
 fn work_that_is_given_up_names_each_cause_once() {
     let mut bench = Bench::new();
     for (epoch, message) in [(7, "a.pack: disk full"), (8, "b.pack: disk full"), (9, "a panic")] {

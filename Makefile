@@ -7,7 +7,7 @@ TEST_PACKAGES := bcftools bwa dwgsim freebayes python3 samtools tabix time \
 	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-pytest python3-scipy \
-	munge openmpi-bin slurm-wlm util-linux
+	munge openmpi-bin slurm-wlm snakemake util-linux
 
 FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs-server iproute2 kmod \
 	nfs-kernel-server qemu-system-x86

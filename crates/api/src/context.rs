@@ -65,6 +65,7 @@ pub struct LargePair(Arc<Gate>, Arc<Call>);
 struct Call {
     cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
+    has_progressed: AtomicBool,
 }
 
 /// A lock whose guard may pass from thread to thread.
@@ -191,6 +192,18 @@ impl Context {
         self.node.command_bytes.fetch_max(bytes, Ordering::Relaxed);
     }
 
+    /// Says that the call is at work. A reducer that reads no pair for long is otherwise taken for
+    /// stalled, and is tried again elsewhere.
+    pub fn note_progress(&self) {
+        self.call.has_progressed.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it has said so since this was last asked.
+    #[doc(hidden)]
+    pub fn take_progress(&self) -> bool {
+        self.call.has_progressed.swap(false, Ordering::Relaxed)
+    }
+
     /// Keeps a few lines for `logstep logs`, about a map task if one is given. The serial run has no
     /// state folder, and keeps none.
     pub fn log(&self, task: Option<crate::TaskId>, text: &str) {
@@ -216,7 +229,7 @@ impl Context {
     /// The context of another call, which is cancelled together with this one.
     #[doc(hidden)]
     pub fn fork(&self) -> Self {
-        let call = Call { cancelled: self.call.cancelled.clone(), counters: Mutex::default() };
+        let call = Call { cancelled: self.call.cancelled.clone(), ..Call::default() };
         Self { node: self.node.clone(), call: Arc::new(call), outputs: Outputs::None }
     }
 

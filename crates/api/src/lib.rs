@@ -14,6 +14,7 @@
 )]
 
 mod checksum;
+mod computing;
 mod context;
 mod handover;
 mod listing;
@@ -28,6 +29,7 @@ use std::path::PathBuf;
 
 pub use anyhow::{Error, Result};
 pub use checksum::Checksum;
+pub use computing::CpuWatch;
 pub use context::{Context, Counters, LargePair, NodeContext};
 #[doc(hidden)]
 pub use handover::Handovers;

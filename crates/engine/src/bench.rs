@@ -26,6 +26,7 @@ use crate::host::{
     self, Bootstrap, Workload,
     messages::{Ending, Loaded, ToHost, ToNode},
 };
+use crate::launch::overwrite::Voters;
 
 pub use self::{
     allgather::allgather,
@@ -169,7 +170,7 @@ impl Workload for Benchmark {
         &self.meeting_place
     }
 
-    fn prepare(&self, _: &Anchor) -> Result<Launch> {
+    fn prepare(&self, _: &Anchor, _: Option<&Voters>) -> Result<Launch> {
         let (id, settings) = (fastrand::u64(..), vec![self.setting.clone()]);
         let share = |path: &PathBuf| {
             let stamp = FileStamp::of(path)?;
@@ -181,7 +182,7 @@ impl Workload for Benchmark {
             })
         };
         let shared = self.shared.iter().map(share).collect::<Result<_>>()?;
-        Ok(Launch { id, unix_ms: 0, settings, tasks: 0, shared })
+        Ok(Launch { id, settings, shared, ..Launch::default() })
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

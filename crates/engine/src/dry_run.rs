@@ -19,7 +19,6 @@ use logstep_launcher::{
 };
 use logstep_protocol::{
     budget::Budget,
-    message::record::Record,
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::storage::sync_dir;
@@ -28,9 +27,13 @@ use self::forecast::{Cluster, Workload};
 use crate::{
     JobSpec,
     host::secret,
-    launch::{self, Planned, resume},
+    launch::{
+        self, Planned,
+        overwrite::{self, History},
+        resume,
+    },
     listing::checks::{self, Size},
-    output, panics,
+    panics, report,
     state::{commit_log::CommitLog, files},
 };
 
@@ -117,28 +120,29 @@ fn saved_work(
     commit_log: &CommitLog,
     planned: &mut Planned,
 ) -> Result<Option<Ledger>> {
-    let (records, mut launch, mut is_sealed) = (commit_log.count()?, 0, false);
-    commit_log.replay(0..records, |record| match record {
-        Record::Epoch(opening) => launch = opening.launch.id,
-        Record::Sealed(sealed) => is_sealed = !output::is_withdrawn(&sealed),
-        Record::Phase(_) | Record::Halt(_) => {}
-    })?;
-    let mut ledger = commit_log.ledger(records)?;
-    if is_sealed {
-        resume::check_finished(&spec.state, launch, &planned.dependencies)?;
-    } else {
-        let bad = commit_log.bad_tasks(records)?;
-        ledger = ledger.map(|ledger| planned.resume(spec, ledger, &bad)).transpose()?;
-        output::check_output_is_free(&spec.output)?;
+    let records = commit_log.count()?;
+    let (history, mut ledger) = (History::read(commit_log, records)?, commit_log.ledger(records)?);
+    let discard = match spec.options.overwrite {
+        true => overwrite::assess(spec, commit_log, records, &history, planned)?,
+        false => None,
+    };
+    if let Some(discard) = &discard {
+        report::warn(&[format!("--overwrite would discard {}", discard.account)]);
+        ledger.iter_mut().for_each(|ledger| ledger.overwrite(&discard.tasks));
     }
-    Ok(ledger)
+    if let Some(launch) = history.launch.filter(|_| history.sealed.is_some() && discard.is_none()) {
+        return resume::check_finished(&spec.state, launch.id, &planned.dependencies)
+            .map(|()| ledger);
+    }
+    overwrite::check_output(spec, history.old_output)?;
+    let bad = commit_log.bad_tasks(records)?;
+    ledger.map(|ledger| planned.resume(spec, ledger, &bad)).transpose()
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {
-    let allocated = || std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok();
     match &options.hosts {
         Some(list) => Ok(hostlist::expand(list)?.len()),
-        None => Ok(allocated().unwrap_or(1)),
+        None => Ok(logstep_launcher::allocated_hosts().unwrap_or(1)),
     }
 }
 

@@ -40,7 +40,7 @@ use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use self::messages::Ending;
-use crate::allocator;
+use crate::{allocator, launch::overwrite::Voters};
 
 pub use child::{Bootstrap, HostLine};
 
@@ -73,7 +73,8 @@ pub trait Workload: Send + Sync + 'static {
     }
 
     /// Plans a launch, on one host. An error refuses the launch, and every host prints it.
-    fn prepare(&self, state: &Anchor) -> Result<Launch>;
+    /// Only with `voters` may it discard saved work.
+    fn prepare(&self, state: &Anchor, voters: Option<&Voters>) -> Result<Launch>;
 
     /// Refuses to take part in, or follow, a launch of some other work.
     fn check_settings(&self, _launch: &Launch) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What is checked and planned once, before a launch's first epoch.
 
+pub(crate) mod overwrite;
 mod rerun;
 pub(crate) mod resume;
 
@@ -12,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Checksum, FileStamp, Input, Plan, Setting};
-use logstep_io::fs;
+use logstep_io::{fs, time::Instant};
 use logstep_protocol::{
     message::record::{Launch, Sealed, SharedFile},
     saved::ledger::Ledger,
@@ -20,6 +21,7 @@ use logstep_protocol::{
 };
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
+use self::overwrite::{History, Voters};
 use crate::{
     JobSpec,
     date::unix_ms,
@@ -29,7 +31,7 @@ use crate::{
         repairs,
     },
     output::{self, Fate},
-    panics, shared,
+    panics, report, shared,
     state::{
         commit_log::CommitLog,
         files::Folders,
@@ -59,18 +61,33 @@ impl Planned {
 
 /// Plans the job, checks the plan against the saved work, and writes it to storage for all hosts.
 /// An error is a refusal to show to the user, and leaves the log unchanged.
-pub fn prepare(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
+pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Result<Launch> {
     let JobSpec { output, state, .. } = spec;
-    let unix_ms = unix_ms();
+    let (unix_ms, began) = (unix_ms(), Instant::now());
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
-    output::check_output_is_free(output)?;
-    let mut planned = plan(spec)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
     let records = commit_log.count()?;
+    let mut history = History::read(&commit_log, records)?;
+    // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
+    if let Some(sealed) = history.sealed.as_ref().filter(|it| output::locate(it).0) {
+        output::finish_for_leader(state, &commit_log, sealed)?;
+        history = History::read(&commit_log, records)?;
+    }
+    overwrite::check_output(spec, history.old_output)?;
+    let mut planned = plan(spec)?;
+    let discard = voters.map(|_| overwrite::assess(spec, &commit_log, records, &history, &planned));
+    let discard = discard.transpose()?.flatten();
+    ensure!(
+        history.sealed.is_none() || discard.is_some(),
+        "the job in {} is finished, but could not be checked: run the same command again",
+        state.display()
+    );
+    let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, state)?;
     let mut saved = None;
-    if let Some(ledger) = commit_log.ledger(records)? {
+    if let Some(mut ledger) = commit_log.ledger(records)? {
+        ledger.overwrite(&discards);
         check_parts_are_in(&out, state, &ledger)?;
         saved = Some(planned.resume(spec, ledger, &commit_log.bad_tasks(records)?)?);
     }
@@ -83,6 +100,10 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
         Preview::All(size) => (size.tasks, size),
         Preview::Some(size) => (0, size),
     };
+    if let Some((voters, discard)) = voters.zip(discard) {
+        overwrite::confirm(state, voters, (records, &dependencies), &discard, began)?;
+        report::warn(&[format!("--overwrite discards {}", discard.account)]);
+    }
 
     Folders::new(anchor, &out, Arc::default()).create()?;
     let id = fastrand::u64(..);
@@ -96,13 +117,14 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor) -> Result<Launch> {
     };
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
-    Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared })
+    let replaces = history.old_output;
+    Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared, discards, replaces })
 }
 
 /// Refuses to join a launch that was started with another command.
 pub fn check_settings(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = settings(spec);
-    check_build(spec, launch, |_| true)?;
+    check_build(spec, &launch.settings, |_| true)?;
     refuse(&spec.state, resume::changed_settings(&launch.settings, &ours, |_| true))
 }
 
@@ -116,19 +138,19 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     if changed.is_empty() || !resume::has_saved_tasks(&CommitLog::open(state, "checker")?)? {
         return Ok(());
     }
-    check_build(spec, launch, |it| !it.last_reduce_only)?;
+    check_build(spec, &launch.settings, |it| !it.last_reduce_only)?;
     refuse(state, changed)
 }
 
-/// Refuses this host if it runs other code than `launch` did, going by the `relevant` digests.
-fn check_build(spec: &JobSpec, launch: &Launch, relevant: fn(&Setting) -> bool) -> Result<()> {
+/// Refuses this host if it runs other code than `theirs` name, going by the `relevant` digests.
+fn check_build(spec: &JobSpec, theirs: &[Setting], relevant: fn(&Setting) -> bool) -> Result<()> {
     // Whether a job has a digest at all can depend on an option, which is then the one to name.
     let ours = settings(spec);
     let is_in_both = |it: &Setting| {
-        [&ours, &launch.settings].iter().all(|all| all.iter().any(|other| other.name == it.name))
+        [&ours, theirs].iter().all(|all| all.iter().any(|other| other.name == it.name))
     };
     let counts = |it: &Setting| it.is_build && relevant(it) && is_in_both(it);
-    let changed = resume::changed_settings(&launch.settings, &ours, counts);
+    let changed = resume::changed_settings(theirs, &ours, counts);
     ensure!(
         changed.is_empty(),
         "host {} runs another build of logstep than the job in {}:\n  {}\n\
@@ -154,14 +176,22 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
     let mut check_and_publish = || {
-        check_unchanged(spec, launch, &commit_log)?;
+        check_finished(spec, launch, &commit_log, &plan(spec)?)?;
         // While this host was paused, the folder may have been withdrawn and another published.
         output::check_is_whole(sealed).or_else(|error| match commit_log.last_seal() {
-            Ok(Some(last)) if last.staging != sealed.staging => output::check_is_whole(&last),
+            Ok(Some(last))
+                if last.staging != sealed.staging && last.replaces == sealed.replaces =>
+            {
+                output::check_is_whole(&last)
+            }
             _ => Err(error),
         })?;
+        // Publishing would wait for a removed output to show, for up to a minute.
+        if spec.options.overwrite && output::is_removed(sealed) {
+            bail!("{} has been removed", sealed.output.display());
+        }
         if let Ok(Fate::Published) = fate.insert(publish()) {
-            shared::sweep(state, &[]);
+            shared::sweep(state, &commit_log, &[]);
         }
         Ok(())
     };
@@ -225,9 +255,13 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 }
 
 /// Refuses any change to a job that `launch` has finished.
-fn check_unchanged(spec: &JobSpec, launch: &Launch, commit_log: &CommitLog) -> Result<()> {
-    let Planned { plan, dependencies, .. } = plan(spec)?;
-    resume::check_finished(&spec.state, launch.id, &dependencies)?;
+fn check_finished(
+    spec: &JobSpec,
+    launch: &Launch,
+    commit_log: &CommitLog,
+    Planned { plan, dependencies, .. }: &Planned,
+) -> Result<()> {
+    resume::check_finished(&spec.state, launch.id, dependencies)?;
     if !plan.sources.is_empty() {
         let ledger = commit_log.ledger(commit_log.count()?)?;
         checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;

@@ -52,5 +52,5 @@ pub mod internals {
 pub use job_spec::JobSpec;
 pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};
-pub use output::{Verification, verify};
+pub use output::{Verification, check_sizes, verify};
 pub use run::run;

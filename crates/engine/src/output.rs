@@ -15,6 +15,7 @@ pub mod notes;
 pub mod packs;
 mod publish;
 pub mod read_back;
+mod replacement;
 #[cfg(test)]
 mod tests;
 pub mod writer;
@@ -23,7 +24,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use checksums::{LIST, List};
-pub use inspection::{Dates, Verification, verify};
+pub use inspection::{Dates, Verification, check_sizes, verify};
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -35,9 +36,10 @@ use logstep_store::{
     sum::Sum,
 };
 pub use publish::{
-    Fate, check_is_whole, check_output_is_free, finish_for_leader, is_withdrawn, locate, publish,
-    remove_work,
+    Fate, check_is_whole, check_output_is_free, finish_for_leader, is_removed, is_withdrawn,
+    locate, publish, remove_work, what_is_lost,
 };
+pub use replacement::{check_has_only_its_own, is_output};
 use writer::Writer;
 
 use crate::{

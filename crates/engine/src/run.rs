@@ -13,7 +13,8 @@ use logstep_store::anchor::Anchor;
 use crate::{
     JobSpec, dry_run,
     host::{self, Workload, builds},
-    launch, node, serial,
+    launch::{self, overwrite::Voters},
+    node, serial,
 };
 
 /// Runs a job as the options say, and reports any failure on stderr.
@@ -54,8 +55,8 @@ impl Workload for JobSpec {
         builds::named_in(&self.job.settings())
     }
 
-    fn prepare(&self, state: &Anchor) -> Result<Launch> {
-        launch::prepare(self, state)
+    fn prepare(&self, state: &Anchor, voters: Option<&Voters>) -> Result<Launch> {
+        launch::prepare(self, state, voters)
     }
 
     fn check_settings(&self, launch: &Launch) -> Result<()> {

@@ -30,12 +30,24 @@ use logstep_protocol::shape::Shape;
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
 use named_outputs::Appended;
 
-use crate::{JobSpec, allocator, attempt, launch, output, panics, report};
+use crate::{
+    JobSpec, allocator, attempt, launch,
+    output::{self, checksums::LIST},
+    panics, report,
+};
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
-    output::check_output_is_free(output)?;
+    // With no log to tell its own output from another's, `--overwrite` replaces any job's.
+    let has_old_output =
+        || match options.overwrite && output.join(LIST).is_file() && !output.is_symlink() {
+            true => output::check_has_only_its_own(output).map(|()| true),
+            false => output::check_output_is_free(output).map(|()| false),
+        };
+    if has_old_output()? {
+        report::warn(&[format!("--overwrite replaces {}", output.display())]);
+    }
     let plan = panics::catch("plan", || job.plan())?;
     let mut name = std::ffi::OsString::from(".");
     name.extend([output.file_name().unwrap_or_default(), ".serial-".as_ref()]);
@@ -45,10 +57,13 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
         let staging = scratch.join("output");
         let warnings = serial.write(&staging)?;
-        output::check_output_is_free(output)?;
+        let (replaces, aside) = (has_old_output()?, scratch.join("replaced"));
         let commit = || {
             sync_dir(&staging)?;
-            fs::rename(&staging, output)?;
+            if replaces {
+                fs::rename(output, &aside)?;
+            }
+            fs::rename(&staging, output).inspect_err(|_| _ = fs::rename(&aside, output))?;
             output.parent().map_or(Ok(()), sync_dir)
         };
         commit().with_context(|| format!("cannot create {}", output.display()))?;
@@ -147,7 +162,7 @@ impl<'a> Serial<'a> {
         self.appended.lock().iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         let list = list.lock().encode();
-        write(output::checksums::LIST, &list)?;
+        write(LIST, &list)?;
         Ok(finish.warnings)
     }
 

@@ -24,12 +24,15 @@ use logstep_net::{
     Endpoint,
     allgather::{Allgather, Peers, Replica, Tally},
 };
-use logstep_protocol::message::record::{Launch, SharedFile};
+use logstep_protocol::message::record::{Launch, Record, SharedFile};
 use logstep_store::anchor::Anchor;
 use tokio::sync::{oneshot, watch};
 
 use self::originals::Originals;
-use crate::{host::messages::Loaded, state::files};
+use crate::{
+    host::messages::Loaded,
+    state::{commit_log::CommitLog, files},
+};
 
 /// Loads the shared files, and then supplies other hosts for as long as it lives.
 ///
@@ -97,12 +100,16 @@ pub(crate) fn left_by_other_launches(state: &Path, launch: u64) -> Vec<PathBuf> 
 
 /// Removes the links of all hosts but the `living`, which remove their own. Call it only once the
 /// output is sealed: until then, a host that has been left out may come back and need them.
-pub(crate) fn sweep(state: &Path, living: &[Host]) {
+pub(crate) fn sweep(state: &Path, commit_log: &CommitLog, living: &[Host]) {
     let living: HashSet<_> = living.iter().map(|host| host.id.to_string()).collect();
     let is_stale =
         |name: &str| name.split_once('-').is_some_and(|(host, _)| !living.contains(host));
     let stale = files::list(&state.join("hosts"), is_stale);
-    parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));
+    // If the seal is still the last record, none of these links is of a launch with `--overwrite`.
+    let last = || commit_log.read(commit_log.count()?.saturating_sub(1));
+    if !stale.is_empty() && matches!(last(), Ok(Record::Sealed(_))) {
+        parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));
+    }
 }
 
 async fn load_and_serve(

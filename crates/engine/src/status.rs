@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use logstep_io::fs;
 use logstep_protocol::{
     message::record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
@@ -94,9 +94,14 @@ pub fn read(state: &Path) -> Result<Status> {
         if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
     let sealed = history.sealed.as_ref().map(|sealed| (sealed, output::locate(sealed)));
     match (sealed, &history.ending, life) {
-        (Some((sealed, (false, true))), ..) => {
-            (status.state, status.output) = (State::Complete, Some(sealed.output.clone()));
-        }
+        (Some((sealed, (false, true))), ..) => match output::check_is_whole(sealed) {
+            Ok(()) => {
+                (status.state, status.output) = (State::Complete, Some(sealed.output.clone()))
+            }
+            Err(error) => {
+                (status.state, status.error) = (State::Failed, Some(format!("{error:#}")))
+            }
+        },
         (Some((sealed, (false, false))), ..) => {
             status.state = State::Failed;
             let output = sealed.output.display();
@@ -173,13 +178,6 @@ struct LogTail {
 impl LogTail {
     fn read(state: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read the state folder {}", state.display());
-        let beside = state.components().as_path().with_added_extension("state");
-        ensure!(
-            !fs::is_dir(&beside) || fs::is_dir(state.join("log")),
-            "{} names an output: its state folder is {}",
-            state.display(),
-            beside.display()
-        );
         fs::read_dir(state).with_context(unreadable)?;
         let heartbeat = Heartbeat::read(state).with_context(unreadable)?;
         let mut epoch_log =
@@ -237,8 +235,11 @@ fn last_saved(log: &Log, at_least: u64) -> Result<Progress> {
     for position in (0..log.len(at_least)?).rev() {
         let Some(bytes) = log.read(position)? else { continue };
         let foreign = || format!("{} is from another version", log.path(position).display());
-        if let Record::Phase(phase) = postcard::from_bytes(&bytes).with_context(foreign)? {
-            return Ok(phase.progress);
+        match postcard::from_bytes(&bytes).with_context(foreign)? {
+            Record::Phase(phase) => return Ok(phase.progress),
+            // What is left shows with the launch's first phase.
+            Record::Epoch(opening) if !opening.launch.discards.is_empty() => break,
+            _ => {}
         }
     }
     Ok(Progress::default())

@@ -78,6 +78,19 @@ pub fn host_number(options: &ClusterOptions) -> Option<u64> {
     }
 }
 
+/// Whether this process is the first of all that run the command: host 0, or the launcher's task 0.
+pub fn is_first(options: &ClusterOptions) -> Result<bool> {
+    Ok(match &options.hosts {
+        Some(hosts) => roster::from_list(hosts, options.host_index, options.port)?.index == 0,
+        None => launched(options).is_none_or(|task| task.rank == 0),
+    })
+}
+
+/// The number of hosts in the Slurm allocation that this process runs in, if it does.
+pub fn allocated_hosts() -> Option<usize> {
+    std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok()
+}
+
 /// This host's name as the user knows it. It touches no storage.
 pub fn host_name(options: &ClusterOptions) -> String {
     let listed = |hosts| roster::from_list(hosts, options.host_index, options.port).ok();
@@ -92,7 +105,10 @@ pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Resul
     let find_seat = || match (&options.hosts, &task) {
         (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port),
         (None, Some(task)) => HostEntry::launched(task, nodes, options, state),
-        (None, None) => Ok(HostEntry::alone(machine_name(), options.port)),
+        (None, None) => {
+            warn_of_idle_hosts();
+            Ok(HostEntry::alone(machine_name(), options.port))
+        }
     };
     let (seat, previous_state) = match &options.series {
         Some(file) => series::next(file, state, find_seat)?,
@@ -179,6 +195,17 @@ impl HostEntry {
 /// This process's rank under a launcher. `--hosts` overrides any launcher.
 fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
     LauncherRank::current().filter(|_| options.hosts.is_none())
+}
+
+/// A batch script runs on the first host of its allocation alone.
+fn warn_of_idle_hosts() {
+    if let Some(hosts @ 2..) = allocated_hosts() {
+        eprintln!(
+            "logstep: warning: Slurm has allocated {hosts} hosts, but this job runs on {} alone: \
+             start it with srun",
+            machine_name()
+        );
+    }
 }
 
 /// Polls `look` at growing intervals.

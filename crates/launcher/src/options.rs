@@ -75,6 +75,12 @@ pub struct ClusterOptions {
     #[arg(long)]
     pub keep_going: bool,
 
+    /// If the job has changed or its output was removed, do again what no longer holds
+    ///
+    /// With nothing changed, this only resumes. An old output stays until the new one is complete.
+    #[arg(long)]
+    pub overwrite: bool,
+
     /// How long to wait for every host before starting; a later one joins the running job
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,

@@ -60,7 +60,7 @@ struct Shift {
 
 impl NodeSide for Clockwork {
     fn prepare(world: &mut World<Self>, _: Pid) -> Launch {
-        Launch { id: world.rng.u64(..), unix_ms: 0, settings: vec![], tasks: 1, shared: vec![] }
+        Launch { id: world.rng.u64(..), tasks: 1, ..Launch::default() }
     }
 
     fn handle(world: &mut World<Self>, pid: Pid, message: ToNode) {
@@ -123,6 +123,7 @@ impl Shift {
             Some(Record::Sealed(Sealed {
                 staging,
                 output,
+                replaces: None,
                 list,
                 bytes,
                 checked,

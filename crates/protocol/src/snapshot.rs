@@ -9,6 +9,8 @@
 //! Every epoch's first phase has a snapshot. So the phases that follow one all belong to the same
 //! launch, and are numbered by the same plan.
 
+use logstep_store::ranges::RangeSet;
+
 use crate::{
     message::{
         record::{Record, SavedPhase},
@@ -33,6 +35,8 @@ pub struct Recovery {
     /// The entries after the snapshot, latest first.
     entries: Vec<Entry>,
     snapshot: Option<Ledger>,
+    /// What launches have discarded. They follow all the entries, or there would be a later snapshot.
+    discards: RangeSet,
 }
 
 /// A log whose phases do not start with a usable snapshot.
@@ -83,7 +87,8 @@ impl Recovery {
                 self.snapshot = Some(*ledger)
             }
             Record::Phase(phase) => self.entries.push(phase.entry),
-            Record::Epoch(_) | Record::Halt(_) | Record::Sealed(_) => {}
+            Record::Epoch(opening) => self.discards.add(&opening.launch.discards),
+            Record::Halt(_) | Record::Sealed(_) => {}
         }
     }
 
@@ -94,6 +99,7 @@ impl Recovery {
             None if self.entries.is_empty() => Ok(None),
             Some(mut ledger) if ledger.is_well_formed() => {
                 self.entries.into_iter().rev().for_each(|entry| drop(ledger.apply(entry)));
+                ledger.overwrite(&self.discards);
                 Ok(Some(ledger))
             }
             _ => Err(NoSnapshot),

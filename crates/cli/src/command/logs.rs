@@ -10,13 +10,15 @@ use anyhow::Result;
 use logstep_engine::logs;
 use logstep_python::latest_step;
 
+use super::status::state_folder;
+
 /// Show what a job's commands and hosts wrote to stderr, and why attempts failed
 ///
 /// Each host keeps its latest 4 to 8 MiB, with the last 16 KiB of each attempt.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep logs counts.state --task 7")]
 pub struct Args {
-    /// The job's state folder: OUT.state, unless --state named another
+    /// The job's state folder, or its output if the state folder is OUT.state
     #[arg(value_name = "STATE_DIR")]
     state: PathBuf,
 
@@ -28,7 +30,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let mut out = io::BufWriter::new(io::stdout().lock());
-        let entries = logs::read(&latest_step(&self.state), self.task)?;
+        let entries = logs::read(&latest_step(&state_folder(&self.state)), self.task)?;
         match entries.iter().try_for_each(|entry| write!(out, "{entry}")).and_then(|()| out.flush())
         {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),

@@ -21,7 +21,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep status calls.state")]
 pub struct Args {
-    /// The job's state folder: OUT.state, unless --state named another
+    /// The job's state folder, or its output if the state folder is OUT.state
     #[arg(value_name = "STATE_DIR")]
     state: PathBuf,
 
@@ -39,7 +39,7 @@ impl Args {
         let (mut out, mut rate) = (io::stdout(), Rate::default());
         let separator = if out.is_terminal() { CLEAR_SCREEN } else { "\n" };
         loop {
-            let status = read(&self.state)?;
+            let status = read(&state_folder(&self.state))?;
             let (done, total) = (status.done_tasks, status.total_tasks);
             match (self.json, self.watch) {
                 (true, _) => writeln!(out, "{}", serde_json::to_string(&status)?)?,
@@ -57,15 +57,30 @@ impl Args {
     }
 }
 
+/// The state folder that a path names, by itself or by its job's output. That need not exist yet.
+pub fn state_folder(path: &Path) -> PathBuf {
+    let beside = path.components().as_path().with_added_extension("state");
+    let is_state = path.join("log").is_dir() || latest_step(path) != path;
+    if beside.is_dir() && !is_state { beside } else { path.to_owned() }
+}
+
 /// A Python script stands where its latest step does, but is complete only once it has an output.
 fn read(state: &Path) -> Result<Status> {
     let step = latest_step(state);
     let mut status = status::read(&step)?;
     if step != state && status.state == State::Complete {
         status.output = published_output(state);
-        if status.output.is_none() {
-            status.state = State::Stopped;
-            status.waiting_for = Some("the script to start its next step, or to end".to_owned());
+        match status.output.as_deref().map(logstep_engine::check_sizes) {
+            Some(Ok(())) => {}
+            Some(Err(error)) => {
+                (status.state, status.output) = (State::Failed, None);
+                status.error = Some(format!("its output is not whole: {error:#}"));
+            }
+            None => {
+                status.state = State::Stopped;
+                status.waiting_for =
+                    Some("the script to start its next step, or to end".to_owned());
+            }
         }
     }
     Ok(status)

@@ -27,6 +27,7 @@ mod loading;
 mod memory;
 mod mounts;
 mod named_outputs;
+mod overwrite;
 mod python;
 mod reference;
 mod rehearsal;

@@ -111,7 +111,9 @@ impl<S: Storage> EpochLog<S> {
                 .is_some_and(|first| latest.view.hosts.iter().any(|h| h.id == first.id))
         };
         Ok(match (latest.filter(survives), &self.last) {
-            (Some(latest), Last::Open) => Next::Continue(latest.launch.clone()),
+            (Some(latest), Last::Open) => {
+                Next::Continue(Launch { discards: <_>::default(), ..latest.launch.clone() })
+            }
             // No host survives, so start a new launch, unless the log has grown. That would show
             // that the hosts which were taken for dead are alive.
             (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
@@ -158,6 +160,11 @@ impl<S: Storage> EpochLog<S> {
     /// Notes that the sealed folder has been withdrawn, so that more records may follow the seal.
     pub fn void_seal(&mut self) {
         self.last = Last::Open;
+    }
+
+    /// Takes the seal for the end of an earlier launch, whose output this host means to replace.
+    pub fn outdate_seal(&mut self) {
+        self.last = Last::Halt(Halt::Stopped);
     }
 
     /// What membership needs to know.

@@ -442,7 +442,13 @@ impl EventLoop {
                 self.stopping = true;
                 self.nodes.tell_all(&ToNode::Stop);
             }
-            Action::End(ending) => return Ok(Flow::Break(ending)),
+            Action::End(ending) => {
+                // An outsider may hear of the end of a launch that it never got to join.
+                if let (Ending::Complete, Some(epoch)) = (&ending, self.latest_epoch()) {
+                    self.workload.check_settings(&epoch.launch)?;
+                }
+                return Ok(Flow::Break(ending));
+            }
         }
         Ok(Flow::Continue(()))
     }

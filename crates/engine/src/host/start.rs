@@ -200,7 +200,7 @@ fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
 fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>> {
     let deadline = Instant::now() + STORAGE_WAIT;
     loop {
-        match log_client.look() {
+        match log_client.first_look() {
             Err(error) if may_pass(&error) && Instant::now() < deadline => {}
             // An earlier launch's ending would show later, and pass for this one's.
             Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}

@@ -31,6 +31,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
+    launch::overwrite::{Unconfirmed, Voters},
     panics,
     state::{
         files::{is_listed, wrong_mount_in},
@@ -69,6 +70,9 @@ pub(super) struct LogClient {
     placement: Option<Placement>,
     /// The state folder's secret, once this host has read it.
     pub secret: Option<Secret>,
+    /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
+    /// of a newer command, which a host that was paused must not undo.
+    overwritable: Option<u64>,
 }
 
 impl StorageThreads {
@@ -136,7 +140,16 @@ impl LogClient {
         let folder = Folder::anchored(anchor.clone(), workload.state().join("log"));
         let log = Protocol::new(folder, &me.to_string(), 0);
         let epoch_log = EpochLog::new(log);
-        Self { workload, anchor, me, epoch_log, reap_lock, placement: None, secret: None }
+        Self {
+            workload,
+            anchor,
+            me,
+            epoch_log,
+            reap_lock,
+            placement: None,
+            secret: None,
+            overwritable: None,
+        }
     }
 
     /// Stores the hosts' names, so that the epoch records that this host writes can name the
@@ -145,10 +158,34 @@ impl LogClient {
         self.placement = Some(placement.clone());
     }
 
-    pub fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+    /// The look with which a host starts. With `--overwrite`, a finished job that would be refused
+    /// counts as stopped. Planning then finds the cause again, and decides what to do about it.
+    pub fn first_look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        let heartbeat = self.catch_up()?;
+        let latest = self.epoch_log.opened().map(|opened| opened.opening.launch.id);
+        self.overwritable = latest.filter(|_| self.workload.options().overwrite);
+        match self.log_status(heartbeat.as_ref()) {
+            Err(error) if self.may_overwrite() && !may_pass(&error) => {
+                self.epoch_log.outdate_seal();
+                Ok(self.epoch_log.log_status(heartbeat.as_ref()))
+            }
+            status => status,
+        }
+    }
+
+    fn catch_up(&mut self) -> Result<Option<Heartbeat>> {
         self.anchor.settle();
         let heartbeat = self.heartbeat()?;
         block_on(self.epoch_log.look(heartbeat.as_ref()))?;
+        Ok(heartbeat)
+    }
+
+    fn may_overwrite(&self) -> bool {
+        self.epoch_log.opened().is_some_and(|it| Some(it.opening.launch.id) == self.overwritable)
+    }
+
+    fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        let heartbeat = self.catch_up()?;
         let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
         if leader.is_some_and(|leader| leader.id == self.me) {
             // This host has the leader. Ignore the log's ending, since the leader reports it once
@@ -192,7 +229,7 @@ impl LogClient {
         let launch = match &next {
             Next::Yield => None,
             Next::Continue(launch) => Some(launch.clone()),
-            Next::Launch => match self.prepare() {
+            Next::Launch => match self.prepare(&view) {
                 Ok(launch) => Some(launch),
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
@@ -200,6 +237,9 @@ impl LogClient {
                     match block_on(self.epoch_log.consider(&view, heartbeat.as_ref()))? {
                         Next::Yield => None,
                         _ if self.is_log_hidden() => None,
+                        _ if refusal.is::<Unconfirmed>() => {
+                            return Ok(Reply::CannotLaunch(failure(&refusal), None));
+                        }
                         _ if view.hosts.len() > 1 && refusal.root_cause().is::<io::Error>() => {
                             return Ok(Reply::CannotLaunch(failure(&refusal), bad_mount(&refusal)));
                         }
@@ -227,13 +267,17 @@ impl LogClient {
 
     /// Plans a launch. If the first launch of a job has failed on hosts that this one could not hear,
     /// they have removed the unused state folder. Then this host makes it again.
-    fn prepare(&self) -> Result<Launch> {
+    fn prepare(&self, view: &View) -> Result<Launch> {
         if let Some(secret) = self.secret.filter(|_| self.epoch_log.opened().is_none())
             && self.anchor.is_deleted().unwrap_or(false)
         {
             secret::offer(self.anchor.home(), secret)?;
         }
-        self.call(|workload| workload.prepare(&self.anchor))
+        let voters = self.placement.as_ref().filter(|_| self.may_overwrite()).map(|placement| {
+            let present = view.hosts.iter().map(|host| host.id).collect();
+            Voters { me: self.me, present, roster: placement.roster.len() }
+        });
+        self.call(|workload| workload.prepare(&self.anchor, voters.as_ref()))
     }
 
     /// Whether this machine still takes the log for absent, though another has begun it.
@@ -254,7 +298,7 @@ impl LogClient {
         &mut self,
         heartbeat: Option<&Heartbeat>,
     ) -> Result<LogStatus<LoggedEpoch, Ending>> {
-        if let Some(opened) = self.epoch_log.opened() {
+        if let Some(opened) = self.epoch_log.opened().filter(|_| !self.may_overwrite()) {
             self.workload.check_can_resume(&opened.opening.launch)?;
         }
         if let Some(sealed) = self.epoch_log.sealed()

@@ -29,7 +29,29 @@ pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Led
     }
     let old = plans::read_dependencies(state, ledger.launch())?;
     ledger.redo(&new.repaired);
-    compare(ledger, &old, new).map_err(|differences| refusal(state, differences))
+    check_against(state, ledger, &old, new)
+}
+
+/// As [`check`], given what the saved work depends on.
+pub fn check_against(
+    state: &Path,
+    ledger: Ledger,
+    old: &Dependencies,
+    new: &Dependencies,
+) -> Result<Ledger> {
+    compare(ledger, old, new).map_err(|differences| refusal(state, differences))
+}
+
+/// The tasks of every input that is not in both plans alike.
+pub fn tasks_of_changed_inputs(old: &Dependencies, new: &Dependencies) -> RangeSet {
+    let [was, is] = [old, new].map(|plan| {
+        let keyed = plan.inputs.iter().map(|it| ((&it.name, &it.version, it.tasks.start), it));
+        keyed.collect::<HashMap<_, _>>()
+    });
+    let lone =
+        was.iter().chain(&is).filter(|(key, _)| was.contains_key(key) != is.contains_key(key));
+    let sets: Vec<RangeSet> = lone.map(|(_, input)| input.tasks.clone().into()).collect();
+    sets.iter().collect()
 }
 
 /// Refuses any change to a job that `launch` has finished.
@@ -70,11 +92,13 @@ pub fn changed_settings(
         .collect()
 }
 
-/// Whether the log's last phase left any task saved.
+/// Whether the log's last phase left any task saved, and none has been discarded since.
 pub fn has_saved_tasks(commit_log: &CommitLog) -> Result<bool> {
     for position in (0..commit_log.count()?).rev() {
-        if let Record::Phase(phase) = commit_log.read(position)? {
-            return Ok(phase.progress.saved_tasks > 0);
+        match commit_log.read(position)? {
+            Record::Phase(phase) => return Ok(phase.progress.saved_tasks > 0),
+            Record::Epoch(opening) if !opening.launch.discards.is_empty() => break,
+            _ => {}
         }
     }
     Ok(false)

@@ -1,16 +1,18 @@
 //! Listing sources in one process, only to refuse what is wrong with them and to add up their sizes.
 
 use std::{
+    ops::Range,
     path::Path,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::Result;
 use logstep_api::{Item, Job, Source, parallel};
-use logstep_protocol::saved::ledger::Ledger;
+use logstep_protocol::{saved::ledger::Ledger, shape::reserved_for};
 use logstep_store::ranges::RangeSet;
 
 use super::changes::list_checked;
+use crate::state::refusal::differences_in;
 
 /// The most files that the planning host looks at before a launch.
 const PREVIEW_FILES: u64 = 1 << 15;
@@ -63,7 +65,25 @@ pub fn all(
     Ok(check.size())
 }
 
-/// The same for about the first [`PREVIEW_FILES`]. A job may hold all files of a source in memory
+/// The task numbers of each source whose `saved` tasks have changed, and how they have.
+pub fn changed(
+    job: &dyn Job,
+    sources: &[Source],
+    saved: &Ledger,
+    state: &Path,
+) -> Result<Vec<(Range<u64>, Vec<String>)>> {
+    let settled = saved.settled_tasks();
+    let check = |&(place, source): &(u32, &Source)| {
+        let Some(expected) = saved.expected_of(place, &settled) else { return Ok(None) };
+        let listed = list_checked(job, (place, source), Some(&expected), state, |_, _| Ok(()));
+        let differences = differences_in(listed)?;
+        Ok((!differences.is_empty()).then(|| (reserved_for(place), differences)))
+    };
+    let found = parallel::map_on(THREADS, &(0..).zip(sources).collect::<Vec<_>>(), check);
+    found.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// As [`all`], for about the first [`PREVIEW_FILES`]. A job may hold all files of a source in memory
 /// before it yields the first. So only as many sources are listed at once as would stay within that
 /// limit if they were like the earlier ones.
 pub fn preview(

@@ -150,7 +150,10 @@ impl Monitor {
         if state.last_report.replace(Instant::now()).is_some_and(|last| last.elapsed() > OVERDUE) {
             state.last_move = state.last_report;
         }
-        if self.has_moved.swap(false, Relaxed) {
+        let reducers =
+            state.running.values().filter(|it| matches!(it.attempt.work, Work::Reduce(_)));
+        let computing = reducers.flat_map(|it| &it.cx).filter(|cx| cx.take_progress()).count();
+        if self.has_moved.swap(false, Relaxed) || computing > 0 {
             state.end_silence();
         }
         HealthReport { delays: self.delays(state, me), ..report }

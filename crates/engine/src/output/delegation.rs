@@ -7,7 +7,10 @@
 //! itself, and the leader deletes whatever they have left.
 
 use logstep_io::fs;
-use logstep_protocol::{message::orders::PublishOp, saved::files::Content};
+use logstep_protocol::{
+    message::{orders::PublishOp, record::Sealed},
+    saved::files::Content,
+};
 use logstep_store::run::Error;
 
 use super::inspection::FEW_BYTES;
@@ -29,11 +32,12 @@ pub fn readings(staging: &str, stretches: &[Content], nodes: usize) -> Vec<Publi
 }
 
 /// The deletion of about `files` files of work, a folder at a time, if that is worth sharing.
-pub fn removals(folders: &Folders, files: u64, nodes: usize) -> Vec<PublishOp> {
+pub fn removals(sealed: &Sealed, folders: &Folders, files: u64, nodes: usize) -> Vec<PublishOp> {
     if nodes < 2 || files <= FEW_FILES {
         return Vec::new();
     }
-    cleanup::writers_folders(folders.runs.path()).into_iter().map(PublishOp::Remove).collect()
+    let work = cleanup::writers_folders(folders.runs.path(), cleanup::epoch_of_seal(sealed));
+    work.into_iter().map(PublishOp::Remove).collect()
 }
 
 /// Does one node's operation.

@@ -98,6 +98,12 @@ pub fn verify(output: &Path) -> Result<Verification> {
     Ok(Verification { files: list.0.len(), bytes: list.bytes(), problems })
 }
 
+/// Fails if a file of an output is missing or of the wrong size. It reads none but the list.
+pub fn check_sizes(output: &Path) -> Result<()> {
+    let folder = Folder::new(output, Arc::default());
+    Ok(dates(&List::read(&folder)?.0, &folder).into_iter().try_for_each(|it| it.map(drop))?)
+}
+
 /// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
 /// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
 pub fn inspect(
@@ -183,7 +189,7 @@ fn read(files: &[(&String, &Sum)], folder: &Folder) -> Vec<Error> {
 }
 
 /// The names that are missing below `root`, and the paths that are extra: files, or empty folders.
-fn compare_names<'l>(
+pub(super) fn compare_names<'l>(
     list: &'l List,
     root: &Path,
 ) -> Result<(BTreeSet<&'l str>, BTreeSet<PathBuf>)> {

@@ -10,7 +10,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::Sealed;
 use logstep_store::{
@@ -24,6 +24,7 @@ use super::{
     checksums::{LIST, List},
     inspection,
     read_back::Bookmarks,
+    replacement,
 };
 use crate::{
     report,
@@ -81,12 +82,10 @@ pub fn publish(
 
 /// Deletes the work behind an output that is in place.
 pub fn remove_work(state: &Path, sealed: &Sealed) {
+    replacement::remove_old(sealed);
     cleanup::remove_scratch(state);
-    cleanup::remove_all(&Folders::new(
-        &Anchor::new(state),
-        parent(&sealed.staging),
-        Arc::default(),
-    ));
+    let folders = Folders::new(&Anchor::new(state), parent(&sealed.staging), Arc::default());
+    cleanup::remove_all(&folders, cleanup::epoch_of_seal(sealed));
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
@@ -118,10 +117,32 @@ pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
 
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
 pub fn check_is_whole(sealed: &Sealed) -> Result<()> {
+    let Some(damage) = find_damage(sealed)? else { return Ok(()) };
+    bail!(
+        "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
+         every such file. Restore them, or run the job again with --overwrite or another --output",
+        sealed.output.display()
+    )
+}
+
+/// Whether a sealed folder has become the output, and is no longer there.
+pub fn is_removed(sealed: &Sealed) -> bool {
+    locate(sealed) == (false, false) && !is_withdrawn(sealed)
+}
+
+/// What has happened to an output that was put in place, unless it is still whole.
+pub fn what_is_lost(sealed: &Sealed) -> Result<Option<String>> {
+    if is_removed(sealed) {
+        return Ok(Some(format!("{} has been removed", sealed.output.display())));
+    }
+    Ok(find_damage(sealed)?.map(|damage| damage.to_string()))
+}
+
+fn find_damage(sealed: &Sealed) -> Result<Option<Error>> {
     let Sealed { staging, output, list, .. } = sealed;
     let is_gone = || !exists(output) || is_empty(output);
     if exists(staging) || is_withdrawn(sealed) || is_gone() {
-        return Ok(());
+        return Ok(None);
     }
     let folder = Folder::new(output, Arc::default());
     let whole = List::read_sealed(&folder, *list).and_then(|list| {
@@ -129,16 +150,12 @@ pub fn check_is_whole(sealed: &Sealed) -> Result<()> {
     });
     // The user is free to move a finished output away, even while a late host is checking it.
     if whole.is_err() && is_gone() {
-        return Ok(());
+        return Ok(None);
     }
-    whole.map_err(|error| match error {
-        Error::Io { path, cause, .. } => anyhow::Error::new(cause).context(unreadable(&path)),
-        damage => anyhow!(
-            "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
-             every such file. Restore them, or run the job again with another --output",
-            output.display()
-        ),
-    })
+    match whole {
+        Err(Error::Io { path, cause, .. }) => Err(cause).context(unreadable(&path)),
+        whole => Ok(whole.err()),
+    }
 }
 
 /// Makes the last check of a sealed folder, and renames it.
@@ -152,13 +169,15 @@ fn put_in_place(
     let Sealed { staging, output, list, checked, .. } = sealed;
     // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
     // new parts are written, and those must not be deleted.
-    let parts = cleanup::parts_in(parent(staging));
+    let parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
     fs::read_dir(staging).with_context(|| unreadable(staging))?;
     // Delete the parts' original names, so that nothing can write to the output through them after
     // the check.
     files::delete_all(&parts);
     report::write(state, commit_log, sealed);
-    check_output_is_free(output)?;
+    if sealed.replaces.is_none() {
+        check_output_is_free(output)?;
+    }
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
     inspection::inspect(
         &List::read_sealed(folder, *list)?,
@@ -166,6 +185,7 @@ fn put_in_place(
         &trusted,
         &Bookmarks::new(state),
     )?;
+    replacement::make_room(sealed)?;
     // This replaces an empty folder, and fails on anything else.
     let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {
         // The staging folder was chosen to lie on the output's mount.
@@ -205,8 +225,8 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
             check_output_is_free(output)?;
             bail!(
                 "the job in {} is finished, but this host finds neither its output {} nor {}: \
-                 check the mount. If the output has been moved or removed, another --state runs \
-                 the job again",
+                 check the mount. If the output has been moved or removed, --overwrite runs the \
+                 job again",
                 state.display(),
                 output.display(),
                 staging.display()
@@ -241,7 +261,7 @@ fn exists(folder: &Path) -> bool {
     fs::read_dir(folder).is_ok()
 }
 
-fn parent(path: &Path) -> &Path {
+pub(super) fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 

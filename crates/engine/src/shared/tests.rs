@@ -14,7 +14,7 @@ fn share(dir: &TempDir, name: &str, content: &[u8]) -> SharedFile {
 }
 
 fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles> {
-    let launch = Launch { id: 1, unix_ms: 0, settings: Vec::new(), tasks: 0, shared };
+    let launch = Launch { id: 1, shared, ..Launch::default() };
     let bind =
         |me| Endpoint::bind((Ipv4Addr::LOCALHOST, 0).into(), me, Secret::new([1; 32])).unwrap();
     let boards: Vec<_> = (0..hosts).map(|me| (HostId(me), bind(me))).collect();

@@ -6,10 +6,11 @@ use std::{
 };
 
 use logstep_api::parallel;
-use logstep_collective::view::View;
+use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::writer_of,
+    message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
 use logstep_store::run::MARKER;
@@ -70,31 +71,40 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
     });
 }
 
-/// The folders of all phases and hosts below `root`.
-pub fn writers_folders(root: &Path) -> Vec<PathBuf> {
-    let epochs = list(root, |name| epoch_of(name).is_some() && !name.contains('.'));
+/// The epoch that made a seal. The files of any later one are those of a launch with `--overwrite`.
+pub fn epoch_of_seal(sealed: &Sealed) -> Epoch {
+    sealed.staging.file_name().and_then(|name| epoch_of(name.to_str()?)).unwrap_or_default()
+}
+
+/// The folders of all phases and hosts below `root`, up to the epoch `last`.
+pub fn writers_folders(root: &Path, last: Epoch) -> Vec<PathBuf> {
+    let epochs = list(root, |name| is_made_by(name, last) && !name.contains('.'));
     epochs.iter().flat_map(|epoch| list(epoch, |_| true)).collect()
 }
 
 /// Every other name in the folder `out` that a file of the output may have: the one that it was
 /// written under, and any in a withdrawn folder.
-pub fn parts_in(out: &Path) -> Vec<PathBuf> {
-    let hosts = writers_folders(out);
+pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
+    let hosts = writers_folders(out, last);
     let mut names = parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part")));
     let withdrawn = list(out, |name| name.ends_with(WITHDRAWN));
     names.extend(withdrawn.iter().map(|folder| list(folder, |_| true)));
     names.concat()
 }
 
-/// Deletes all but the listings, once the output is in place.
-pub fn remove_all(folders: &Folders) {
+/// Deletes all but the listings, once the output of the epoch `last` is in place.
+pub fn remove_all(folders: &Folders, last: Epoch) {
     remove_if_empty(folders.listings.path());
     for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
-        let entries = list(root, |name| epoch_of(name).is_some());
+        let entries = list(root, |name| is_made_by(name, last));
         entries.iter().for_each(|entry| delete_all(&list(entry, |_| true)));
         delete_all(&entries);
         remove_if_empty(root);
     }
+}
+
+fn is_made_by(name: &str, last: Epoch) -> bool {
+    epoch_of(name).is_some_and(|epoch| epoch <= last)
 }
 
 fn remove_if_empty(root: &Path) {

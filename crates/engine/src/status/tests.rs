@@ -11,8 +11,11 @@ use logstep_protocol::{
 };
 use tempfile::TempDir;
 
+use logstep_store::sum::Sum;
+
 use super::*;
 use crate::host::secret;
+use crate::output::checksums::{LIST, List};
 
 /// A state folder with a secret and these records.
 fn state(records: &[Record]) -> TempDir {
@@ -41,7 +44,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
     };
     Record::Epoch(EpochRecord {
         view: View::new(Epoch(epoch), vec![host]),
-        launch: Launch { id: 9, unix_ms: 0, settings: Vec::new(), tasks: 100, shared: Vec::new() },
+        launch: Launch { id: 9, tasks: 100, ..Launch::default() },
         missing: "h[2-3]".into(),
         excluded: Vec::new(),
         unix_ms: 0,
@@ -118,13 +121,15 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
     let dir = state(&[epoch(1, 1)]);
     let (staging, output) = (dir.path().join("staging"), dir.path().join("out"));
     fs::create_dir(&staging).unwrap();
-    let progress = progress(3, 100);
+    let (progress, list) =
+        (progress(3, 100), List([("part".into(), Sum::of(b""))].into()).encode());
     append(
         &dir,
         &[Record::Sealed(Sealed {
             staging: staging.clone(),
             output: output.clone(),
-            list: <_>::default(),
+            replaces: None,
+            list: Sum::of(&list),
             bytes: 0,
             checked: None,
             progress,
@@ -136,8 +141,11 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
     );
     assert_eq!(read(dir.path()).unwrap().state, State::Stopped);
     fs::write(staging.join("part"), "").unwrap();
+    fs::write(staging.join(LIST), list).unwrap();
     fs::rename(staging, &output).unwrap();
     assert_eq!(read(dir.path()).unwrap().state, State::Complete);
     fs::remove_file(output.join("part")).unwrap();
+    assert_eq!(read(dir.path()).unwrap().state, State::Failed);
+    fs::remove_file(output.join(LIST)).unwrap();
     assert_eq!(read(dir.path()).unwrap().state, State::Failed);
 }

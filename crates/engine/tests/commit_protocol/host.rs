@@ -59,7 +59,7 @@ impl Setting {
         let (spec, mut launches) = (job::spec(scenario.stages), Vec::new());
         for host in 0..3 {
             fastrand::seed(host);
-            let launch = prepare(&spec, &Anchor::new(&spec.state))?;
+            let launch = prepare(&spec, &Anchor::new(&spec.state), None)?;
             fs::create_dir(shared_folder(&launch))?;
             for file in &launch.shared {
                 fs::hard_link(&file.path, shared_folder(&launch).join(&file.name))?;

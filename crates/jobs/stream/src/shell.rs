@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, TaskId};
+use logstep_api::{Context, CpuWatch, TaskId};
 use logstep_io::process::{kill_tree, print_line};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -118,6 +118,7 @@ impl<'a> Shell<'a> {
         let child = command.stdin(their_stdin).stdout(their_stdout).stderr(their_stderr).spawn()?;
         Ok(Running {
             memory: Sampler::new(child.id()),
+            cpu: CpuWatch::new(child.id()),
             child,
             exited: false,
             stdin: Some(stdin),
@@ -144,6 +145,7 @@ struct Running<'a> {
     sink: Sink<'a>,
     child: Child,
     memory: Sampler,
+    cpu: CpuWatch,
     exited: bool,
     stdin: Option<PipeWriter>,
     stdout: Option<PipeReader>,
@@ -193,6 +195,7 @@ impl Running<'_> {
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
         self.check_stages()?;
+        self.cpu.poll(self.shell.cx);
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
             self.shell.cx.note_command_memory(bytes);
         }

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
-use logstep_collective::view::View;
+use logstep_collective::view::{Epoch, View};
 use logstep_store::{ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,8 @@ pub enum Record {
     Phase(SavedPhase),
     /// Ends a launch with the job unfinished.
     Halt(Halt),
-    /// Decides the output. Nothing follows it, unless its folder is found damaged and withdrawn.
+    /// Decides the output. Nothing follows it, unless its folder is found damaged and withdrawn, or
+    /// a launch discards all work.
     Sealed(Sealed),
 }
 
@@ -49,7 +50,7 @@ pub struct ExcludedHost {
 }
 
 /// A job as it was planned when its command was last started.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
     /// Drawn at random.
     pub id: u64,
@@ -61,6 +62,19 @@ pub struct Launch {
     pub tasks: u64,
     /// What every host loads before its nodes work: the job's shared files, and the plan itself.
     pub shared: Vec<SharedFile>,
+    /// The tasks whose saved work `--overwrite` gives up. Only the launch's first record has them.
+    pub discards: RangeSet,
+    /// What the job's output is to replace.
+    pub replaces: Option<OldOutput>,
+}
+
+/// An output that a job made before `--overwrite` had it run again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldOutput {
+    /// The epoch that sealed it.
+    pub epoch: Epoch,
+    /// The sum of its list of checksums, which tells it from any other folder.
+    pub list: Sum,
 }
 
 /// A file that every host holds in memory.
@@ -125,6 +139,8 @@ pub struct Sealed {
     pub staging: PathBuf,
     /// The folder that it becomes.
     pub output: PathBuf,
+    /// What may be there, and is then renamed aside.
+    pub replaces: Option<OldOutput>,
     /// The sum of its list of checksums, which has those of its other files.
     pub list: Sum,
     /// The size of those other files.

@@ -251,6 +251,14 @@ impl Ledger {
         self.restart_last_stage();
     }
 
+    /// As [`Self::redo`], for any numbers, whether or not the job has such tasks.
+    pub fn overwrite(&mut self, tasks: &RangeSet) {
+        if !tasks.is_empty() {
+            self.redo(&tasks.within(&self.shape.tasks()));
+            self.restart_last_stage();
+        }
+    }
+
     fn advance(&mut self, wave: SavedWave) -> Vec<Manifest> {
         let SavedWave { stage, groups, until, manifest, .. } = wave;
         if usize::from(stage.0) >= self.stages.len() {

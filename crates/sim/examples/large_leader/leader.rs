@@ -163,8 +163,7 @@ fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<Assembl
 }
 
 fn opening(view: View) -> EpochRecord {
-    let launch =
-        Launch { id: LAUNCH, unix_ms: 0, settings: Vec::new(), tasks: 0, shared: Vec::new() };
+    let launch = Launch { id: LAUNCH, ..Launch::default() };
     let (missing, excluded, unix_ms) = Default::default();
     EpochRecord { view, launch, missing, excluded, unix_ms }
 }

@@ -154,6 +154,7 @@ impl Committer {
         let sealed = Sealed {
             staging: self.runtime.folders.out.path().join(&name),
             output: self.runtime.node_state.spec.output.clone(),
+            replaces: self.writer.opening.launch.replaces,
             list,
             bytes,
             checked: Some(staged.dates.linked),
@@ -230,7 +231,7 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Error(error) => writer.halt(failed(error)),
         // No record may follow a valid seal, so a failure is reported to the host but not logged.
         Stop::Sealed(published) => {
-            shared::sweep(&node_state.spec.state, &writer.opening.view.hosts);
+            shared::sweep(&node_state.spec.state, &writer.log(), &writer.opening.view.hosts);
             let failure = published.as_ref().err().map(failed);
             node_state
                 .uplink

@@ -65,7 +65,7 @@ impl Publication {
             if fate != Fate::Published {
                 return Ok(Next::Done(fate));
             }
-            let ops = delegation::removals(folders, self.work_files, *nodes);
+            let ops = delegation::removals(sealed, folders, self.work_files, *nodes);
             if !ops.is_empty() {
                 self.asked = Asked::ToRemove;
                 return Ok(Next::Delegate(ops));

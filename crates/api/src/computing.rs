@@ -1,0 +1,56 @@
+//! Tells a call whose process is computing from one whose process hangs.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "it watches real processes"
+)]
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use crate::Context;
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// In hundredths of a second of CPU time, each period. A process that only polls uses less.
+const LEAST_TICKS: u64 = 5;
+
+/// Watches a process that works for a call, with all its descendants.
+pub struct CpuWatch {
+    pid: u32,
+    looked: Instant,
+    ticks: u64,
+}
+
+impl CpuWatch {
+    /// Costs nothing unless the call takes long.
+    pub fn new(pid: u32) -> Self {
+        Self { pid, looked: Instant::now(), ticks: 0 }
+    }
+
+    /// Call this often. It calls [`Context::note_progress`] for as long as they use a processor.
+    pub fn poll(&mut self, cx: &Context) {
+        if self.looked.elapsed() >= PERIOD {
+            let before = std::mem::replace(&mut self.ticks, ticks_of_tree(self.pid));
+            self.looked = Instant::now();
+            if self.ticks.abs_diff(before) >= LEAST_TICKS {
+                cx.note_progress();
+            }
+        }
+    }
+}
+
+fn ticks_of_tree(pid: u32) -> u64 {
+    let stat = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    // After the name come eleven fields, then its user and system time, and those of ended children.
+    let times = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(4);
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let children: String =
+        threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+    let theirs = children.split_whitespace().flat_map(str::parse).map(ticks_of_tree);
+    times.flat_map(str::parse::<u64>).chain(theirs).sum()
+}

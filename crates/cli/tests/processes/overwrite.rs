@@ -1,0 +1,210 @@
+//! `--overwrite`: what it keeps and discards, and that no kill, pause or late host makes it lose more.
+
+use std::{fs, thread};
+
+use crate::harness::{Host, Job, Signal, wait_until};
+
+const ONE: &str = "--threads 1";
+const AGAIN: &str = "--threads 1 --overwrite";
+
+/// Six files, each a task, whose lines get a `word`. A task fails while there is a file `fail-N`.
+fn job(word: &str) -> Job {
+    let mut job =
+        Job::new().args(["logstep", "stream", "--input", "in", "--whole-files", "--map", ""]);
+    job.sh("mkdir in; for n in 0 1 2 3 4 5; do echo $n >in/$n; done");
+    change(&mut job, word);
+    job
+}
+
+fn change(job: &mut Job, word: &str) {
+    let map = "echo $LOGSTEP_TASK >>ran; [ ! -e fail-$LOGSTEP_TASK ] && sed 's/$/ WORD/'";
+    job.set("--map", &map.replace("WORD", word));
+    job.sh(&format!("sed 's/$/ {word}/' in/* | sort >expected; rm -f ran"));
+}
+
+/// The word in the output, which must be whole if it is there.
+fn word(job: &Job) -> Option<String> {
+    let read = || job.sh("logstep verify out >&2 && cat out/part-* | cut -d' ' -f2 | uniq");
+    job.output().exists().then(|| read().trim().to_owned())
+}
+
+fn save_all_but_the_last(job: &Job) {
+    job.write("fail-5", "");
+    job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
+    job.sh("rm fail-5 ran");
+}
+
+/// Starts a host that gets `signal` at its `step`-th change to a name. Says whether it got so far.
+fn trip(job: &Job, step: usize, signal: Signal, options: &str) -> (Host, bool) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/tripwire.c");
+    job.sh(&format!(
+        "rm -f changes tripped; [ -e trip.so ] || cc -shared -fPIC -o trip.so {source}"
+    ));
+    let (here, signal) = (job.path("").display().to_string(), signal.as_raw());
+    let wrapper = format!(
+        "env LD_PRELOAD={here}trip.so TRIP_FILE={here}changes TRIP_SIGN={here}tripped \
+         TRIP_AT={step} TRIP_SIGNAL={signal}"
+    );
+    let mut host = job.start_under(&wrapper.split(' ').collect::<Vec<_>>(), options);
+    wait_until("it trips or ends", || job.path("tripped").exists() || host.has_exited());
+    (host, job.path("tripped").exists())
+}
+
+/// Tries steps from 1 on, a few at a time, until one is not reached.
+fn at_every_step(try_step: impl Fn(&mut Job, usize) -> bool + Sync) {
+    const THREADS: usize = 3;
+    let name = thread::current().name().unwrap_or_default().to_owned();
+    thread::scope(|scope| {
+        for first in 1..=THREADS {
+            let try_step = &try_step;
+            let work = move || {
+                let mut job = job("old");
+                let tried = (first..).step_by(THREADS).take_while(|&step| {
+                    job.reset();
+                    change(&mut job, "old");
+                    try_step(&mut job, step)
+                });
+                assert!(tried.count() > 5);
+            };
+            thread::Builder::new().name(name.clone()).spawn_scoped(scope, work).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_finished_job_is_done_again_only_if_it_has_changed_or_lost_its_output() {
+    let mut job = job("old");
+    job.finish([job.start(AGAIN)]);
+    job.finish([job.start(AGAIN)]);
+    assert_eq!(job.attempts().len(), 6);
+
+    change(&mut job, "new");
+    job.run(ONE).assert_refused(&["--map", "--overwrite"]);
+    job.run("--overwrite --dry-run").assert_success();
+    job.write("out/notes", "mine");
+    job.run(AGAIN).assert_refused(&["out/notes"]);
+    job.sh("mv out/notes out/.notes");
+    let exit = job.run(AGAIN);
+    assert!(exit.stderr.contains("discards the finished job") && exit.stderr.contains("--map was"));
+    job.assert_answer();
+    assert_eq!(job.sh("cat $(find out.state/out -type f ! -empty)"), "mine");
+
+    for loss in ["rm -r out", "rm out/*", "rm out/part-*"] {
+        job.sh(loss);
+        assert!(job.sh("logstep status out/ --json").contains(r#""state":"failed""#));
+        job.finish([job.start(AGAIN)]);
+        assert!(job.sh("logstep logs out && logstep status out").contains("complete"));
+    }
+    change(&mut job, "serial");
+    job.finish([job.start("--serial --overwrite")]);
+    job.run(AGAIN).assert_refused(&["is not this job's output"]);
+}
+
+#[test]
+fn an_unfinished_job_keeps_the_tasks_whose_input_is_the_same() {
+    let mut job = job("old");
+    save_all_but_the_last(&job);
+    job.write("in/2", "22\n");
+    change(&mut job, "old");
+    job.run(ONE).assert_refused(&["in/2"]);
+    let exit = job.run(AGAIN);
+    assert!(exit.stderr.contains("discards 1 of the 5 tasks"), "{}", exit.stderr);
+    job.assert_answer();
+    assert_eq!(job.sh("sort ran"), "2\n5\n");
+}
+
+#[test]
+fn a_kill_at_any_step_leaves_the_old_output_or_none_or_the_new() {
+    at_every_step(|job, step| {
+        job.finish([job.start(ONE)]);
+        change(job, "new");
+        let (host, has_tripped) = trip(job, step, Signal::KILL, AGAIN);
+        let _ = host.wait();
+        let (saved, found) = (job.status(), word(job));
+        let is_all_saved = saved["epoch"] == 2 && saved["saved_tasks"] == 6;
+        assert!(found.as_deref() == Some("old") || is_all_saved, "step {step}: {found:?}, {saved}");
+        job.sh("rm -f ran");
+        job.finish([job.start(AGAIN)]);
+        assert!(!is_all_saved || job.attempts().is_empty(), "step {step}");
+        assert_eq!(job.sh("find out.state -name 'part-*'"), "", "step {step}");
+        has_tripped
+    });
+}
+
+/// The paused run is itself replacing an output, so it has every means to do harm.
+#[test]
+fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
+    at_every_step(|job, step| {
+        job.finish([job.start(ONE)]);
+        change(job, "paused");
+        let (paused, has_tripped) = trip(job, step, Signal::STOP, AGAIN);
+        change(job, "new");
+        job.write("fail-5", "");
+        let options = "--threads 1 --overwrite --keep-going --suspect-after 200ms";
+        job.run(options).assert_refused(&["task 5"]);
+        let is_woken_early = step % 2 == 0;
+        let mut paused = Some(paused);
+        let mut wake = || {
+            paused.iter().for_each(|host| host.signal_all(Signal::CONT));
+            paused.take().map(Host::wait)
+        };
+        is_woken_early.then(&mut wake);
+        job.sh("rm fail-5 ran");
+        job.finish([job.start(AGAIN)]);
+        assert_eq!(job.attempts(), [5], "step {step}");
+        wake();
+        job.assert_answer();
+        has_tripped
+    });
+}
+
+#[test]
+fn hosts_overwrite_together_and_never_alone() {
+    let mut job = job("old");
+    let hosts = Job::loopback_hosts(3);
+    let start = |job: &Job, index: usize| {
+        job.start(&format!("{hosts} --host-index {index} --start-wait 2s {AGAIN}"))
+    };
+    job.finish([0, 1, 2].map(|index| start(&job, index)));
+    change(&mut job, "new");
+    job.finish([0, 1, 2].map(|index| start(&job, index)));
+
+    // Hosts of the old run that start only now, one after the other.
+    change(&mut job, "old");
+    for index in [0, 2] {
+        start(&job, index).wait().assert_refused(&["would discard", "two of them"]);
+    }
+    assert_eq!((word(&job).as_deref(), job.attempts().len()), (Some("new"), 0));
+
+    // A first host with another command, among hosts that resume.
+    job.reset();
+    save_all_but_the_last(&job);
+    change(&mut job, "stray");
+    let stray = start(&job, 0);
+    change(&mut job, "old");
+    job.finish([1, 2].map(|index| start(&job, index)));
+    stray.wait().assert_refused(&["--map"]);
+    assert_eq!(job.sh("sort -u ran"), "5\n");
+}
+
+#[test]
+fn the_guides_snakemake_rules_run_and_can_be_forced_to_run_again() {
+    let guide = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/workflows.md"));
+    let job = Job::new();
+    job.write(
+        "Snakefile",
+        guide.unwrap().split("```").nth(1).unwrap().trim_start_matches("python"),
+    );
+    job.sh("logstep simulate --output . --patients 1 --genome-size 50k --depth 5
+        mkdir logs; printf 'b 1\\na 2\\nb 3\\n' >logs/1.log");
+    let run = |options: &str| {
+        job.sh(&format!("HOME=$PWD snakemake --cores 2 {options} >&2 && cat counts/part-* | xargs"))
+    };
+    let vcf = || job.sh("logstep verify calls >&2 && cksum calls/cohort.vcf.gz");
+    assert_eq!(run(""), "1 a 2 b\n");
+    let first = vcf();
+    assert_eq!((run("--forceall"), vcf()), ("1 a 2 b\n".to_owned(), first));
+    assert!(job.sh("logstep status calls --json").contains(r#""epoch":2"#));
+    job.write("logs/2.log", "c 4\n");
+    assert_eq!(run("--forcerun count"), "1 a 2 b 1 c\n");
+}

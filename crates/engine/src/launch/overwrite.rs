@@ -1,0 +1,220 @@
+//! `--overwrite`: which saved work and which output a new launch gives up.
+//!
+//! The launch goes into the job's own log, and its first record says what is discarded. So the old
+//! launch is fenced like any other, and a kill leaves the work either kept or discarded. Nothing here
+//! deletes anything.
+
+use std::{collections::BTreeSet, path::Path};
+
+use anyhow::{Result, bail, ensure};
+use logstep_collective::view::HostId;
+use logstep_io::{fs, thread, time::Instant};
+use logstep_protocol::{
+    message::record::{Launch, OldOutput, Record, Sealed},
+    saved::{ledger::Ledger, progress::Progress},
+};
+use logstep_store::{
+    ranges::RangeSet,
+    storage::{refresh, replace},
+};
+use logstep_timing::POLL;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Planned, check_build, check_finished, resume};
+use crate::{
+    JobSpec,
+    listing::{checks, repairs},
+    output,
+    state::{
+        commit_log::CommitLog,
+        files::{self, RERUNS},
+        plans::{self, Dependencies},
+        refusal::{differences_in, listed},
+    },
+};
+
+/// What a launch has to give up.
+pub struct Discard {
+    /// Numbered as the saved work is.
+    pub tasks: RangeSet,
+    /// What they are and why they go, for the user.
+    pub account: String,
+}
+
+/// The hosts that are about to launch, as one of them sees them.
+pub struct Voters {
+    /// The host that plans.
+    pub me: HostId,
+    /// Those in the view that it will propose.
+    pub present: Vec<HostId>,
+    /// How many hosts the user has named.
+    pub roster: usize,
+}
+
+/// No other host has yet found that the same work must be discarded.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "--overwrite would discard {0}. It does so only if most of the hosts have started, and two of \
+     them find the same: check every host's command and mounts, and run it again"
+)]
+pub struct Unconfirmed(String);
+
+/// The end of a job's log.
+pub struct History {
+    /// The latest launch.
+    pub launch: Option<Launch>,
+    /// Its seal, unless that has been withdrawn.
+    pub sealed: Option<Sealed>,
+    /// The output that the job has made before, if it has made one.
+    pub old_output: Option<OldOutput>,
+}
+
+impl History {
+    /// As of the first `records`.
+    pub fn read(commit_log: &CommitLog, records: u64) -> Result<Self> {
+        let mut sealed = None;
+        for position in (0..records).rev() {
+            match commit_log.read(position)? {
+                Record::Sealed(last) if position + 1 == records => {
+                    sealed = Some(last).filter(|it| !output::is_withdrawn(it));
+                }
+                Record::Epoch(opening) => {
+                    let epoch = opening.view.epoch;
+                    let latest = sealed.as_ref().map(|it| OldOutput { epoch, list: it.list });
+                    let old_output = latest.or(opening.launch.replaces);
+                    return Ok(Self { launch: Some(opening.launch), sealed, old_output });
+                }
+                _ => {}
+            }
+        }
+        Ok(Self { launch: None, sealed, old_output: None })
+    }
+}
+
+/// The least that must be discarded for `planned` to go on from the first `records`, if anything.
+pub fn assess(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    records: u64,
+    history: &History,
+    planned: &Planned,
+) -> Result<Option<Discard>> {
+    let Some((launch, sealed)) = history.launch.as_ref().zip(history.sealed.as_ref()) else {
+        return match commit_log.ledger(records)?.filter(Ledger::has_work) {
+            Some(ledger) => {
+                assess_unfinished(spec, ledger, &commit_log.bad_tasks(records)?, planned)
+            }
+            None => Ok(None),
+        };
+    };
+    let mut reasons = differences_in(check_finished(spec, launch, commit_log, planned))?;
+    if reasons.is_empty() {
+        reasons.extend(output::what_is_lost(sealed)?);
+    }
+    // A finished job has no saved work left but its output, so all tasks are done again.
+    let account = format!(
+        "the finished job in {}, since {}",
+        spec.state.display(),
+        listed(reasons.clone()).join("; ")
+    );
+    Ok((!reasons.is_empty()).then(|| Discard { tasks: (0..u64::MAX).into(), account }))
+}
+
+fn assess_unfinished(
+    spec: &JobSpec,
+    mut saved: Ledger,
+    bad: &RangeSet,
+    Planned { plan, dependencies: new, .. }: &Planned,
+) -> Result<Option<Discard>> {
+    let state = &spec.state;
+    let old = plans::read_dependencies(state, saved.launch())?;
+    // A resume drops these in any case.
+    saved.redo(&repairs::find(&*spec.job, &plan.sources, &saved, bad, state)?);
+    let without = |tasks: &RangeSet| {
+        let mut ledger = saved.clone();
+        ledger.overwrite(tasks);
+        resume::check_against(state, ledger, &old, new)
+    };
+    let (mut tasks, mut reasons) =
+        (RangeSet::default(), differences_in(without(&RangeSet::default()))?);
+    if !reasons.is_empty() {
+        check_build(spec, &old.settings, |it| !it.last_reduce_only)?;
+        // Guess from the least to the most. It is the check of a resume that decides.
+        let changed = resume::tasks_of_changed_inputs(&old, new);
+        let group = changed.first().map_or(0, |first| old.shape.group_of(first));
+        let later = (old.shape.tasks_of(group..group + 1).start..u64::MAX).into();
+        let enough = [changed, later].into_iter().find(|tasks| without(tasks).is_ok());
+        tasks = enough.unwrap_or_else(|| (0..u64::MAX).into());
+    }
+    let kept = without(&tasks)?;
+    for (source_tasks, differences) in checks::changed(&*spec.job, &plan.sources, &kept, state)? {
+        tasks.add(&source_tasks.into());
+        reasons.extend(differences);
+    }
+    let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
+    let (all, left) = (count(&saved), count(&without(&tasks)?));
+    let account = format!(
+        "{} of the {all} tasks saved in {}, since {}",
+        all - left,
+        state.display(),
+        listed(reasons.clone()).join("; ")
+    );
+    Ok((!reasons.is_empty()).then_some(Discard { tasks, account }))
+}
+
+/// Fails unless this host is the only one named, or another that has started with it has made the
+/// same plan and found the same `discard`. One host may have a wrong mount, a stale cache, or the
+/// command of an earlier run.
+///
+/// The first to plan leaves its vote and fails, which passes the launch to the next host. If planning
+/// is slow, two plan at once. So each waits for as long again as it has taken since it `began`.
+pub fn confirm(
+    state: &Path,
+    voters: &Voters,
+    (records, plan): (u64, &Dependencies),
+    discard: &Discard,
+    began: Instant,
+) -> Result<()> {
+    if voters.roster == 1 {
+        return Ok(());
+    }
+    let Voters { me, present, roster } = voters;
+    let motion = (records, plan, &discard.tasks, &discard.account);
+    let name = format!("overwrite-{:032x}", xxh3_128(&postcard::to_stdvec(&motion)?));
+    let folder = state.join(RERUNS).join(name);
+    fs::create_dir_all(&folder)?;
+    replace(&folder.join(me.to_string()), postcard::to_stdvec(&(me, present))?, |_| Ok(()))?;
+
+    let seconds = |(other, beside): (HostId, Vec<HostId>)| {
+        let together: BTreeSet<_> = present.iter().chain(&beside).collect();
+        other != *me
+            && (beside.contains(me) || present.contains(&other))
+            && 2 * together.len() > *roster
+    };
+    let patience = 2 * began.elapsed();
+    loop {
+        refresh(&folder);
+        let votes = files::list(&folder, |_| true).into_iter().flat_map(fs::read);
+        if votes.flat_map(|bytes| postcard::from_bytes(&bytes)).any(seconds) {
+            return Ok(());
+        }
+        if began.elapsed() > patience {
+            bail!(Unconfirmed(discard.account.clone()));
+        }
+        thread::sleep(POLL.having_waited(began.elapsed()));
+    }
+}
+
+/// Refuses an output folder that is neither free, nor the job's old one with leave to replace it.
+pub fn check_output(spec: &JobSpec, old_output: Option<OldOutput>) -> Result<()> {
+    let output = &spec.output;
+    if !old_output.is_some_and(|old| output::is_output(output, old.list)) {
+        return output::check_output_is_free(output);
+    }
+    ensure!(
+        spec.options.overwrite,
+        "{} is the output of an earlier run of this job: give --overwrite to replace it",
+        output.display()
+    );
+    output::check_has_only_its_own(output)
+}

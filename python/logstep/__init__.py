@@ -13,6 +13,10 @@
 Run the script again to resume it. Under ``srun python job.py`` it runs on every host at once.
 """
 
+from . import _salt
+
+_salt.fix()
+
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key

@@ -2,16 +2,20 @@
 
 from __future__ import annotations
 
+import math
 import os
 import pickle
 import traceback
+from itertools import islice
 from typing import Any, Callable, Iterable, Iterator
 
 from . import _classes, _keys
 from ._result import Result
+from ._trail import Trail
 
-# A longer sequence has several of its items in each of the engine's tasks.
-_MOST_TASKS = 1024
+# A longer sequence has several of its items in each of the engine's tasks, since a task costs far more
+# than a small item. That cannot depend on the cluster, or what a combiner rounds would too.
+_SINGLE_ITEMS = 1 << 14
 # A task's pairs are grouped by key, and combined, in batches of about this size.
 _BATCH_BYTES = 32 << 20
 _PAIR_BYTES = 100
@@ -44,7 +48,11 @@ class Step:
         combine: Function | None,
         reduce: Function | None,
         shared: tuple[Any, ...],
+        chunksize: int | None,
     ) -> None:
+        if chunksize is not None and (isinstance(tasks, Result) or chunksize < 1):
+            raise ValueError("`chunksize` must be positive, and `tasks` a sequence and no Result")
+        self._chunksize = chunksize
         self._source, self._shared = tasks, shared
         self._map, self._combine, self._reduce = map, combine, reduce
 
@@ -53,11 +61,12 @@ class Step:
             return self._source._task_count()
         return -(-len(self._source) // self._items_per_task())
 
-    def map(self, number: int) -> Frames:
+    def map(self, number: int, trail: Trail) -> Frames:
         """Yields each key of a task with some of its values, in the order that they were made."""
         batch: dict[Any, list[Any]] = {}
         room = _BATCH_BYTES
-        for task in self._tasks(number):
+        for index, task in enumerate(self._tasks(number)):
+            trail.at_item(number, index)
             try:
                 pairs = (task,) if self._map is None else self._map(task, *self._shared)
                 for key, value in pairs:
@@ -73,9 +82,10 @@ class Step:
                 raise
             except BaseException as error:
                 raise Failure("map of", task, error) from None
+        trail.at(f"the combining or pickling of task {number}'s pairs")
         yield from self._flush(batch)
 
-    def reduce(self, frames: Frames) -> Frames:
+    def reduce(self, frames: Frames, trail: Trail) -> Frames:
         """Yields each key's record. A frame without a key continues the one before."""
         encoded, key, values = b"", None, []
         for next_encoded, pickled in frames:
@@ -83,10 +93,17 @@ class Step:
                 values += pickle.loads(pickled)[1]
                 continue
             if encoded:
-                yield encoded, self._record(key, values)
+                yield encoded, self._record(key, values, trail)
             encoded, (key, values) = next_encoded, pickle.loads(pickled)
         if encoded:
-            yield encoded, self._record(key, values)
+            yield encoded, self._record(key, values, trail)
+
+    def describe(self, trail: Trail) -> str:
+        """What the worker that left this trail was at."""
+        place = trail.read()
+        if isinstance(place, str):
+            return place
+        return f"map of {next(islice(self._tasks(place[0]), place[1], None))!r:.200}"
 
     def _tasks(self, number: int) -> Iterable[Any]:
         if isinstance(self._source, Result):
@@ -95,7 +112,7 @@ class Step:
         return self._source[number * size : (number + 1) * size]
 
     def _items_per_task(self) -> int:
-        return max(1, -(-len(self._source) // _MOST_TASKS))
+        return self._chunksize or max(1, math.ceil(math.sqrt(len(self._source) / _SINGLE_ITEMS)))
 
     def _flush(self, batch: dict[Any, list[Any]]) -> Frames:
         for key, values in batch.items():
@@ -115,9 +132,10 @@ class Step:
                 yield encoded, _dumps((key, values[start : start + step]))
         batch.clear()
 
-    def _record(self, key: Any, values: list[Any]) -> bytes:
+    def _record(self, key: Any, values: list[Any], trail: Trail) -> bytes:
         if self._reduce is None:
             return _dumps([(key, value) for value in values])
+        trail.at_key(key)
         return _dumps([(key, self._call("reduce", self._reduce, key, values))])
 
     def _call(self, name: str, function: Function, key: Any, values: list[Any]) -> Any:

@@ -15,19 +15,31 @@ import signal
 import socket
 import struct
 import sys
+import time
 import traceback
 from contextlib import contextmanager, suppress
-from typing import Callable, Iterator
+from pathlib import Path
+from typing import Callable, Dict, Iterator, NamedTuple
 
 from . import _inherited
+from ._trail import Trail
 
 # On these the nodes save and stop, and cancel their calls in their own time.
 _STOPS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LIBC = ctypes.CDLL(None)
+_DEATHS_KEPT = 1024
 
-Serve = Callable[[socket.socket], None]
+
+class Death(NamedTuple):
+    """Of a worker whose node was still connected."""
+
+    status: int
+    trail: Trail
+
+
+Serve = Callable[[socket.socket, Trail, Dict[int, Death]], None]
 
 
 @contextmanager
@@ -73,10 +85,14 @@ class _Dispatcher:
         self._listener, self._script = listener, script
         self._inherited, self._serve = inherited, serve
         self._nodes: dict[int, socket.socket] = {}
+        self._trails: dict[int, Trail] = {}
+        self._dead: dict[int, Death] = {}
         self._deaths, self._wakeup = socket.socketpair()
 
     def run(self) -> None:
         """Returns when the script hangs up, as it does at the end of the step or if it dies."""
+        # A worker's children may leave its process group. As orphans they then become ours.
+        _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup.setblocking(False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._wakeup.fileno(), warn_on_full_buffer=False)
@@ -86,16 +102,25 @@ class _Dispatcher:
                     self._end(worker)
             if self._deaths.fileno() in ready:
                 self._deaths.recv(4096)
-                with suppress(ChildProcessError):
-                    while worker := os.waitpid(-1, os.WNOHANG)[0]:
-                        self._end(worker)
+                self._reap()
             if self._listener.fileno() in ready:
                 self._accept()
-        for worker in list(self._nodes):
+        last = list(self._nodes)
+        for worker in last:
             self._end(worker)
+        for worker in last:
+            os.waitpid(worker, 0)
+        _kill_children()
+
+    def _reap(self) -> None:
         with suppress(ChildProcessError):
-            while True:
-                os.wait()
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                worker, status = ended
+                if worker in self._nodes:
+                    self._dead[worker] = Death(status, self._trails[worker])
+                    self._end(worker)
+                if len(self._dead) > _DEATHS_KEPT:
+                    del self._dead[next(iter(self._dead))]
 
     def _wait(self) -> dict[int, int]:
         poll = select.poll()
@@ -111,11 +136,13 @@ class _Dispatcher:
         process, user, _ = struct.unpack("3i", credentials)
         # Anyone can reach an abstract socket, and a worker unpickles what it is sent.
         if user == os.getuid():
-            self._nodes[_fork(lambda: self._work(node, process))] = node
+            trail = Trail()
+            worker = _fork(lambda: self._work(node, process, trail))
+            self._nodes[worker], self._trails[worker] = node, trail
         else:
             node.close()
 
-    def _work(self, node: socket.socket, node_process: int) -> None:
+    def _work(self, node: socket.socket, node_process: int, trail: Trail) -> None:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -133,10 +160,11 @@ class _Dispatcher:
         with suppress(OSError):
             os.sched_setaffinity(0, os.sched_getaffinity(node_process))
         with suppress(ConnectionError):
-            self._serve(node)
+            self._serve(node, trail, self._dead)
 
     def _end(self, worker: int) -> None:
         if node := self._nodes.pop(worker, None):
+            del self._trails[worker]
             with suppress(OSError):
                 os.killpg(worker, signal.SIGKILL)
             with node, suppress(OSError):
@@ -156,6 +184,19 @@ def _fork(work: Callable[[], None]) -> int:
         finally:
             os._exit(0)
     return child
+
+
+def _kill_children() -> None:
+    """And then theirs, which become ours."""
+    with suppress(ChildProcessError):
+        while True:
+            if os.waitpid(-1, os.WNOHANG)[0]:
+                continue
+            for stat in Path("/proc").glob("[0-9]*/stat"):
+                with suppress(OSError, IndexError):
+                    if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == os.getpid():
+                        os.kill(int(stat.parent.name), signal.SIGKILL)
+            time.sleep(0.001)
 
 
 def _keep_freed_memory() -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import json
 import os
 import shutil
 import signal
@@ -11,9 +12,9 @@ import sys
 import sysconfig
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, NamedTuple
 
 from ._errors import JobFailed
 
@@ -47,13 +48,13 @@ class Series:
         self._options = {**options, "series": f"/proc/{os.getpid()}/fd/{self._file}"}
         self._has_begun = False
 
-    def must_run(self, folder: str) -> bool:
-        """Whether to launch the step whose result is to be `folder`.
+    def must_run(self, is_saved: bool) -> bool:
+        """Whether to launch a step.
 
         Once a step has run, other hosts may finish the next at any moment. The scripts that a
         launcher has started on one host share an engine, so none may skip a step that another runs.
         """
-        return self._has_begun or not os.path.exists(folder)
+        return self._has_begun or not is_saved
 
     def run_step(self, arguments: list[str]) -> None:
         """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
@@ -65,11 +66,20 @@ class Series:
         os.close(self._file)
 
 
-def note_published(state: str, output: str) -> None:
-    """Tells `logstep status` that the script is complete, and not only its latest step."""
-    # Another host has done it, or the state folder of a finished job is read-only.
-    with suppress(OSError):
-        os.symlink(output, os.path.join(state, "published"))
+class Place(NamedTuple):
+    """Where this script runs, among all that were started together."""
+
+    is_first: bool
+    is_alone: bool
+    name: str
+
+
+def place(options: dict[str, Any]) -> Place:
+    command = [_program(), "python-host", *flags(options)]
+    answer = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=False)
+    if answer.returncode != 0:
+        raise JobFailed(answer.stderr.decode(errors="replace").strip())
+    return Place(**json.loads(answer.stdout))
 
 
 def flags(options: dict[str, Any]) -> list[str]:

@@ -41,6 +41,8 @@ _CLASS_TRIVIA = (
 _CODE = "code consts names varnames freevars argcount kwonlyargcount flags exceptiontable".split()
 # Code that uses one of these may read any variable of a module.
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
+# The name under which the salt of Python's hashes counts, for code that may go through a set.
+SALT = "the order of sets"
 
 
 class Fingerprint:
@@ -72,6 +74,10 @@ class Fingerprint:
         self.installed: set[str] = set()
         self.names: set[str] = set()
         self.calls_seed = False
+        self.needs_salt = False
+        # The ids of sets whose order depends on the salt, and whether a variable only follows `in`.
+        self.salted_sets: set[int] = set()
+        self.only_searched: dict[int, bool] = {}
         self.repeats_a_generator = False
         self._name = name
         self._queue: deque[tuple[str, Any]] = deque([("", thing)])
@@ -81,6 +87,8 @@ class Fingerprint:
             self._add(*self._queue.popleft())
             if not self._queue:
                 self._queue_module_variables()
+        if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
+            self._put(SALT, digest(hash(SALT)))
         for variable, cursor in self.cursors:
             if _common.is_generator(cursor) and not (self.calls_seed and hasattr(cursor, "seed")):
                 self._put(variable, _Walk(self, variable, set()).digest(_common.state(cursor)))
@@ -130,8 +138,10 @@ class Fingerprint:
         ]
         for owner, name, value in places:
             variable = _qualified(scope, name) if owner is scope else name
-            if name in uses.iterated and isinstance(value, (set, frozenset)):
-                self.hints[f"the order of the set `{variable}`"] = digest([*map(_sketch, value)])
+            if isinstance(value, (set, frozenset)) and uses.variables.get(name) == {"in"}:
+                self.only_searched.setdefault(id(value), True)
+            else:
+                self.only_searched[id(value)] = False
             read = uses.variables.get(name, {None})
             if _is_namespace(value) and read <= vars(value).keys():
                 # What else it holds, such as the script's number of nodes, is free to change.
@@ -144,6 +154,7 @@ class Fingerprint:
                 self.enqueue(sys, "sys.argv", sys.argv[1:])
             else:
                 self.enqueue(sys, f"sys.argv[{index}]", sys.argv[index:][:1])
+        self.needs_salt |= uses.makes_sets
         if "hash" in uses.variables and "hash" not in scope and function.__name__ != "__hash__":
             self.enqueue(sys, "hash()", hash("differs unless PYTHONHASHSEED is set"))
         if uses.names & {"environ", "getenv"}:
@@ -202,11 +213,17 @@ class _Walk:
                 keys.sort()
             return [*keys, *map(thing.get, keys), getattr(thing, "default_factory", None)]
         if isinstance(thing, (set, frozenset)):
+            if not set(map(type, thing)) <= {int, float}:
+                found.salted_sets.add(id(thing))
             return [kind, sorted(thing, key=_sketch), getattr(thing, "__dict__", None)]
         if kind is CodeType:
             fields = [getattr(thing, f"co_{field}", None) for field in _CODE]
             # Its names and strings are not among the data.
-            return [memoryview(_Walk(found, "", set()).digest(fields).encode())]
+            sets = set(found.salted_sets)
+            code = _Walk(found, "", set()).digest(fields)
+            # Its constant sets are among `Uses`.
+            found.salted_sets = sets
+            return [memoryview(code.encode())]
         if kind is FunctionType:
             return self._function(thing)
         if isinstance(thing, type):

@@ -7,9 +7,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from . import _salt
 from ._common import Watch, is_generator
 from ._errors import warn
-from ._fingerprint import Fingerprint
+from ._fingerprint import SALT, Fingerprint
 from ._inputs import Inputs, digest, existing, remember, stamp
 
 # Files that only variables name are looked at for a warning, which must not cost much.
@@ -28,7 +29,13 @@ class Identity:
     """
 
     def __init__(
-        self, parts: dict[str, Any], number: int, state: str, output: str, ended: Path
+        self,
+        parts: dict[str, Any],
+        number: int,
+        state: str,
+        output: str,
+        ended: Path,
+        chunksize: int | None,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -36,6 +43,8 @@ class Identity:
         self.classes = [cls for it in prints for cls in it.classes]
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
+        if chunksize:
+            self.settings["tasks: chunksize"] = str(chunksize)
 
         notes = Path(state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
         texts = set().union(*(it.texts for it in prints))
@@ -50,17 +59,25 @@ class Identity:
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
                     warn(f"{name} is not as it was when step {number} began; saved work is kept")
-        if any(name.endswith(": hash()") for name in self.settings) and not _has_fixed_hashes():
+        if (
+            any(name.endswith((SALT, ": hash()")) for name in self.settings)
+            and not _salt.is_fixed()
+        ):
             warn(
-                f"step {number} calls hash(), which differs from process to process. To resume it "
-                "or to use several hosts, set PYTHONHASHSEED=0, or call zlib.crc32 instead"
+                f"step {number} calls hash() or may go through a set, and both differ from process "
+                f"to process. To resume it or to use several hosts, {_salt.REMEDY}"
             )
 
-    def changes_from(self, saved: dict[str, str]) -> str:
+    def uses_sets(self) -> bool:
+        return any(name.endswith(SALT) for name in self.settings)
+
+    def changes_from(self, saved: dict[str, str], *, but_for_sets: bool = False) -> str:
         """In words, or empty if there are none."""
         changed: dict[str, list[str]] = {}
         for name in sorted(self.settings.keys() | saved.keys()):
             part, _, variable = name.partition(": ")
+            if but_for_sets and variable == SALT:
+                continue
             if part in self._prints and self.settings.get(name) != saved.get(name):
                 changed.setdefault(part, []).extend([variable] if variable else [])
         return " and ".join(
@@ -92,6 +109,9 @@ class Identity:
     def _hints(self, paths: list[str]) -> dict[str, str]:
         """A file that a variable names may as well be a log as an input, so it refuses nothing."""
         hints = {name: value for it in self._prints.values() for name, value in it.hints.items()}
+        if not _salt.is_fixed():
+            # An installed package may go through sets too.
+            hints[f"{SALT} (set PYTHONHASHSEED=0 to keep it)"] = digest(hash(SALT))
         for path in paths:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
@@ -105,7 +125,3 @@ def _with_folders(names: set[Any], paths: list[str]) -> set[Any]:
         with suppress(OSError):
             joined.update(os.path.join(path, name) for name in os.listdir(path) if name in names)
     return names | joined
-
-
-def _has_fixed_hashes() -> bool:
-    return os.environ.get("PYTHONHASHSEED", "").isdigit()

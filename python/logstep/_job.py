@@ -4,20 +4,20 @@ from __future__ import annotations
 
 import atexit
 import os
-import secrets
-import shutil
 import sys
 from contextlib import suppress
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine
+from . import _engine, _salt
 from ._calls import Step
 from ._dispatcher import workers
-from ._errors import JobFailed
+from ._errors import JobFailed, warn
 from ._identity import Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
+from ._output import Output
 from ._result import Result
 from ._worker import serve
 
@@ -32,7 +32,8 @@ class Job:
     so the same script goes on after the last step that finished.
 
     The other keywords are the command's cluster options, such as `nodes=4`, `memory="2GiB"` or
-    `save_every="5m"`. Under `srun` none are needed.
+    `save_every="5m"`. Under `srun` none are needed. With `overwrite=True`, a step that has changed is
+    done again instead of being refused, and so are the steps that its new result changes.
     """
 
     def __init__(
@@ -45,14 +46,27 @@ class Job:
         self._output = os.path.abspath(output)
         self._state = os.path.abspath(state or f"{self._output}.state")
         self._options = cluster_options
+        self._overwrites = bool(cluster_options.get("overwrite"))
         self._results: list[Result] = []
         self._is_open = False
         # Its date tells the files that steps have written from inputs that were added afterwards.
         self._ended = Path(self._state, "ended")
         self._has_worked = False
+        # A step that was reused though it may have gone through a set in another order.
+        self._step_of_other_salt: int | None = None
+
+    @property
+    def is_first_host(self) -> bool:
+        """True in just one of the scripts that were started together, so as to print or write once."""
+        return self._place.is_first
+
+    @cached_property
+    def _place(self) -> _engine.Place:
+        return _engine.place(self._options)
 
     def __enter__(self) -> Job:
-        if self._has_output() and not any(Path(self._state).glob("step-*")):
+        self._destination = Output(self._output, self._state)
+        if self._destination.exists() and not any(Path(self._state).glob("step-*")):
             raise JobFailed(f"{self._output} exists and is not this job's output: remove it")
         self._is_open = True
         self._series = _engine.Series(self._options)
@@ -66,7 +80,7 @@ class Job:
             # The script may go on to write a summary beside its tasks' outputs.
             atexit.register(self._mark_end)
         if error_type is None and self._results:
-            self._publish(self._results[-1])
+            self._destination.publish(self._results[-1], self._place if self._overwrites else None)
 
     def run(
         self,
@@ -76,6 +90,7 @@ class Job:
         combine: Callable[..., Any] | None = None,
         reduce: Callable[..., Any] | None = None,
         shared: Any = _NOTHING,
+        chunksize: int | None = None,
     ) -> Result:
         """Runs one step, unless it is saved already.
 
@@ -90,6 +105,8 @@ class Job:
                 of the tasks. Without it, every pair is kept.
             shared: Passed to all three as a last argument. Its NumPy arrays are held once on each
                 host, and are read-only.
+            chunksize: How many items of a sequence a worker takes at once. By default it is 1 for
+                up to 16,384 items, 8 for a million, and 79 for a hundred million.
 
         Raises:
             JobFailed: A function raised an exception on every attempt, uses something that workers
@@ -103,23 +120,44 @@ class Job:
         number = len(self._results) + 1
         folder = os.path.join(self._state, f"step-{number}")
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
-        identity = Identity(parts, number, self._state, self._output, self._ended)
+        step = Step(items, map, combine, reduce, extra, chunksize)
+        identity = Identity(parts, number, self._state, self._output, self._ended, chunksize)
 
-        is_saved = os.path.exists(folder)
-        if self._series.must_run(folder):
-            self._launch(Step(items, map, combine, reduce, extra), identity, folder)
+        is_saved = (
+            self._still_holds(folder, identity) if self._overwrites else os.path.exists(folder)
+        )
+        if self._series.must_run(is_saved):
+            self._launch(step, identity, folder, is_saved)
         result = Result(folder, identity.classes)
-        if changes := identity.changes_from(result._settings):
+        if changes := identity.changes_from(result._settings, but_for_sets=not _salt.is_fixed()):
             raise JobFailed(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
-                f"another output, or remove {self._output} and {self._state} to start again"
+                "another output, or pass overwrite=True to do the step again"
             )
+        if identity.changes_from(result._settings):
+            self._step_of_other_salt = number
         if is_saved:
             print(f"logstep: step {number} is reused from {folder}", file=sys.stderr)
         self._results.append(result)
         return result
 
-    def _launch(self, step: Step, identity: Identity, folder: str) -> None:
+    def _still_holds(self, folder: str, identity: Identity) -> bool:
+        """If not, the engine decides what to discard, together with the other hosts."""
+        try:
+            saved = Result(folder)
+            saved._check_sizes()
+        except (OSError, ValueError, JobFailed):
+            return False
+        if changes := identity.changes_from(saved._settings):
+            warn(f"step {len(self._results) + 1} no longer holds, since {changes}")
+        return not changes
+
+    def _launch(self, step: Step, identity: Identity, folder: str, is_saved: bool) -> None:
+        if self._step_of_other_salt and identity.uses_sets():
+            raise JobFailed(
+                f"step {self._step_of_other_salt} saw sets in another order than this one would: "
+                f"{_salt.REMEDY}, and pass overwrite=True"
+            )
         refuse_lost_pools(identity.packages)
         watch = identity.watch()
 
@@ -127,10 +165,11 @@ class Job:
             watch.protect_arrays()
             identity.inputs.note_writes()
 
-        if not os.path.exists(folder):
+        if not is_saved:
             self._has_worked = True
             self._ended.unlink(missing_ok=True)
-        with workers(prepare, lambda node: serve(node, step, watch)) as address:
+            self._destination.note_unfinished()
+        with workers(prepare, partial(serve, step, watch)) as address:
             self._series.run_step(
                 [
                     f"--output={folder}",
@@ -143,47 +182,3 @@ class Job:
     def _mark_end(self) -> None:
         with suppress(OSError):
             self._ended.touch()
-
-    def _has_output(self) -> bool:
-        """An empty folder, as a workflow manager makes, is none."""
-        if os.path.isdir(self._output):
-            return bool(os.listdir(self._output))
-        return os.path.lexists(self._output)
-
-    def _publish(self, last: Result) -> None:
-        """Every host may be at this. The first rename wins, and all then check what it put there."""
-        if not self._has_output():
-            draft = f"{self._output}.{secrets.token_hex(8)}"
-            try:
-                shutil.copytree(last._folder, draft, copy_function=_link_or_copy)
-                _sync(draft)
-                os.rename(draft, self._output)
-            except OSError:
-                shutil.rmtree(draft, ignore_errors=True)
-                if not self._has_output():
-                    raise
-        _sync(os.path.dirname(self._output))
-        published = Result(self._output)
-        published._check_sizes()
-        if published._content != last._content:
-            raise JobFailed(
-                f"{self._output} is from an earlier run, with another result: remove it, and run "
-                "this script again. Its steps are saved"
-            )
-        _engine.note_published(self._state, self._output)
-
-
-def _link_or_copy(source: str, target: str) -> None:
-    try:
-        os.link(source, target)
-    except OSError:
-        shutil.copyfile(source, target)
-        _sync(target)
-
-
-def _sync(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -12,7 +12,6 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, Iterator, NamedTuple
 
 _LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"}
-_KEEP_ORDER = "list", "tuple", "enumerate", "zip", "iter", "join", "array"
 
 
 class Uses(NamedTuple):
@@ -21,10 +20,11 @@ class Uses(NamedTuple):
     # Of globals and attributes alike.
     names: set[str]
     texts: set[str]
-    # For each global or enclosing variable, the attributes that it reads. None stands for the whole.
+    # For each global or enclosing variable, the attributes that it reads. None stands for the whole,
+    # and "in" for a search of it.
     variables: dict[str, set[str | None]]
-    # Those of them that it plainly goes through in their own order.
-    iterated: set[str]
+    # Whether it makes a set for more than a test with `in`.
+    makes_sets: bool
     # The indexes that it takes of `sys.argv`. None stands for all.
     arguments: set[int | None]
     # For each `import` statement: the module, the names after `import`, and the leading dots.
@@ -65,8 +65,8 @@ def is_importable(function: FunctionType) -> bool:
 
 @lru_cache(maxsize=1024)
 def uses_of(outermost: CodeType) -> Uses:
-    names, texts, iterated, arguments = set(), set(), set(), set()
-    variables, imports, calls_seed = {}, [], False
+    names, texts, arguments = set(), set(), set()
+    variables, imports, calls_seed, makes_sets = {}, [], False, False
     for code in _nested(outermost):
         names.update(code.co_names)
         texts.update(constant for constant in code.co_consts if type(constant) is str)
@@ -74,11 +74,14 @@ def uses_of(outermost: CodeType) -> Uses:
         padded = [steps[-1]] * 2 + steps + [steps[-1]] * 2
         for at, step in enumerate(steps):
             earlier, before, _, after, later = padded[at : at + 5]
+            is_searched = after.opname == "CONTAINS_OP"
             if step.opname in _LOADS:
                 is_read = after.opname in ("LOAD_ATTR", "LOAD_METHOD")
-                variables.setdefault(step.argval, set()).add(after.argval if is_read else None)
-                if after.opname == "GET_ITER" or before.argval in _KEEP_ORDER:
-                    iterated.add(step.argval)
+                use = after.argval if is_read else "in" if is_searched else None
+                variables.setdefault(step.argval, set()).add(use)
+                makes_sets |= step.argval in ("set", "frozenset")
+            elif step.opname == "BUILD_SET" or type(step.argval) is frozenset:
+                makes_sets |= not is_searched
             if step.opname == "IMPORT_NAME":
                 imports.append((step.argval, before.argval, earlier.argval))
             elif step.opcode in dis.hasname and step.argval == "argv":
@@ -90,7 +93,7 @@ def uses_of(outermost: CodeType) -> Uses:
                 calls_seed |= is_method or step.opname == "IMPORT_FROM" or before.argval == "random"
     if names & {"parse_args", "parse_known_args"}:
         arguments.add(None)
-    return Uses(names, texts, variables, iterated, arguments, imports, calls_seed)
+    return Uses(names, texts, variables, makes_sets, arguments, imports, calls_seed)
 
 
 def imported_by(function: FunctionType) -> Iterator[ModuleType]:

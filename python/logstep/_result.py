@@ -29,13 +29,11 @@ class Result:
     """
 
     def __init__(self, folder: str, classes: Iterable[type] = ()) -> None:
-        with open(os.path.join(folder, "index.json")) as file:
-            index = json.load(file)
-        with open(os.path.join(folder, "checksums.tsv")) as file:
-            rows = [line.split("\t") for line in file if not line.startswith("#")]
-        self._sizes = {name.rstrip("\n"): int(size) for _, size, name in rows}
-        part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._folder = folder
+        self._list = self._read("checksums.tsv")
+        index = json.loads(self._read("index.json"))
+        self._sizes = read_list(self._list)
+        part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._settings: dict[str, str] = index["settings"]
         self._content: str = index["content"]
         # The user's own classes, of which its values may be.
@@ -49,6 +47,10 @@ class Result:
 
     def __repr__(self) -> str:
         return f"logstep.read({self._folder!r})"
+
+    def _read(self, name: str) -> bytes:
+        with open(os.path.join(self._folder, name), "rb") as file:
+            return file.read()
 
     def _check_sizes(self) -> None:
         for name, size in self._sizes.items():
@@ -76,6 +78,8 @@ class Result:
         with open(path, "rb") as file:
             file.seek(offset)
             data, end = memoryview(file.read(size)), 0
+        if self._read("checksums.tsv") != self._list:
+            raise JobFailed(f"another run has replaced {self._folder} while this script read it")
         while end + _HEAD.size <= len(data):
             length, checksum = _HEAD.unpack_from(data, end)
             record = data[end + _HEAD.size :][:length]
@@ -88,6 +92,12 @@ class Result:
                 f"{path} is damaged at byte {offset + end}: remove {self._folder} and "
                 f"{self._folder}.state, and run the script again"
             )
+
+
+def read_list(checksums: bytes) -> dict[str, int]:
+    """The size of each file that a `checksums.tsv` names."""
+    rows = [line.split("\t") for line in checksums.decode().splitlines() if line[:1] != "#"]
+    return {name: int(size) for _, size, name in rows}
 
 
 def read(output: str | os.PathLike[str]) -> Result:

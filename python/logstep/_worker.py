@@ -1,26 +1,40 @@
 """A process that runs one step's functions for one thread of a node.
 
-A frame is two lengths of four bytes, a key, and a value. For each call, the node sends a task's number
-in eight bytes, or all ones and then frames to reduce, up to an empty one. The worker answers with
-frames. The last has no key, and its value is empty or says what went wrong. Before it may come one
-with no key, whose value is a zero byte and the end of what the call wrote to `sys.stderr`.
+The worker first sends its process id, in four bytes. A frame is two lengths of four bytes, a key, and
+a value. For each call, the node sends a letter and a number in eight bytes:
+
+    m  Map this task.
+    r  Reduce the frames that follow, up to an empty one.
+    i  Fail with an account of how the worker with this id has died.
+
+The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
+Before it may come others with no key: a zero byte and the end of what the call wrote to `sys.stderr`,
+and a byte of one if the worker asks to be replaced.
 """
 
 from __future__ import annotations
 
+import faulthandler
+import os
+import signal
 import socket
 import struct
 import sys
+import time
 from typing import Any, BinaryIO, TextIO
 
 from ._calls import Failure, Frames, Step
 from ._common import Watch
+from ._dispatcher import Death
 from ._errors import JobFailed
+from ._trail import Trail
 
 _LENGTHS = struct.Struct("<II")
-_REDUCE = b"\xff" * 8
+_REQUEST = struct.Struct("<cQ")
 _BUFFER_BYTES = 1 << 16
 _STDERR_LETTERS = 16 << 10
+_LEAK_BYTES = 128 << 20
+_LEAK_SECONDS = 0.02
 
 
 class _Stderr:
@@ -41,31 +55,73 @@ class _Stderr:
         return getattr(self._stream, name)
 
 
-def serve(node: socket.socket, step: Step, watch: Watch) -> None:
+class _Leaks:
+    """What the first call keeps may be a cache. Later calls may add as much again, and no more."""
+
+    def __init__(self) -> None:
+        self._at_start, self._limit, self._due = _private_bytes(), 0, 0.0
+
+    def are_too_large(self) -> bool:
+        if time.monotonic() < self._due:
+            return False
+        held, self._due = _private_bytes(), time.monotonic() + _LEAK_SECONDS
+        self._limit = self._limit or held + max(_LEAK_BYTES, held - self._at_start)
+        return held > self._limit
+
+
+def serve(
+    step: Step, watch: Watch, node: socket.socket, trail: Trail, deaths: dict[int, Death]
+) -> None:
     """Answers calls until one fails or the node hangs up."""
+    node.sendall(os.getpid().to_bytes(4, "little"))
+    faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
     requests, out = node.makefile("rb", _BUFFER_BYTES), node.makefile("wb", _BUFFER_BYTES)
-    problem = b""
-    while not problem and (task := requests.read(8)):
-        number = int.from_bytes(task, "little")
+    problem, leaks = b"", _Leaks()
+    while not problem and (request := requests.read(_REQUEST.size)):
+        kind, number = _REQUEST.unpack(request)
         try:
+            if kind == b"i":
+                raise JobFailed(_account(deaths.get(number), step))
+            trail.at("the reading of its input")
             for key, value in (
-                step.reduce(_frames(requests)) if task == _REDUCE else step.map(number)
+                step.reduce(_frames(requests), trail) if kind == b"r" else step.map(number, trail)
             ):
                 out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
             watch.check()
         except (Failure, JobFailed) as error:
             problem = str(error).encode(errors="replace")
         except Exception as error:
-            call = ("reduce of", "a part") if task == _REDUCE else ("task", number)
+            call = ("reduce of", "a part") if kind == b"r" else ("task", number)
             problem = str(Failure(*call, error)).encode(errors="replace")
         sys.stdout.flush()
         stderr.flush()
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
+        if leaks.are_too_large():
+            out.write(_LENGTHS.pack(0, 1) + b"\1")
         out.write(_LENGTHS.pack(0, len(problem)) + problem)
         out.flush()
+
+
+def _account(death: Death | None, step: Step) -> str:
+    if death is None:
+        return "its Python worker died"
+    if not os.WIFSIGNALED(death.status):
+        how = f"exited with status {os.WEXITSTATUS(death.status)}"
+    else:
+        number = os.WTERMSIG(death.status)
+        name = next((it.name for it in signal.Signals if it == number), "unnamed")
+        how = f"was killed by signal {number} ({name})"
+    cause = ". It may have run out of memory" if "SIGKILL" in how else ""
+    return f"its Python worker {how} in {step.describe(death.trail)}{cause}"
+
+
+def _private_bytes() -> int:
+    with open("/proc/self/statm", "rb") as file:
+        _, resident, shared = map(int, file.read().split()[:3])
+    return (resident - shared) * os.sysconf("SC_PAGESIZE")
 
 
 def _frames(requests: BinaryIO) -> Frames:

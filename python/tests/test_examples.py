@@ -46,6 +46,19 @@ def test_pagerank():
     assert said == f"page {ranks.argmax()} has the highest rank, {ranks.max():.6f}\n"
 
 
+def test_the_readmes_example():
+    reads = ["".join(dice.choice(list("AACCGGTTN" if n % 9 else "AC"), 60)) for n in range(900)]
+    for name in "ab":
+        Path(name).write_text("".join(f"@r\n{read}\n+\n{'A' * 60}\n" for read in reads))
+    readme = (EXAMPLES.parents[1] / "README.md").read_text()
+    Path("job.py").write_text(readme.split("```python")[1].split("```")[0])
+    said = subprocess.check_output([sys.executable, "job.py", "a", "b"], text=True)
+    kmers = [read[at : at + 21] for read in reads for at in range(40)]
+    kmers = [kmer for kmer in kmers if "N" not in kmer]
+    assert said == f"{len(set(kmers))} different 21-mers\n"
+    assert sum(counts.sum() for _, (_, counts) in logstep.read("out")) == 2 * len(kmers)
+
+
 def test_join():
     Path("names.csv").write_text("star,name\n10,Vega\n2,Sirius\n3,Unseen\n")
     Path("night.csv").write_text("star,magnitude\n2,-1.4\n10,0.03\n2,-1.5\n4,6\n")

@@ -134,19 +134,20 @@ def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
     assert "warning: the file data is not as it was" in run(COPY, "state", "1")
 
 
-def test_a_set_that_a_function_goes_through_in_another_order_gets_a_warning(run, monkeypatch):
+def test_a_set_that_a_function_goes_through_in_another_order_is_refused(run, monkeypatch):
     script = """
         WORDS = set("abcdefghij")
         with logstep.Job("out", threads=1) as job:
             job.run(["face"], map=lambda text: [(0, [word in text for word in WORDS])])
     """
-    for seed in "1", "2":
-        monkeypatch.setenv("PYTHONHASHSEED", seed)
-        assert ("warning: the order of the set `WORDS`" in run(script)) == (seed == "2")
+    monkeypatch.setenv("PYTHONHASHSEED", "1")
+    run(script)
+    monkeypatch.setenv("PYTHONHASHSEED", "2")
+    assert "its `map` changed (the order of sets)" in run(script, status=1)
 
 
 def test_work_that_depends_on_the_hashes_of_strings_is_not_mixed(run, monkeypatch):
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    monkeypatch.setenv("PYTHONHASHSEED", "random")
     script = "with logstep.Job('out') as job: job.run('ab', map=lambda it: [(hash(it), 0)])"
     assert "PYTHONHASHSEED" in run(script)
     assert "its `map` changed (hash())" in run(script, status=1)

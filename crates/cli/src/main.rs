@@ -7,6 +7,7 @@ mod command {
     pub mod demo;
     pub mod index;
     pub mod logs;
+    pub mod python_host;
     pub mod python_step;
     pub mod score;
     pub mod simulate;
@@ -42,6 +43,7 @@ enum Command {
     Index(command::index::Args),
     Score(command::score::Args),
     Bench(command::bench::Args),
+    PythonHost(command::python_host::Args),
     PythonStep(command::python_step::Args),
     Completions(command::completions::Args),
 }
@@ -77,6 +79,7 @@ fn main() -> ExitCode {
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Bench(args) => args.run(),
+        Command::PythonHost(args) => args.run(),
         Command::PythonStep(args) => args.run(),
         Command::Completions(args) => args.run(),
     };

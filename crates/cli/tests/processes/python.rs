@@ -41,3 +41,13 @@ fn everyday() {
 fn reruns() {
     pytest("test_reruns.py");
 }
+
+#[test]
+fn workers() {
+    pytest("test_workers.py");
+}
+
+#[test]
+fn overwrite() {
+    pytest("test_overwrite.py");
+}

@@ -26,15 +26,20 @@ use self::{
 /// The digest of this job's code. The Python module makes that of its own.
 pub const DIGEST: &str = env!("DIGEST");
 
-/// The state folder of a script's latest step, if `state` is a script's. Otherwise `state` itself.
+/// The state folder of the step that a script worked on last, if `state` is a script's. Otherwise
+/// `state` itself. With `overwrite`, that need not be the step with the highest number.
 pub fn latest_step(state: &Path) -> PathBuf {
     let steps = (1..).map(|step| state.join(format!("step-{step}.state")));
-    steps.take_while(|step| step.is_dir()).last().unwrap_or_else(|| state.to_owned())
+    let date = |step: &PathBuf| {
+        let folder = step.join("log").metadata().or_else(|_| step.metadata());
+        folder.and_then(|it| it.modified()).ok()
+    };
+    steps.take_while(|step| step.is_dir()).max_by_key(date).unwrap_or_else(|| state.to_owned())
 }
 
 /// The output of the script whose state folder this is, if that has been put in place.
 pub fn published_output(state: &Path) -> Option<PathBuf> {
-    state.join("published").canonicalize().ok()
+    state.join("published").read_link().ok()
 }
 
 /// What the Python module says about a step.

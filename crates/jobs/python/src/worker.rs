@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, Pairs, TaskId};
+use logstep_api::{Context, CpuWatch, Pairs, TaskId};
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -30,13 +30,25 @@ struct Worker {
     stream: UnixStream,
     /// A function may change its task, so a second attempt needs a new fork of the script.
     mapped: HashSet<u64>,
+    pid: u32,
 }
+
+/// The worker's end of a connection has closed.
+#[derive(Debug, thiserror::Error)]
+#[error("its Python worker died")]
+struct Died;
 
 /// What a worker is to do.
 #[derive(Clone, Copy)]
 pub enum Request {
-    Map { task: u64 },
+    Map {
+        task: u64,
+    },
     Reduce,
+    /// Fail with an account of how another worker has died.
+    Inquest {
+        pid: u32,
+    },
 }
 
 /// The sending half of a call.
@@ -47,10 +59,16 @@ pub struct Replies<'a> {
     stream: BufReader<Patient<'a>>,
     request: Request,
     cx: &'a Context,
+    /// Set if the worker has grown so much that it should take no more calls.
+    retires: &'a mut bool,
 }
 
 /// Reads for as long as the call is wanted.
-struct Patient<'a>(&'a UnixStream, &'a Context);
+struct Patient<'a> {
+    stream: &'a UnixStream,
+    cx: &'a Context,
+    cpu: Option<CpuWatch>,
+}
 
 impl Workers {
     pub fn new(address: &str) -> Self {
@@ -64,32 +82,61 @@ impl Workers {
         cx: &Context,
         converse: impl FnOnce(Requests, Replies) -> Result<()>,
     ) -> Result<()> {
-        let task = match request {
-            Request::Map { task } => task,
-            Request::Reduce => u64::MAX,
-        };
+        let is_new =
+            |it: &Worker| !matches!(request, Request::Map { task } if it.mapped.contains(&task));
         let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
-        let Worker { stream, mut mapped } = match idle.filter(|it| !it.mapped.contains(&task)) {
-            Some(worker) => worker,
-            None => self.connect().context("cannot reach the script's Python workers")?,
-        };
-        if let Request::Map { task } = request {
-            mapped.insert(task);
+        let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
+        match worker.call(request, cx, converse) {
+            Ok(false) => self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(worker),
+            Ok(true) => {}
+            Err(error) if error.is::<Died>() && !cx.is_cancelled() => {
+                let inquest = Request::Inquest { pid: worker.pid };
+                self.connect(cx)
+                    .context(Died)?
+                    .call(inquest, cx, |_, it| it.each(|_, _| Ok(())))?;
+                return Err(error);
+            }
+            Err(error) => return Err(error),
         }
-        (&stream).write_all(&task.to_le_bytes()).context(DIED)?;
-        let replies = BufReader::with_capacity(BUFFER_BYTES, Patient(&stream, cx));
-        converse(
-            Requests(BufWriter::with_capacity(BUFFER_BYTES, &stream)),
-            Replies { stream: replies, request, cx },
-        )?;
-        self.idle.lock().unwrap_or_else(PoisonError::into_inner).push(Worker { stream, mapped });
         Ok(())
     }
 
-    fn connect(&self) -> io::Result<Worker> {
-        let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
-        stream.set_read_timeout(Some(CANCEL_PERIOD))?;
-        Ok(Worker { stream, mapped: HashSet::new() })
+    fn connect(&self, cx: &Context) -> Result<Worker> {
+        let connect = || {
+            let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
+            stream.set_read_timeout(Some(CANCEL_PERIOD))?;
+            let mut pid = [0; 4];
+            Patient { stream: &stream, cx, cpu: None }.read_exact(&mut pid)?;
+            io::Result::Ok(Worker { stream, mapped: HashSet::new(), pid: u32::from_le_bytes(pid) })
+        };
+        connect().context("cannot reach the script's Python workers")
+    }
+}
+
+impl Worker {
+    /// Says whether the worker retires.
+    fn call(
+        &mut self,
+        request: Request,
+        cx: &Context,
+        converse: impl FnOnce(Requests, Replies) -> Result<()>,
+    ) -> Result<bool> {
+        let (kind, number, cpu) = match request {
+            Request::Map { task } => {
+                self.mapped.insert(task);
+                (b'm', task, None)
+            }
+            Request::Reduce => (b'r', 0, Some(CpuWatch::new(self.pid))),
+            Request::Inquest { pid } => (b'i', pid.into(), None),
+        };
+        let (mut stream, mut retires) = (&self.stream, false);
+        stream.write_all(&[&[kind][..], &number.to_le_bytes()].concat()).context(Died)?;
+        let replies = BufReader::with_capacity(BUFFER_BYTES, Patient { stream, cx, cpu });
+        converse(
+            Requests(BufWriter::with_capacity(BUFFER_BYTES, stream)),
+            Replies { stream: replies, request, cx, retires: &mut retires },
+        )?;
+        Ok(retires)
     }
 }
 
@@ -125,7 +172,7 @@ impl Replies<'_> {
         let received = self.receive(take);
         if received.is_err() {
             // Whoever feeds the worker must not wait for it to read on.
-            let _ = self.stream.get_ref().0.shutdown(Shutdown::Both);
+            let _ = self.stream.get_ref().stream.shutdown(Shutdown::Both);
         }
         received
     }
@@ -134,7 +181,7 @@ impl Replies<'_> {
         let mut frame = Vec::new();
         loop {
             let mut lengths = [[0; 4]; 2];
-            self.stream.read_exact(lengths.as_flattened_mut()).context(DIED)?;
+            self.stream.read_exact(lengths.as_flattened_mut()).context(Died)?;
             let [key_bytes, value_bytes] = lengths.map(|bytes| u32::from_le_bytes(bytes) as usize);
             let (bytes, limit) = (key_bytes + value_bytes, self.cx.max_pair_bytes());
             ensure!(
@@ -142,7 +189,7 @@ impl Replies<'_> {
                 "a value pickles to {bytes} bytes, and the limit is {limit}: raise `memory`"
             );
             frame.resize(bytes, 0);
-            self.stream.read_exact(&mut frame).context(DIED)?;
+            self.stream.read_exact(&mut frame).context(Died)?;
             match frame.split_at(key_bytes) {
                 ([], []) => return Ok(()),
                 ([], [0, stderr @ ..]) => {
@@ -150,6 +197,7 @@ impl Replies<'_> {
                         if let Request::Map { task } = self.request { Some(task) } else { None };
                     self.cx.log(task.map(TaskId), &String::from_utf8_lossy(stderr));
                 }
+                ([], [1]) => *self.retires = true,
                 ([], traceback) => return Err(anyhow!("{}", String::from_utf8_lossy(traceback))),
                 (key, value) => take(key, value)?,
             }
@@ -160,15 +208,15 @@ impl Replies<'_> {
 impl Read for Patient<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         loop {
-            match self.0.read(bytes) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.1.is_cancelled() => {}
+            match self.stream.read(bytes) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.cx.is_cancelled() => {
+                    self.cpu.iter_mut().for_each(|cpu| cpu.poll(self.cx));
+                }
                 result => return result,
             }
         }
     }
 }
-
-const DIED: &str = "its Python worker died, as it does if it crashes or runs out of memory";
 
 fn write_frame(stream: &mut impl Write, key: &[u8], value: &[u8]) -> io::Result<()> {
     let lengths = [key.len(), value.len()].map(|bytes| (bytes as u32).to_le_bytes());

@@ -1,0 +1,26 @@
+//! `logstep python-host`, which tells a Python script where it runs.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use logstep_engine::ClusterOptions;
+
+/// Print this process's place among the hosts
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let place = serde_json::json!({
+            "is_first": logstep_launcher::is_first(&self.cluster)?,
+            "is_alone": logstep_launcher::host_number(&self.cluster).is_none(),
+            "name": logstep_launcher::host_name(&self.cluster),
+        });
+        println!("{place}");
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,96 @@
+"""Gives the script the same hashes in every process, by starting it again with PYTHONHASHSEED=0.
+
+Python salts the hashes of strings afresh in each process, and so goes through a set in another
+order. Two hosts, or a run and its resume, would then number the same set in two ways. The salt cannot
+be changed in a running process. But a script that has done nothing yet can start again unnoticed.
+"""
+
+from __future__ import annotations
+
+import ast
+import os
+import sys
+
+from ._own_code import is_own
+
+REMEDY = "put `import logstep` among the script's first imports, or start it with PYTHONHASHSEED=0"
+
+# Calls that scripts make among their imports, and that leave no trace outside the process.
+_HARMLESS = (
+    *("sys.path.", "site.addsitedir", "os.environ.", "os.getenv", "os.getcwd", "os.path."),
+    *("Path", "pathlib.Path", "str", "warnings.", "matplotlib.use", "logging.getLogger"),
+    *("set", "frozenset", "dict", "list", "tuple", "range", "len", "re.compile", "np.array"),
+    *("namedtuple", "collections.namedtuple", "dataclass", "field", "TypeVar"),
+)
+_IMPORTERS = "logstep", "importlib", "_frozen_importlib", "runpy"
+
+
+def fix() -> None:
+    """Returns only if there is no need, or if it is too late."""
+    environment = _first_environment()
+    if environment.get(b"PYTHONHASHSEED") or sys.flags.ignore_environment or not _is_early():
+        return
+    with open("/proc/self/cmdline", "rb") as file:
+        command = [os.fsencode(sys.executable), *file.read().split(b"\0")[1:-1]]
+    os.execve(sys.executable, command, {**environment, b"PYTHONHASHSEED": b"0"})
+
+
+def is_fixed() -> bool:
+    """Setting the variable in the script itself comes too late."""
+    seed = _first_environment().get(b"PYTHONHASHSEED", b"")
+    return seed.isdigit() and not sys.flags.ignore_environment
+
+
+def _first_environment() -> dict[bytes, bytes]:
+    with open("/proc/self/environ", "rb") as file:
+        entries = [entry.partition(b"=") for entry in file.read().split(b"\0")]
+    return {name: value for name, _, value in entries if name}
+
+
+def _is_early() -> bool:
+    """Whether the script, and those of its own modules that it has imported, have only imported."""
+    if "mpi4py.MPI" in sys.modules:
+        # MPI lets each rank start only once.
+        return False
+    reached, frame = {}, sys._getframe()
+    while frame := frame.f_back:
+        reached[frame.f_globals.get("__name__")] = frame.f_lineno
+    for name in filter(is_own, list(sys.modules)):
+        # A shell or a notebook has no file, and another program may be running the script.
+        path = getattr(sys.modules[name], "__file__", None) or ""
+        if not os.path.isfile(path) or name == "__main__" and name not in reached:
+            return False
+        try:
+            with open(path, "rb") as file:
+                statements = ast.parse(file.read()).body
+        except (OSError, SyntaxError, ValueError):
+            return False
+        ran = [it for it in statements if name == "__main__" or not _is_main_guard(it)]
+        if any(_has_effects(it, reached.get(name, sys.maxsize)) for it in ran):
+            return False
+    # An installed program, such as pytest, would hide its work in a function that it imports.
+    return all(is_own(it) or str(it).startswith(_IMPORTERS) for it in reached)
+
+
+def _is_main_guard(node: ast.AST) -> bool:
+    return isinstance(node, ast.If) and not node.orelse and "'__main__'" in ast.dump(node.test)
+
+
+def _has_effects(node: ast.AST, last_line: int) -> bool:
+    if getattr(node, "lineno", 0) > last_line or isinstance(node, (ast.FunctionDef, ast.Lambda)):
+        return False
+    if isinstance(node, ast.Call):
+        name = _dotted(node.func)
+        if not any(name == it or it[-1] == "." and name.startswith(it) for it in _HARMLESS):
+            return True
+    # A loop may have gone on beyond the import, and come back to it.
+    return isinstance(node, (ast.For, ast.While)) or any(
+        _has_effects(child, last_line) for child in ast.iter_child_nodes(node)
+    )
+
+
+def _dotted(node: ast.AST) -> str:
+    if isinstance(node, ast.Attribute):
+        # Such as `Path(__file__).resolve()`, whose inner call is judged apart.
+        return "Path" if node.attr == "resolve" else f"{_dotted(node.value)}.{node.attr}"
+    return getattr(node, "id", "")

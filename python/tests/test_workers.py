@@ -1,0 +1,129 @@
+"""Workers that are many, slow, leaky or dead, and the hashes that they see."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from test_faults import processes_in_this_folder, ran
+
+
+def status():
+    return json.load(os.popen("logstep status out --json"))
+
+
+@pytest.mark.parametrize(
+    "items, chunksize, tasks", [(5000, None, 5000), (40_000, None, 20_000), (9, 4, 3)]
+)
+def test_a_long_list_is_many_tasks(run, items, chunksize, tasks):
+    said = run(f"""
+        add = lambda _, values: sum(values)
+        with logstep.Job("out", threads=2) as job:
+            pairs = [(0, 1)] * {items}
+            print(list(job.run(pairs, combine=add, reduce=add, chunksize={chunksize})))
+    """)
+    assert said.startswith(f"[(0, {items})]") and status()["total_tasks"] == tasks
+
+
+def test_a_reducer_that_computes_for_long_is_not_taken_for_stalled(run):
+    run("""
+        def slow(key, values):
+            open("ran", "a").write("reduce\\n")
+            end = time.monotonic() + 25
+            while time.monotonic() < end:
+                sum(range(1_000_000))
+                time.sleep(0.02)
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, 0)], reduce=slow)
+    """)
+    assert (ran(), status()["epoch"]) == (["reduce"], 1)
+
+
+@pytest.mark.parametrize(
+    "arguments, named",
+    [
+        ("map=lambda it: [(it, crash(it))], chunksize=3", "signal 11 (SIGSEGV) in map of 'b'"),
+        ("map=lambda it: [(it, 0)], reduce=crash", "signal 11 (SIGSEGV) in reduce of the key 'b'"),
+        ("map=lambda it: os._exit(3) if it == 'b' else []", "status 3 in map of 'b'"),
+    ],
+)
+def test_a_crash_names_its_input_and_its_signal(run, arguments, named):
+    script = f"""
+        import ctypes
+        def crash(name, *_):
+            return name == "b" and ctypes.string_at(0)
+        with logstep.Job("out", threads=1) as job:
+            job.run("abc", {arguments})
+    """
+    assert named in run(script, status=1)
+
+
+def test_a_worker_that_leaks_is_replaced_and_one_that_caches_is_not(run):
+    said = run("""
+        kept = []
+        def keep(task, leaks):
+            if leaks or not kept:
+                kept.append(b"x" * ((40 if leaks else 200) << 20))
+            time.sleep(0.02)
+            yield os.getpid(), len(kept)
+        with logstep.Job("out", threads=1) as job:
+            for leaks in True, False:
+                most = job.run(range(20), map=keep, reduce=lambda _, v, __: max(v), shared=leaks)
+                print([held for _, held in most])
+    """)
+    assert said.startswith("[5, 5, 5, 5]\n[1]\n")
+
+
+def test_no_child_of_a_worker_outlives_the_step(run):
+    run("""
+        import subprocess
+        def spawn(task):
+            subprocess.Popen("sleep 600 & setsid sleep 600 & sleep 600", shell=True, start_new_session=True)
+            return []
+        with logstep.Job("out", threads=2) as job:
+            job.run(range(4), map=spawn)
+    """)
+    assert not processes_in_this_folder()
+
+
+NUMBERS_A_SET = """
+    WORDS = [f"w{n}" for n in range(50)]
+    def number(task):
+        yield task, list(set(WORDS))
+    with logstep.Job(sys.argv[1], threads=1) as job:
+        print(list(job.run([0], map=number)))
+"""
+
+
+def test_a_set_has_the_same_order_in_every_run(run, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    assert run(NUMBERS_A_SET, "out") == run(NUMBERS_A_SET, "other")
+    assert "warning" not in run(NUMBERS_A_SET, "out")
+
+
+@pytest.mark.parametrize("use, status", [("list(set(WORDS))", 1), ("'a' in {'a', 'b'}", 0)])
+def test_a_script_that_imports_late_is_not_started_twice_nor_mixes_two_orders(
+    monkeypatch, use, status
+):
+    def run(steps):
+        script = "open('ran', 'a').write('script\\n')\nimport logstep, sys\nif 1:" + NUMBERS_A_SET
+        script = script.replace("print(list(", f"for _ in range({steps}): print(list(")
+        Path("job.py").write_text(script.replace("list(set(WORDS))", use))
+        return (
+            os.system(f"{sys.executable} job.py out 2>said; status=$?; rm -r out; exit $status")
+            >> 8
+        )
+
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    assert (run(steps=1), run(steps=1), ran()) == (0, 0, ["script"] * 2)
+    assert run(steps=2) == status and "PYTHONHASHSEED=0" in Path("said").read_text()
+
+
+def test_a_script_without_srun_in_an_allocation_gets_one_warning(run, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_NUM_NODES", "4")
+    said = run("""
+        with logstep.Job("out", threads=1) as job:
+            job.run(job.run([(0, 0)]))
+    """)
+    assert said.count("logstep: warning: Slurm has allocated 4 hosts") == 1

@@ -2,7 +2,7 @@
 //!
 //! This is done once for each candidate haplotype, and never for a read.
 
-use std::{mem, ops::Range};
+use std::{array::from_fn, mem, ops::Range};
 
 use crate::allele;
 
@@ -23,7 +23,9 @@ pub fn gaps(reference: &[u8], bases: &[u8]) -> Option<Vec<Gap>> {
         Vec::new()
     } else if theirs.is_empty() || ours.is_empty() {
         vec![Gap { position: 0, deleted: theirs.len(), inserted: ours.len() }]
-    } else if (theirs.len() + 1) * Band::new(theirs.len(), ours.len()).width <= MOST_CELLS {
+    } else if theirs.len() + ours.len() <= MOST_BASES
+        && (theirs.len() + 1) * Band::new(theirs.len(), ours.len()).width <= MOST_CELLS
+    {
         gotoh(theirs, ours)
     } else {
         return None;
@@ -57,18 +59,21 @@ pub fn differing<'a>(a: &'a [u8], b: &'a [u8]) -> (usize, [&'a [u8]; 2]) {
 }
 
 /// Roughly the odds against each difference in decibels, given that there is another nearby.
-const TRANSITION: u32 = 16;
-const TRANSVERSION: u32 = 21;
-const GAP_OPENING: u32 = 26;
-const DELETED_BASE: u32 = 3;
+const TRANSITION: i16 = 16;
+const TRANSVERSION: i16 = 21;
+const GAP_OPENING: i16 = 26;
+const DELETED_BASE: i16 = 3;
 /// It costs more, since it could have been any of four.
-const INSERTED_BASE: u32 = 9;
+const INSERTED_BASE: i16 = 9;
 
-fn substitution(old: u8, new: u8) -> u32 {
+#[inline]
+fn substitution(old: u8, new: u8) -> i16 {
     let is_transition = allele::code(old) ^ allele::code(new) == 3;
-    u32::from(old != new) * if is_transition { TRANSITION } else { TRANSVERSION }
+    i16::from(old != new) * if is_transition { TRANSITION } else { TRANSVERSION }
 }
 
+/// No alignment of so many costs [`NEVER`].
+const MOST_BASES: usize = 2500;
 const MOST_CELLS: usize = 1 << 17;
 
 /// The cells of each row that an alignment may pass through: those between the diagonals on which
@@ -100,41 +105,35 @@ const MATCH: usize = 0;
 const DELETION: usize = 1;
 const INSERTION: usize = 2;
 
+/// The least cost of each cell of a row, for each state. Column `j` is at index `j + 1`.
+type Row = [Vec<i16>; 3];
+
+/// More than any alignment costs.
+const NEVER: i16 = i16::MAX;
+
 /// Global alignment with affine gaps, no two of which touch.
 fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
-    const NEVER: u32 = u32::MAX / 16;
     let band = Band::new(reference.len(), bases.len());
     // For each cell, two bits for each state: the state before it.
     let mut trace = vec![0u8; (reference.len() + 1) * band.width];
-    let mut row = vec![[NEVER; 3]; band.columns];
-    // A cost and the state that has it are one number, so that choosing takes no branch.
-    let way = |cost: u32, state: usize| cost << 2 | state as u32;
-    let cheapest = |[a, b, c]: [u32; 3]| way(a, MATCH).min(way(b, DELETION)).min(way(c, INSERTION));
-    let gap = |from: [u32; 3], state: usize, each: u32| {
-        way(from[MATCH] + GAP_OPENING + each, MATCH).min(way(from[state] + each, state))
-    };
-    for (i, trace) in trace.chunks_mut(band.width).enumerate() {
-        let columns = band.row(i);
-        // The cell that the band has just left is used once more.
-        let passed = row.get_mut(columns.start.wrapping_sub(1));
-        let mut diagonal = passed.map_or([NEVER; 3], |cell| mem::replace(cell, [NEVER; 3]));
-        let mut left = [NEVER; 3];
-        let old = reference.get(i.wrapping_sub(1)).copied().unwrap_or(0);
-        for (j, (cell, trace)) in columns.clone().zip(row[columns].iter_mut().zip(trace)) {
-            let new = bases.get(j.wrapping_sub(1)).copied().unwrap_or(0);
-            let ways = [
-                if i + j == 0 { 0 } else { cheapest(diagonal) + (substitution(old, new) << 2) },
-                gap(*cell, DELETION, DELETED_BASE),
-                gap(left, INSERTION, INSERTED_BASE),
-            ];
-            *trace = (ways[0] & 3 | (ways[1] & 3) << 2 | (ways[2] & 3) << 4) as u8;
-            (diagonal, left) = (*cell, ways.map(|way| way >> 2));
-            *cell = left;
-        }
+    let [mut above, mut row]: [Row; 2] = from_fn(|_| from_fn(|_| vec![NEVER; band.columns + 1]));
+    // Row 0 and column 0 face a padding that matches itself.
+    let [olds, news] = [reference, bases].map(|text| [&[0], text].concat());
+    above[MATCH][0] = 0;
+    for (i, (trace, &old)) in trace.chunks_mut(band.width).zip(&olds).enumerate() {
+        let Range { start, end } = band.row(i);
+        let [matched, deleted, inserted] = row.each_mut().map(|costs| {
+            costs[start] = NEVER;
+            &mut costs[start + 1..=end]
+        });
+        let from = above.each_ref().map(|costs| &costs[start..=end]);
+        step_down(from, old, &news[start..end], [matched, deleted], trace);
+        step_right(matched, inserted, trace);
+        mem::swap(&mut above, &mut row);
     }
 
     let (mut i, mut j) = (reference.len(), bases.len());
-    let mut state = cheapest(row[bases.len()]) as usize & 3;
+    let mut state = usize::from(cheapest(above.each_ref().map(|costs| costs[j + 1])).1);
     let (mut gaps, mut later) = (Vec::<Gap>::new(), MATCH);
     while i + j > 0 {
         let before = usize::from(trace[i * band.width + j - band.row(i).start] >> (2 * state) & 3);
@@ -153,6 +152,46 @@ fn gotoh(reference: &[u8], bases: &[u8]) -> Vec<Gap> {
     gaps
 }
 
+/// Fills a row's matches and deletions from the row `above`, which starts one column sooner.
+/// No cell depends on another, so this compiles to vector instructions.
+fn step_down(
+    above: [&[i16]; 3],
+    old: u8,
+    news: &[u8],
+    [matched, deleted]: [&mut [i16]; 2],
+    trace: &mut [u8],
+) {
+    let width = trace.len();
+    let [a, b, c] = above.map(|costs| &costs[..width]);
+    let (opening, open) = (&above[MATCH][1..=width], &above[DELETION][1..=width]);
+    let (news, matched, deleted) = (&news[..width], &mut matched[..width], &mut deleted[..width]);
+    for j in 0..width {
+        let (cost, before) = cheapest([a[j], b[j], c[j]]);
+        matched[j] = cost.saturating_add(substitution(old, news[j]));
+        let opened = opening[j].saturating_add(GAP_OPENING);
+        deleted[j] = opened.min(open[j]).saturating_add(DELETED_BASE);
+        trace[j] = before | (u8::from(open[j] < opened) * DELETION as u8) << 2;
+    }
+}
+
+/// Fills a row's insertions from its matches.
+fn step_right(matched: &[i16], inserted: &mut [i16], trace: &mut [u8]) {
+    let (mut opened, mut open) = (i32::from(NEVER), i32::from(NEVER));
+    for ((&matched, inserted), trace) in matched.iter().zip(inserted).zip(trace) {
+        *trace |= (u8::from(open < opened) * INSERTION as u8) << 4;
+        open = opened.min(open) + i32::from(INSERTED_BASE);
+        *inserted = open.min(NEVER.into()) as i16;
+        opened = i32::from(matched) + i32::from(GAP_OPENING);
+    }
+}
+
+/// The least of a cell's costs, and the first state that has it.
+#[inline]
+fn cheapest([matched, deleted, inserted]: [i16; 3]) -> (i16, u8) {
+    let least = matched.min(deleted).min(inserted);
+    (least, u8::from(matched != least) + u8::from((matched != least) & (deleted != least)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -166,6 +205,18 @@ mod tests {
     fn gaps_move_to_the_start_of_their_repeats() {
         assert_eq!(brief("GTCACACAGG", "GTCACAGG"), [(2, 2, 0)]);
         assert_eq!(brief("GTCACACAGGATTTTC", "GTCACAGGATTTTTC"), [(2, 2, 0), (11, 0, 1)]);
+    }
+
+    #[test]
+    fn a_long_haplotype_with_many_differences_is_aligned() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let reference: Vec<u8> = (0..700).filter_map(|_| rng.choice(*b"ACGT")).collect();
+        let mut bases =
+            [&reference[..200], &reference[240..500], b"NNN", &reference[500..]].concat();
+        bases.iter_mut().step_by(15).for_each(|base| *base = b'N');
+        let gaps = gaps(&reference, &bases).unwrap();
+        let lengths: Vec<_> = gaps.iter().map(|gap| (gap.deleted, gap.inserted)).collect();
+        assert_eq!(lengths, [(40, 0), (0, 3)]);
     }
 
     #[test]

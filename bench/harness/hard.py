@@ -4,6 +4,7 @@ The seed chooses the regions as well as the variants and the reads. A set that w
 called against chromosome 20. One that does joins its pieces into one contig of the same name.
 """
 
+import gzip
 import json
 import random
 import re
@@ -119,6 +120,25 @@ def hla(folder, sources):
         _sheet(folder / f"person{number}", ["S"])
 
 
+def strains(folder, sources):
+    """Real haplotypes that are about 5% apart, from strains of Helicobacter pylori.
+
+    They lie in pieces of 20 kb among human sequence. In half of those, one chromosome is ordinary.
+    """
+    rng, bases, variants = sources.rng, sources.piece(20_000), []
+    first, *others = rng.sample(_pylori(), 3)
+    starts = rng.sample(range(0, len(first) - 20_000, 20_000), int(12 * sources.scale))
+    for number, start in enumerate(starts):
+        piece = first[start : start + 20_000]
+        for other, genotype in zip(others[: 1 + number % 2], HETEROZYGOUS, strict=False):
+            differences = _differences(folder, piece, other, len(bases))
+            variants += [it._replace(genotype=genotype) for it in differences]
+        bases += piece + sources.piece(20_000)
+    _reference(folder, bases)
+    _person(folder / "S", rng, bases, (0, len(bases)), sorted(variants))
+    _sheet(folder, ["S"])
+
+
 def duplications(folder, sources, is_whole):
     """Half of the known duplications among ordinary sequence, all covered by reads."""
     rng, pieces = sources.rng, []
@@ -206,6 +226,7 @@ SETS = {
     "het10": partial(divergent, rate=0.1, genotypes=HETEROZYGOUS),
     "hom10": partial(divergent, rate=0.1, genotypes=HOMOZYGOUS),
     "hla": hla,
+    "strains": strains,
     "duplications": partial(duplications, is_whole=True),
     "paralogues": partial(duplications, is_whole=False),
     "structural": structural,
@@ -307,6 +328,8 @@ def _second_copies(folder, bases):
 def _differences(folder, reference, haplotype, offset):
     """The variants of `haplotype`, where its best alignment reaches, if `reference` is at `offset`."""
     alignments = _align(folder, reference, haplotype, "--cs", "-x", "asm20", "-z", 2000)
+    if not alignments:
+        return []
     fields = max(alignments, key=lambda it: int(it[9]))
     [steps] = (it[5:] for it in fields if it.startswith("cs:Z:"))
     variants, place = [], int(fields[7])
@@ -341,3 +364,12 @@ def _hla_haplotypes(folder):
         steps = {f"{it[1]}+": it[2] for it in lines if it[0] == "S"}
         steps |= {f"{name[:-1]}-": spike.reverse_complement(it) for name, it in steps.items()}
         yield ["".join(steps[step] for step in it[2].split(",")) for it in lines if it[0] == "P"]
+
+
+def _pylori():
+    """The genomes of five strains."""
+    tools.need_packages("ragout-examples")
+    files = sorted(tools.run("dpkg", "-L", "ragout-examples").split())
+    files = [Path(it) for it in files if "H.Pylori/references/" in it]
+    texts = (gzip.decompress(file.read_bytes()).decode() for file in files)
+    return [re.sub("[^ACGT]", "N", "".join(text.splitlines()[1:]).upper()) for text in texts]

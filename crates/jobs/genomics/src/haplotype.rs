@@ -1,7 +1,7 @@
 //! Weighs reads against whole haplotypes, where the aligner's word cannot be taken base by base.
 //!
 //! 1. The haplotypes are those that the reads spell (`proposals`), and those that their soft clips
-//!    assemble into (`assembly`).
+//!    assemble into (`assembly`). A clip that leads elsewhere is cut off (`breakpoint`).
 //! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
 //!    likelihood that allows for slips (`diplotypes`).
 //!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
@@ -11,6 +11,7 @@
 
 mod alignment;
 mod assembly;
+mod breakpoint;
 mod candidates;
 mod diplotypes;
 mod divergence;
@@ -22,7 +23,11 @@ mod sites;
 
 use std::ops::Range;
 
-pub use self::{assembly::assemble, event::Event};
+pub use self::{
+    assembly::{Assembled, assemble},
+    breakpoint::Breakpoint,
+    event::Event,
+};
 use self::{
     candidates::{Candidates, Excerpt},
     diplotypes::Diplotypes,
@@ -40,6 +45,8 @@ pub struct Window {
     pub snps: Vec<Event>,
     /// The events of each haplotype that was assembled. Some may lie outside it.
     pub assembled: Vec<Vec<Event>>,
+    /// Those whose reads may reach into it.
+    pub breakpoints: Vec<Breakpoint>,
 }
 
 /// What a window's reads came to.
@@ -59,8 +66,7 @@ impl Window {
     pub fn weigh(&self, pile: &Pile, model: &ErrorModel) -> Verdict {
         let room = 16 + 2 * self.longest_gap;
         let span = pile.reference.clamp(self.span.start - room..self.span.end + room);
-        let mut candidates =
-            Candidates::new(pile, self.span.clone(), span.clone(), &model.calibration);
+        let mut candidates = Candidates::new(pile, self, span.clone(), &model.calibration);
         for events in &self.assembled {
             let inside = events.iter().filter(|event| self.span.contains(&event.position));
             candidates.add_events(&inside.cloned().collect::<Vec<_>>());

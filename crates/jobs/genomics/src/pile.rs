@@ -52,7 +52,7 @@ pub struct Read {
 }
 
 /// One end of a read, as the genome runs.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
     Left,
     Right,

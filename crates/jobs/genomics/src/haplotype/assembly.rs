@@ -6,15 +6,24 @@
 
 use std::ops::Range;
 
-use super::event::Event;
+use super::{
+    breakpoint::{self, Breakpoint},
+    event::Event,
+};
 use crate::{
     allele::{self, BASES},
     pile::{Pile, Read, Side, Spelling},
 };
 
-/// Assembles from `seeds`, which are reads clipped on `side` near one place, best first. Gives the
-/// events of each haplotype that was found.
-pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Vec<Event>> {
+/// What lies behind a clip.
+pub enum Assembled {
+    /// Sequence that returns to the reference, by its events.
+    Haplotype(Vec<Event>),
+    Breakpoint(Breakpoint),
+}
+
+/// Assembles from `seeds`, which are reads clipped on `side` near one place, best first.
+pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
     let place = seeds[0].edge(side);
     let span = pile.reference.clamp(place - REACH..place + REACH);
     // A left clip is the mirror image of a right one, so contigs only ever grow to the right.
@@ -42,18 +51,37 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Vec<Event>> {
             Side::Left => (span.start..edge + stem, span.end - edge - stem),
             Side::Right => (edge - stem..span.end, edge - stem - span.start),
         };
-        let (seed, start) = (spell(seed, window), start.max(0) as usize);
+        let (seed, start) = (spell(seed, window.clone()), start.max(0) as usize);
         if tries == MOST_TRIES || contigs.iter().any(|contig| seed.agrees(0, contig)) {
             continue;
         }
         tries += 1;
-        let contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
-        if let Some(bases) = grow(contig, &reads, &reference, start) {
+        let mut contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
+        if let Some(bases) = grow(&mut contig, &reads, &reference, start) {
             contigs.push(bases[start..].to_vec());
             let bases = turned(bases);
             let events = Event::all(&pile.reference, span.clone(), &bases);
             let is_inverted = || has_inversion(pile.reference.get(span.clone()), &bases);
-            found.extend(events.filter(|events| events.len() == 1 || !is_inverted()));
+            if let Some(events) = events.filter(|events| events.len() == 1 || !is_inverted()) {
+                found.push(Assembled::Haplotype(events));
+                continue;
+            }
+        }
+        let clipped = contig.get(stem as usize..).unwrap_or_default();
+        let faced = reference.get(start + stem as usize..).unwrap_or_default();
+        if clipped.len() >= FOREIGN && !breakpoint::resembles(clipped, faced) {
+            let crosses = |(_, read): &(usize, &Read)| {
+                let lead = match side {
+                    Side::Left => read.span.end - edge,
+                    Side::Right => edge - read.span.start,
+                };
+                let lacking = (stem - lead).max(0) as usize;
+                lead > 0
+                    && spell(read, window.clone()).agrees(0, &contig[lacking.min(contig.len())..])
+            };
+            let reads = pile.over(edge - 1..edge + 1).filter(crosses).map(|it| it.0).collect();
+            found.push(Assembled::Breakpoint(Breakpoint { position: edge, side, reads }));
+            contigs.push(contig);
         }
     }
     found
@@ -68,6 +96,9 @@ const MOST_TRIES: usize = 3;
 /// A contig starts with this many of its seed's aligned bases, and then this many clipped ones.
 const STEM: i32 = 24;
 const TRUSTED: usize = 6;
+
+/// A breakpoint takes a contig with this many bases beyond the clip.
+const FOREIGN: usize = 30;
 
 /// The last bases of a contig, by which reads and the reference are searched.
 const TIP: usize = 18;
@@ -98,17 +129,15 @@ impl Text {
 }
 
 /// Grows `contig`, which leaves the `reference` at `start`, and gives the whole haplotype.
-fn grow(mut contig: Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> Option<Vec<u8>> {
+fn grow(contig: &mut Vec<u8>, reads: &[Text], reference: &[u8], start: usize) -> Option<Vec<u8>> {
     while contig.len() < LONGEST_CONTIG {
         let before = contig.len();
-        extend(&mut contig, reads);
+        extend(contig, reads);
         let tip = contig.last_chunk::<TIP>()?;
         let mut places = places(tip, reference).into_iter();
         match (places.next(), places.next()) {
             (Some(place), None) => {
-                return Some(
-                    [reference.get(..start)?, &contig, &reference[place + TIP..]].concat(),
-                );
+                return Some([reference.get(..start)?, contig, &reference[place + TIP..]].concat());
             }
             _ if contig.len() == before => break,
             _ => {}

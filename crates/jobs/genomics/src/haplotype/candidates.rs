@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{duplication, event::Event};
+use super::{Window, duplication, event::Event};
 use crate::{
     allele::{self, BASES},
     errors::Calibration,
@@ -61,12 +61,14 @@ impl<'a> Candidates<'a> {
     pub const MOST: usize = 48;
 
     /// The reads of `window`, with the reference over `span` as the only haplotype.
-    pub fn new(pile: &'a Pile, window: Range<i32>, span: Range<i32>, model: &Calibration) -> Self {
+    pub fn new(pile: &'a Pile, window: &Window, span: Range<i32>, model: &Calibration) -> Self {
         let (reads, haplotypes, bases, costs) = Default::default();
         let mut this = Self { reference: &pile.reference, span, reads, haplotypes, bases, costs };
         let mut spelling = Spelling::default();
-        for (index, read) in pile.over(window.clone()) {
-            pile.spell(read, window.clone(), &mut spelling);
+        for (index, read) in pile.over(window.span.clone()) {
+            let breakpoints = window.breakpoints.iter();
+            let own = breakpoints.fold(window.span.clone(), |own, it| it.trim(index, own));
+            pile.spell(read, own, &mut spelling);
             if spelling.bases.is_empty() {
                 continue;
             }
@@ -164,6 +166,15 @@ impl<'a> Candidates<'a> {
             }
         };
         host.bases.iter().zip(votes).map(elect).collect()
+    }
+
+    /// Whether `read`, laid on `haplotype`, overlaps what stands there for `site` of the reference.
+    pub fn reaches(&self, read: &Excerpt, haplotype: &Haplotype, site: Range<i32>) -> bool {
+        let earlier = haplotype.events.iter().filter(|event| event.position < site.start);
+        let origin = self.span.start - earlier.map(Event::change).sum::<i32>();
+        let offset = self.place(read, &haplotype.bases, &shifts(&haplotype.events)).1;
+        let start = origin + offset as i32;
+        start < site.end && site.start < start + read.bases.len() as i32
     }
 
     /// The least misfit of a read on a haplotype, and the offset at which it has that.

@@ -5,7 +5,7 @@
 
 use super::{
     candidates::{Candidates, Haplotype},
-    diplotypes::{Diplotypes, SECOND_COPY},
+    diplotypes::{Diplotypes, ORDINARY, SECOND_COPY},
     duplication,
 };
 use crate::{
@@ -29,9 +29,17 @@ pub fn sites(
     places.sort_unstable();
     places.dedup();
     let order = duplication::likeliest_first(&candidates.haplotypes, &posteriors);
+    let best = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map_or([0, 0], |it| it.0);
+    let best = best.map(|index| &candidates.haplotypes[index].events);
+    let divergent = best.into_iter().filter(|events| events.len() > ORDINARY).flatten();
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
-        Some((position, locus.site(&locus.likelihoods(&posteriors), candidates, pile)?))
+        let mut site = locus.site(&locus.likelihoods(&posteriors), candidates, pile)?;
+        // A sequencer's artefact would not come with the other events of a divergent haplotype.
+        if !divergent.clone().any(|event| event.site() == (position, kind)) {
+            site.allow_for_strand_artefacts();
+        }
+        Some((position, site))
     };
     places.into_iter().filter_map(weigh).collect()
 }
@@ -139,15 +147,13 @@ impl<'a> Locus<'a> {
         };
         let likelihoods = genotypes(kept.len() + 1).map(likelihood);
         let best = likelihoods.clone().fold(f64::MAX, f64::min);
-        let mut site = Site {
+        Some(Site {
             offset: self.position as u32,
             kind: self.kind,
             alleles: kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect(),
             depth,
             likelihoods: likelihoods.map(|it| (it - best).round() as u16).collect(),
-        };
-        site.allow_for_strand_artefacts();
-        Some(site)
+        })
     }
 
     /// The reads that show each allele, and the number that show one or cover the site.
@@ -160,17 +166,24 @@ impl<'a> Locus<'a> {
         let is_rival = |&(haplotype, &allele): &(&Haplotype, &usize)| {
             !has_long || haplotype.duplicated == 0 || allele != 0
         };
+        let longest = self.alleles.iter().map(|(it, _)| it.change().abs()).max().unwrap_or(0);
+        let site = self.position..self.position + 1 + longest;
         for (index, excerpt) in candidates.reads.iter().enumerate() {
             let each = candidates.haplotypes.iter().zip(&self.carried).filter(is_rival);
-            let misfits = each.map(|(haplotype, &allele)| (haplotype.misfits[index], allele));
-            let (least, allele) = misfits.clone().min().unwrap_or_default();
-            let is_clear =
-                misfits.filter(|it| it.1 != allele).all(|(misfit, _)| misfit - least >= CLEAR);
+            let fit =
+                |&(haplotype, &allele): &(&Haplotype, &usize)| (haplotype.misfits[index], allele);
+            let Some((best, &allele)) = each.clone().min_by_key(fit) else { continue };
+            let least = best.misfits[index];
+            let mut others = each.map(|it| fit(&it)).filter(|it| it.1 != allele);
             let read = &pile.reads[excerpt.read];
+            let covers = read.span.contains(&self.position);
+            // A read may tell the haplotypes apart by their other events, and never reach this one.
+            let is_clear = others.all(|(misfit, _)| misfit - least >= CLEAR)
+                && (covers || has_long || candidates.reaches(excerpt, best, site.clone()));
             if is_clear {
                 supports[allele].add_read(read.is_reverse_at(self.position), read.mapping_quality);
             }
-            depth += u32::from(is_clear || read.span.contains(&self.position));
+            depth += u32::from(is_clear || covers);
         }
         (supports, depth)
     }

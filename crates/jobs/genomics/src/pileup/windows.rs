@@ -6,14 +6,20 @@ use std::{cmp::Reverse, ops::Range};
 use super::indel::{self, Indel};
 use crate::{
     errors::Slippage,
-    haplotype::{self, Event, Window},
+    haplotype::{self, Assembled, Breakpoint, Event, Window},
     pile::{Pile, Read, Side},
 };
 
 /// The windows of a pile, in order. `snps` are its plausible ones, in order.
 pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) -> Vec<Window> {
     let mut seeds = around_gaps(pile, indels, slippage);
-    seeds.extend([Side::Left, Side::Right].into_iter().flat_map(|side| around_clips(pile, side)));
+    let mut breakpoints = Vec::new();
+    for found in [Side::Left, Side::Right].into_iter().flat_map(|side| behind_clips(pile, side)) {
+        match found {
+            Assembled::Haplotype(events) => seeds.extend(around_events(pile, &events)),
+            Assembled::Breakpoint(breakpoint) => breakpoints.push(breakpoint),
+        }
+    }
     seeds.extend(snps.iter().map(|snp| seed(snp.replaced(), 0)));
     seeds.sort_by_key(|seed| seed.span.start);
 
@@ -43,11 +49,16 @@ pub fn find(pile: &Pile, indels: &[Indel], snps: &[Event], slippage: &Slippage) 
     }
     for window in &mut windows {
         window.snps = within(window.span.clone(), snps).to_vec();
+        let is_near = |it: &&Breakpoint| {
+            it.beyond().start < window.span.end && window.span.start < it.beyond().end
+        };
+        window.breakpoints = breakpoints.iter().filter(is_near).cloned().collect();
     }
-    // A SNP that stands alone needs only its column.
+    // A SNP that stands alone, and far from any clips, needs only its column.
     windows.retain(|window| {
         let is_cluster = window.snps.iter().any(|snp| snp.position != window.snps[0].position);
-        window.longest_gap > 0 || is_cluster
+        let has_clips = !window.assembled.is_empty() || !window.breakpoints.is_empty();
+        window.longest_gap > 0 || is_cluster || has_clips
     });
     windows
 }
@@ -119,13 +130,13 @@ fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage)
 }
 
 /// Assembles wherever several reads are clipped on `side` at about one place.
-fn around_clips(pile: &Pile, side: Side) -> Vec<Window> {
+fn behind_clips(pile: &Pile, side: Side) -> Vec<Assembled> {
     let length = |read: &Read| read.clips[side as usize];
     let is_telling = |read: &&Read| pile.has_telling_clip(read, side);
     let mut clipped: Vec<&Read> = pile.reads.iter().filter(is_telling).collect();
     clipped.sort_by_key(|read| read.edge(side));
 
-    let mut seeds = Vec::new();
+    let mut found = Vec::new();
     for reads in clipped.chunk_by_mut(|a, b| b.edge(side) - a.edge(side) <= 8) {
         // In a deep pile, chimeras and bad tails meet by chance.
         let edge = reads[0].edge(side);
@@ -133,12 +144,18 @@ fn around_clips(pile: &Pile, side: Side) -> Vec<Window> {
             continue;
         }
         reads.sort_by_key(|read| Reverse(length(read)));
-        for events in haplotype::assemble(pile, reads, side) {
-            for gap in events.iter().filter(|event| event.change() != 0) {
-                let seed = seed(indel::ambit(gap, &pile.reference), gap.change().abs());
-                seeds.push(Window { assembled: vec![events.clone()], ..seed });
-            }
-        }
+        found.extend(haplotype::assemble(pile, reads, side));
     }
-    seeds
+    found
+}
+
+/// No read may be aligned over the events of an assembled haplotype, so each of them is a seed.
+fn around_events(pile: &Pile, events: &[Event]) -> impl Iterator<Item = Window> {
+    events.iter().map(|event| {
+        let span = match event.change() {
+            0 => event.replaced(),
+            _ => indel::ambit(event, &pile.reference),
+        };
+        Window { assembled: vec![events.to_vec()], ..seed(span, event.change().abs()) }
+    })
 }

@@ -60,6 +60,36 @@ fn an_inversion_is_not_spelt_as_many_small_variants() {
 }
 
 #[test]
+fn what_lies_beyond_a_breakpoint_is_not_spelt_as_small_variants() {
+    let (mut cohort, rng) = (Cohort::new(&[122_000], &[]), &mut Rng::with_seed(2));
+    let starts: Vec<_> = (1..=60).map(|step| 2000 * step).collect();
+    let inverted = |&start: &usize| reverse_complement(&cohort.genome[start..][..900]);
+    let inverted: Vec<_> = starts.iter().map(inverted).collect();
+    let mut edits: Vec<Edit> = Vec::new();
+    for (&start, bases) in starts.iter().zip(&inverted) {
+        edits.extend([(start - 20, 1, cohort.other_base(start - 20)), (start, 900, bases)]);
+    }
+    let bases = cohort.chromosome(0..122_000, &edits);
+    let fragment = |_| &bases[rng.usize(..bases.len() - 400)..][..rng.usize(300..400)];
+    cohort.sequence("a", &(0..18_000).map(fragment).collect::<Vec<_>>());
+    let snps: Vec<_> = starts.iter().map(|start| (start - 19, 0, "1/1".to_owned())).collect();
+    assert_eq!(changes(&cohort), snps);
+}
+
+#[test]
+fn a_read_counts_only_at_the_sites_that_it_reaches() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    // Gaps tie these into one window, which is about as long as a read.
+    let each = |at: usize| [(at, 1, cohort.other_base(at)), (at + 10, 1, "")];
+    let edits: Vec<Edit> = (1500..1600).step_by(25).flat_map(each).collect();
+    cohort.tile("a", 1000..2000, &edits);
+    cohort.tile("a", 1000..2000, &[]);
+    let depth = |record: &Vec<String>| record[9].split(':').nth(1).unwrap().parse().unwrap();
+    let depths: Vec<u32> = cohort.call(Builtin, "--keep-duplicates").iter().map(depth).collect();
+    assert!(depths.len() == 8 && depths.iter().all(|it| (36..=42).contains(it)), "{depths:?}");
+}
+
+#[test]
 fn two_lengths_of_a_long_repeat_make_no_snps() {
     let repeat = format!("GT{}GG", "CA".repeat(20));
     let mut cohort = Cohort::new(&[3000], &[(1498, &repeat)]);

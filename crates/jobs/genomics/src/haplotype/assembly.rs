@@ -79,7 +79,8 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
                 lead > 0
                     && spell(read, window.clone()).agrees(0, &contig[lacking.min(contig.len())..])
             };
-            let reads = pile.over(edge - 1..edge + 1).filter(crosses).map(|it| it.0).collect();
+            let near = pile.over(edge - breakpoint::OVERSHOOT..edge + breakpoint::OVERSHOOT);
+            let reads = near.filter(crosses).map(|it| it.0).collect();
             found.push(Assembled::Breakpoint(Breakpoint { position: edge, side, reads }));
             contigs.push(contig);
         }

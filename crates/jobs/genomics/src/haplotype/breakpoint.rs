@@ -21,7 +21,7 @@ pub struct Breakpoint {
 const FOREIGN_PART: i32 = 100;
 
 /// An aligner goes on past a breakpoint, mismatch and all, if the next few bases match by chance.
-const OVERSHOOT: i32 = 8;
+pub const OVERSHOOT: i32 = 8;
 
 impl Breakpoint {
     /// The positions over which the foreign part of a read may lie.

@@ -86,7 +86,7 @@ fn a_read_counts_only_at_the_sites_that_it_reaches() {
     cohort.tile("a", 1000..2000, &[]);
     let depth = |record: &Vec<String>| record[9].split(':').nth(1).unwrap().parse().unwrap();
     let depths: Vec<u32> = cohort.call(Builtin, "--keep-duplicates").iter().map(depth).collect();
-    assert!(depths.len() == 8 && depths.iter().all(|it| (36..=42).contains(it)), "{depths:?}");
+    assert!(depths.len() == 8 && depths.iter().all(|it| (30..=40).contains(it)), "{depths:?}");
 }
 
 #[test]

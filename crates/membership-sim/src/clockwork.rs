@@ -81,6 +81,7 @@ impl NodeSide for Clockwork {
             ToNode::Loaded(_)
             | ToNode::Answer { .. }
             | ToNode::EpochDue(_)
+            | ToNode::StorageStalled(_)
             | ToNode::History { .. }
             | ToNode::Trial { .. } => {}
         }

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use crate::harness::{Host, Job};
 
-/// Kills the node that runs it, which is the nearest ancestor with the program's name.
+/// Kills the node that runs it, which is the nearest ancestor with the program's name. If that
+/// node has been replaced meanwhile, the ancestor is its host, which is spared.
 pub const CRASH: &str = r#"pid=$$; until [ "$(cat /proc/$pid/comm)" = logstep ]; do
-    pid=$(cut -d' ' -f4 /proc/$pid/stat); done; kill -9 $pid; sleep 60"#;
+    pid=$(cut -d' ' -f4 /proc/$pid/stat); done
+    [ "$(cat /proc/$(cut -d' ' -f4 /proc/$pid/stat)/comm)" = logstep ] && kill -9 $pid; sleep 60"#;
 
 fn job(tasks: usize, bad: &str, how: &str) -> Job {
     Job::numbered(

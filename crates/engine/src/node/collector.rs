@@ -89,7 +89,7 @@ impl<'a> Collector<'a> {
         }
         let (map_output, run) = (&self.runtime.node_state.map_output, self.sorter.drain());
         let bytes = run.footprint();
-        let mut room = map_output.make_room(bytes, || self.runtime.spill_map_output());
+        let mut room = map_output.make_room(bytes, || self.runtime.spill_map_output(0));
         let reservation = room.as_mut().ok().and_then(Option::take);
         let no_room = reservation.is_none();
         // Keep the run even after an error, since it may hold pairs of earlier tasks of the batch.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use logstep_api::{Counters, Stage};
 use logstep_io::{
-    sync::{Condvar, Mutex},
+    sync::{Condvar, Mutex, MutexGuard},
     time::Instant,
 };
 use logstep_protocol::{message::usage::add_counters, run_set::RunSet, saved::files::SavedPiece};
@@ -19,6 +19,9 @@ pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
 /// How long others wait for a spill to make room. Its write may never return.
 const SPILL_WAIT: Duration = Duration::from_secs(10);
 
+/// At this share of the pool, in percent, a spill starts while the mappers fill the rest.
+const NEARLY_FULL: usize = 80;
+
 /// A node's sorted pairs, within their share of the memory budget. No lock is ever held across a
 /// call to storage.
 pub struct MapOutputStore {
@@ -26,9 +29,21 @@ pub struct MapOutputStore {
     unsaved: Mutex<Unsaved>,
     /// Oldest first.
     copies: Mutex<VecDeque<Copy>>,
-    /// When the spill that is under way began. There is one at a time.
-    spilling: Mutex<Option<Instant>>,
-    spilled: Condvar,
+    spill: Mutex<Spill>,
+    spill_wanted: Condvar,
+    spill_ended: Condvar,
+}
+
+/// There is one spill at a time.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Spill {
+    #[default]
+    Idle,
+    /// The pool is nearly full, and the spill thread has been told.
+    Wanted,
+    Running {
+        since: Instant,
+    },
 }
 
 #[derive(Default)]
@@ -47,8 +62,8 @@ struct Copy {
 
 impl MapOutputStore {
     pub fn new(bytes: usize) -> Self {
-        let (unsaved, copies, spilling, spilled) = Default::default();
-        Self { pool: Pool::new(bytes), unsaved, copies, spilling, spilled }
+        let (unsaved, copies, spill, spill_wanted, spill_ended) = Default::default();
+        Self { pool: Pool::new(bytes), unsaved, copies, spill, spill_wanted, spill_ended }
     }
 
     /// Takes the output of some tasks.
@@ -132,30 +147,56 @@ impl MapOutputStore {
         spill: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Option<Reservation>, Error> {
         if let Some(reservation) = self.reserve_instead_of_copies(bytes) {
+            self.want_spill_if_nearly_full();
             return Ok(Some(reservation));
         }
-        let mut spilling = self.spilling.lock();
-        while let Some(began) = *spilling {
-            let Some(left) = SPILL_WAIT.checked_sub(began.elapsed()).filter(|it| !it.is_zero())
+        let mut state = self.spill.lock();
+        while let Spill::Running { since } = *state {
+            let Some(left) = SPILL_WAIT.checked_sub(since.elapsed()).filter(|it| !it.is_zero())
             else {
                 return Ok(None);
             };
-            spilling = self.spilled.wait_timeout(spilling, left);
+            state = self.spill_ended.wait_timeout(state, left);
         }
-        *spilling = Some(Instant::now());
-        drop(spilling);
-        let room = match self.reserve_instead_of_copies(bytes) {
+        self.run_spill(state, || match self.reserve_instead_of_copies(bytes) {
             None => spill().map(|()| self.pool.reserve(bytes)),
             room => Ok(room),
-        };
-        *self.spilling.lock() = None;
-        self.spilled.notify_all();
-        room
+        })
+    }
+
+    /// Waits until the pool is nearly full, and then calls `spill`.
+    pub fn spill_early<T>(&self, spill: impl FnOnce() -> T) -> T {
+        let mut state = self.spill.lock();
+        while *state != Spill::Wanted {
+            state = self.spill_wanted.wait(state);
+        }
+        self.run_spill(state, spill)
     }
 
     /// Takes room beyond the limit, for a run that is about to be spilled.
     pub fn overdraw(&self, bytes: usize) -> Reservation {
         self.pool.charge(bytes)
+    }
+
+    fn run_spill<T>(&self, mut state: MutexGuard<Spill>, spill: impl FnOnce() -> T) -> T {
+        *state = Spill::Running { since: Instant::now() };
+        drop(state);
+        let outcome = spill();
+        *self.spill.lock() = Spill::Idle;
+        self.spill_ended.notify_all();
+        outcome
+    }
+
+    /// Copies can be dropped at once, so there is no hurry while any are left.
+    fn want_spill_if_nearly_full(&self) {
+        if self.pool.used() > self.pool.limit() / 100 * NEARLY_FULL && self.copies.lock().is_empty()
+        {
+            let mut state = self.spill.lock();
+            if *state == Spill::Idle {
+                *state = Spill::Wanted;
+                self.spill_wanted.notify_one();
+            }
+        }
     }
 
     fn reserve_instead_of_copies(&self, bytes: usize) -> Option<Reservation> {

@@ -33,7 +33,26 @@ pub fn start_workers(runtime: &Arc<JobRuntime>) -> Result<()> {
         let runtime = runtime.clone();
         panics::spawn("map", move || Worker::new(&runtime).run())?;
     }
-    Ok(())
+    let runtime = runtime.clone();
+    Ok(panics::spawn("spill", move || spill_ahead_of_need(&runtime))?)
+}
+
+/// Spills map output shortly before its memory is full, so that the mappers need not wait.
+fn spill_ahead_of_need(runtime: &JobRuntime) {
+    let node_state = &runtime.node_state;
+    // Small spills would be too many to merge in one pass.
+    let least_bytes = node_state.budget.map_output as u64 / 2;
+    loop {
+        let spilled = node_state.map_output.spill_early(|| {
+            // A wave that is under way will free the memory without a write.
+            let is_relief_due = node_state.mapper.state.lock().task_queue.pace().relief_due;
+            if is_relief_due { Ok(()) } else { runtime.spill_map_output(least_bytes) }
+        });
+        // Nothing is lost. If the cause lasts, a mapper that needs the room will report it.
+        if let Err(error) = spilled {
+            tracing::debug!("an early spill failed: {error}");
+        }
+    }
 }
 
 struct Worker<'a> {

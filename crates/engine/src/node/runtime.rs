@@ -86,13 +86,14 @@ impl JobRuntime {
         Ok(Piece { run: Run::Stored { run, index: None, owner: Some(owner) }, units })
     }
 
-    /// Moves the pairs of accepted tasks from memory to storage.
-    pub fn spill_map_output(&self) -> Result<(), Error> {
+    /// Moves the pairs of accepted tasks from memory to storage, unless they are fewer than
+    /// `least_bytes`.
+    pub fn spill_map_output(&self, least_bytes: u64) -> Result<(), Error> {
         // Only accepted tasks are sure to be saved in one phase. So only one manifest will name the
         // file, which can be deleted with it.
         let map_output = &self.node_state.map_output;
         let victims = map_output.select(&self.node_state.mapper.held()).take_memory();
-        if !victims.is_empty() {
+        if victims.iter().map(|piece| piece.run.bytes()).sum::<u64>() >= least_bytes.max(1) {
             map_output.replace(&victims, self.spill(&victims, &KeyRange::ALL, Durability::Synced)?);
         }
         Ok(())

@@ -37,6 +37,11 @@ impl Pool {
         Reservation { pool: self.clone(), bytes }
     }
 
+    /// The bytes that are charged to it.
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
     /// Its size.
     pub fn limit(&self) -> usize {
         self.limit

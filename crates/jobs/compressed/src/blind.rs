@@ -51,7 +51,7 @@ pub struct Outline {
     history: Vec<u16>,
 }
 
-/// Inflates blocks. It holds about 2 MB.
+/// Inflates blocks. It holds about 3 MB.
 pub struct Inflater<'a> {
     input: &'a mut Input,
     /// How many bits of the input's next byte have been read.

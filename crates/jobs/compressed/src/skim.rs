@@ -5,6 +5,7 @@
 //! whose very start it arrives. So a wrong guess costs only time, and all errors come from the walk.
 
 mod scout;
+mod store;
 mod text;
 
 use std::{collections::BTreeMap, fs::File, ops::Range};
@@ -63,7 +64,7 @@ pub struct Skimmed {
 }
 
 impl<'a> Skim<'a> {
-    /// For a file of `size` bytes. It keeps `memory_bytes` at most, and takes 2 MB more while it
+    /// For a file of `size` bytes. It keeps `memory_bytes` at most, and takes 3 MB more while it
     /// scouts. Text for which there is no room is decoded again when it is read.
     pub fn new(
         file: &'a File,

@@ -7,7 +7,7 @@ use super::{SYMBOLS, crc::Polynomial, window::CHUNK_SYMBOLS};
 
 /// Neighbouring places have sums of their own. Otherwise each addition in a run of one symbol would
 /// wait for the one before.
-const LANES: usize = 4;
+const LANES: usize = 8;
 
 /// The weight of each place in a chunk, and of the place after it.
 static WEIGHTS: LazyLock<Vec<Polynomial>> = LazyLock::new(|| {

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, fs::File, ops::Range};
 
 use anyhow::{Result, ensure};
-use memmap2::{Advice, MmapMut};
 
+use super::store::Store;
 use crate::{
     Reader,
     blind::{Token, Window},
@@ -15,8 +15,7 @@ use crate::{
 pub struct Text {
     file: File,
     size: u64,
-    /// In huge pages if the kernel will: faulting in small ones took half as long as inflating.
-    store: Option<MmapMut>,
+    store: Store,
     stored_bytes: usize,
     parts: VecDeque<Part>,
 }
@@ -54,14 +53,18 @@ enum Part {
 
 impl Text {
     pub(super) fn new(file: File, size: u64, memory_bytes: usize) -> Self {
-        let store = MmapMut::map_anon(memory_bytes).ok();
-        let store = store.inspect(|store| drop(store.advise(Advice::HugePage)));
-        Self { file, size, store, stored_bytes: 0, parts: VecDeque::new() }
+        Self {
+            file,
+            size,
+            store: Store::new(memory_bytes),
+            stored_bytes: 0,
+            parts: VecDeque::new(),
+        }
     }
 
     /// Puts some of the next text into `out`, and says how much: 0 only at the end.
     pub fn read(&mut self, out: &mut [u8]) -> Result<usize> {
-        let store = self.store.as_deref().unwrap_or_default();
+        let store = self.store.bytes();
         while let Some(part) = self.parts.front_mut() {
             let bytes = match part {
                 Part::Text(text) => give(&store[..text.end], &mut text.start, out),
@@ -112,7 +115,7 @@ impl Text {
     /// Adds to what has been stored since `mark`, and gives that back. Without room, forgets it all.
     pub(super) fn keep_since(&mut self, mark: usize, bytes: &[u8]) -> Option<usize> {
         let place = self.stored_bytes..self.stored_bytes + bytes.len();
-        let room = self.store.as_mut().and_then(|store| store.get_mut(place.clone()));
+        let room = self.store.bytes_mut().get_mut(place.clone());
         self.stored_bytes = if room.is_some() { place.end } else { mark };
         room?.copy_from_slice(bytes);
         Some(mark)

@@ -2,8 +2,8 @@
 //! cursor from the one before.
 //!
 //! A task that sat in a node's queue would hold up all tasks after it, so tasks of sequences go only
-//! to threads that are free. A [narrow](Width::Narrow) sequence keeps only a few threads busy, so
-//! threads are spread over several of those.
+//! to threads that are free. One sequence keeps only so many threads busy (its [`Width`]), and the
+//! others go on to the next.
 //!
 //! The leader knows the sequences only as a summary of bounded size, since a job may have millions.
 //! What the summary gets wrong costs only time: a task that is dealt too early waits for its cursor.
@@ -14,17 +14,20 @@ use logstep_api::Width;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-/// Limits on how many tasks of one narrow sequence may be under way. The lowest that leaves no thread
-/// idle is used.
+/// Limits on how many tasks of one sequence may be under way. The lowest that leaves no thread idle is
+/// used.
 const WIDTHS: [u64; 6] = [8, 16, 32, 64, 128, 256];
+
+/// The limit of a wide sequence is never lower than this.
+const WIDE: u64 = 128;
 
 /// A summary of some sequences.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequences {
     /// The tasks of all of them, and perhaps some tasks between.
     tasks: RangeSet,
-    /// The longest of the narrow ones, ascending. The others are dealt like wide ones.
-    narrow: Vec<Range<u64>>,
+    /// The longest, ascending. Any number of the others' tasks may be under way.
+    limited: Vec<(Range<u64>, Width)>,
 }
 
 impl Sequences {
@@ -32,20 +35,19 @@ impl Sequences {
     pub fn summary(all: &[(Range<u64>, Width)], most: NonZeroUsize) -> Self {
         let tasks: RangeSet = all.iter().map(|(tasks, _)| tasks.clone()).collect();
         let length = |tasks: &Range<u64>| tasks.end.saturating_sub(tasks.start);
-        let narrow =
-            all.iter().filter(|(tasks, it)| *it == Width::Narrow && length(tasks) > WIDTHS[0]);
-        let mut narrow: Vec<_> = narrow.map(|(tasks, _)| tasks.clone()).collect();
-        narrow.sort_by_key(|tasks| Reverse(length(tasks)));
-        narrow.truncate(most.get());
-        narrow.sort_by_key(|tasks| tasks.start);
-        Self { tasks: tasks.coarsened(most), narrow }
+        let limited = all.iter().filter(|(tasks, width)| length(tasks) > least_limit(*width));
+        let mut limited: Vec<_> = limited.cloned().collect();
+        limited.sort_by_key(|(tasks, _)| Reverse(length(tasks)));
+        limited.truncate(most.get());
+        limited.sort_by_key(|(tasks, _)| tasks.start);
+        Self { tasks: tasks.coarsened(most), limited }
     }
 
     /// Takes in the summaries of other tasks.
     pub fn extend<'a>(&mut self, others: impl Iterator<Item = &'a Self> + Clone) {
         self.tasks.add(&others.clone().map(|other| &other.tasks).collect());
-        self.narrow.extend(others.flat_map(|other| other.narrow.iter().cloned()));
-        self.narrow.sort_by_key(|tasks| tasks.start);
+        self.limited.extend(others.flat_map(|other| other.limited.iter().cloned()));
+        self.limited.sort_by_key(|(tasks, _)| tasks.start);
     }
 
     /// Every task that may belong to a sequence.
@@ -66,7 +68,7 @@ impl Sequences {
         for width in WIDTHS {
             chosen = self.lowest(&first, done, width, threads);
             chosen.add(&self.lowest(&second, done, width, threads - chosen.len()));
-            if chosen.len() == threads || self.narrow.is_empty() {
+            if chosen.len() == threads || self.limited.is_empty() {
                 break;
             }
         }
@@ -80,18 +82,20 @@ impl Sequences {
         pending.within(&(0..end).into())
     }
 
-    /// The lowest `count` tasks `among` these, leaving out those of a narrow sequence that come after
+    /// The lowest `count` tasks `among` these, leaving out those of a limited sequence that come after
     /// its first `width` unfinished ones. It looks only at the sequences that it passes.
     fn lowest(&self, among: &RangeSet, done: &RangeSet, width: u64, mut count: u64) -> RangeSet {
         let mut chosen = Vec::new();
         for &Range { mut start, end } in among.ranges() {
             while start < end && count > 0 {
-                let next = self.narrow.get(self.narrow.partition_point(|it| it.end <= start));
+                let next =
+                    self.limited.get(self.limited.partition_point(|(it, _)| it.end <= start));
                 let (allowed_end, next_start) = match next {
-                    Some(it) if it.start <= start => {
-                        (done.nth_missing(it.start, width).min(it.end), it.end)
+                    Some((it, own)) if it.start <= start => {
+                        let limit = width.max(least_limit(*own));
+                        (done.nth_missing(it.start, limit).min(it.end), it.end)
                     }
-                    Some(it) => (it.start, it.start),
+                    Some((it, _)) => (it.start, it.start),
                     None => (end, end),
                 };
                 let taken = allowed_end.min(end).saturating_sub(start).min(count);
@@ -100,6 +104,13 @@ impl Sequences {
             }
         }
         chosen.into_iter().collect()
+    }
+}
+
+fn least_limit(width: Width) -> u64 {
+    match width {
+        Width::Narrow => WIDTHS[0],
+        Width::Wide => WIDE,
     }
 }
 
@@ -127,10 +138,10 @@ mod tests {
     }
 
     #[test]
-    fn a_wide_sequence_gets_every_thread_and_urgent_tasks_go_first() {
-        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 900);
-        assert_eq!(choose(set(&[])), set(&[(8, 908)]));
-        assert_eq!(choose(set(&[(1500, 2000)])), set(&[(8, 408), (1500, 2000)]));
+    fn a_wide_sequence_gets_128_threads_before_the_next_gets_any_and_urgent_tasks_go_first() {
+        let choose = |urgent| two(Width::Wide).choose(&set(&[(8, 2002)]), &urgent, &set(&[]), 130);
+        assert_eq!(choose(set(&[])), set(&[(8, 128), (1000, 1010)]));
+        assert_eq!(choose(set(&[(1000, 2000)])), set(&[(8, 10), (1000, 1128)]));
     }
 
     #[test]
@@ -147,6 +158,6 @@ mod tests {
         let summary = Sequences::summary(&all, MOST);
         assert!(postcard::to_stdvec(&summary).unwrap().len() < 50);
         assert!(summary.tasks.covers(&all.into_iter().map(|(tasks, _)| tasks).collect()));
-        assert!(summary.narrow.contains(&(300_000..400_000)));
+        assert!(summary.limited.contains(&(300_000..400_000, Width::Narrow)));
     }
 }

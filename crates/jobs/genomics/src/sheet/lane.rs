@@ -45,7 +45,11 @@ impl Lane {
         let slices = self.first_slice(size).count;
         let tasks = slices + if self.format == Format::Bam { bam::stray_tasks(slices) } else { 0 };
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format))?;
-        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(Width::Narrow), data })
+        let width = match self.format {
+            Format::Fastq => Width::Wide,
+            Format::Bam => Width::Narrow,
+        };
+        Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(width), data })
     }
 
     fn first_slice(&self, size: Option<NonZeroU64>) -> Slice {

@@ -7,6 +7,10 @@ use logstep_io::{sync::mpsc, thread};
 
 use super::{CHUNK_BYTES, Context, Event, Replica, replica};
 
+/// Storing takes longer than reading from a fast file system, so each thread stores only so many
+/// chunks of a lease.
+const THREAD_CHUNKS: usize = 4;
+
 /// Where the originals lie. Calls may block.
 pub trait Storage: Send + 'static {
     /// Fills `buffer` from an offset in the file at this index of the [`Replica`]. Unless the read
@@ -47,7 +51,7 @@ fn read_lease(
     lease: &[Chunk],
     sequential: bool,
     buffer: &mut Vec<u8>,
-    tell: impl Fn(Event),
+    tell: impl Fn(Event) + Sync,
 ) -> io::Result<()> {
     let placed = lease.iter().filter_map(|&chunk| Some((chunk, replica.place(chunk)?)));
     let placed: Vec<_> = placed.collect();
@@ -57,9 +61,18 @@ fn read_lease(
         let (_, first) = run[0];
         buffer.resize(run.iter().map(|(_, place)| place.bytes).sum(), 0);
         storage.read(first.file, first.offset, buffer, sequential)?;
-        for (&(chunk, _), bytes) in run.iter().zip(buffer.chunks(CHUNK_BYTES)) {
-            replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
-            tell(Event::Read(chunk, bytes.len()));
+        let store = |(chunks, bytes): (&[(Chunk, _)], &[u8])| {
+            for (&(chunk, _), bytes) in chunks.iter().zip(bytes.chunks(CHUNK_BYTES)) {
+                replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
+                tell(Event::Read(chunk, bytes.len()));
+            }
+            io::Result::Ok(())
+        };
+        if run.len() <= THREAD_CHUNKS {
+            store((run, buffer))?;
+        } else {
+            let shares = run.chunks(THREAD_CHUNKS).zip(buffer.chunks(THREAD_CHUNKS * CHUNK_BYTES));
+            thread::each(shares, store).into_iter().collect::<io::Result<()>>()?;
         }
     }
     Ok(())

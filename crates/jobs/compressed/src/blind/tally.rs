@@ -1,7 +1,7 @@
 //! Adds up where each symbol occurs, which gives a text's lines and checksum once its placeholders
 //! are known.
 
-use std::sync::LazyLock;
+use std::{cell::RefCell, sync::LazyLock};
 
 use super::{SYMBOLS, crc::Polynomial, window::CHUNK_SYMBOLS};
 
@@ -15,6 +15,13 @@ static WEIGHTS: LazyLock<Vec<Polynomial>> = LazyLock::new(|| {
     weights.take(CHUNK_SYMBOLS + 1).collect()
 });
 
+thread_local! {
+    /// For the chunk in hand: each symbol's count in the upper half, and its weight in the lower.
+    /// Between chunks they are all zero. They are kept because the first write to a new page that
+    /// has been read interrupts every other thread of the node.
+    static SUMS: RefCell<Box<[[u64; LANES]]>> = RefCell::new(vec![[0; LANES]; SYMBOLS].into());
+}
+
 /// All occurrences of one symbol.
 #[derive(Clone, Copy)]
 pub struct Total {
@@ -24,8 +31,6 @@ pub struct Total {
 }
 
 pub struct Tally {
-    /// For the chunk in hand: each symbol's count in the upper half, and its weight in the lower.
-    sums: Box<[[u64; LANES]]>,
     /// The symbols that may occur again, followed by those that have died out.
     totals: Vec<Total>,
     alive: usize,
@@ -36,13 +41,23 @@ pub struct Tally {
 impl Tally {
     pub fn new() -> Self {
         let total = |symbol| Total { count: 0, weight: Polynomial(0), symbol: symbol as u16 };
-        let (sums, totals) = (vec![[0; LANES]; SYMBOLS].into(), (0..SYMBOLS).map(total).collect());
-        Self { sums, totals, alive: SYMBOLS, weight: Polynomial::ONE }
+        Self { totals: (0..SYMBOLS).map(total).collect(), alive: SYMBOLS, weight: Polynomial::ONE }
     }
 
     /// Takes the next chunk. Unless it is the last, it must be longer than a window.
     pub fn add(&mut self, chunk: &[u16]) {
-        let (sums, weights) = (&mut *self.sums, &WEIGHTS[..chunk.len()]);
+        SUMS.with_borrow_mut(|sums| self.add_with(chunk, sums));
+    }
+
+    /// Those of the symbols that occurred.
+    pub fn into_totals(mut self) -> Vec<Total> {
+        self.totals.retain(|total| total.count > 0);
+        self.totals.shrink_to_fit();
+        self.totals
+    }
+
+    fn add_with(&mut self, chunk: &[u16], sums: &mut [[u64; LANES]]) {
+        let weights = &WEIGHTS[..chunk.len()];
         let mut add_group = |symbols: &[u16], weights: &[Polynomial]| {
             for (lane, (&symbol, weight)) in (0..LANES).zip(symbols.iter().zip(weights)) {
                 let sum = &mut sums[usize::from(symbol)][lane];
@@ -56,7 +71,7 @@ impl Tally {
         let scale = self.weight.multiplier();
         for at in (0..self.alive).rev() {
             let total = &mut self.totals[at];
-            let sums = std::mem::take(&mut self.sums[usize::from(total.symbol)]);
+            let sums = std::mem::take(&mut sums[usize::from(total.symbol)]);
             if sums != [0; LANES] {
                 total.count += sums.iter().map(|sum| sum >> 32).sum::<u64>();
                 total.weight ^= scale(Polynomial(sums.iter().fold(0, |all, sum| all ^ sum) as u32));
@@ -67,12 +82,5 @@ impl Tally {
             }
         }
         self.weight = self.weight * WEIGHTS[chunk.len()];
-    }
-
-    /// Those of the symbols that occurred.
-    pub fn into_totals(mut self) -> Vec<Total> {
-        self.totals.retain(|total| total.count > 0);
-        self.totals.shrink_to_fit();
-        self.totals
     }
 }

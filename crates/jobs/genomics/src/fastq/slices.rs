@@ -149,6 +149,7 @@ impl<'f, 'a> Part<'f, 'a> {
 
     fn read(&mut self, skim: Skim, start: Start, end: End) -> Result<(Text<'a>, Range<u64>)> {
         if self.slice.is_last() {
+            source::set_read_ahead(self.file, true);
             // Reading to the very end verifies the last checksum, and finds reads without mates.
             let reader = Reader::at(self.file.try_clone()?, self.size, &start.bookmark)?;
             return Ok((Text::rest(reader, self.cx), start.records..u64::MAX));
@@ -159,6 +160,7 @@ impl<'f, 'a> Part<'f, 'a> {
 
     /// Does what earlier tasks should have.
     fn catch_up(&mut self, start: &Start, end: End, slice: u64) -> Result<Start> {
+        source::set_read_ahead(self.file, true);
         let skim = Skim::new(self.file, self.size, 0, self.check_wanted)?;
         Ok(self.advance(skim, start, end, slice)?.0)
     }

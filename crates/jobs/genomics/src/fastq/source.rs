@@ -82,15 +82,30 @@ pub fn open(path: &Path, stamp: FileStamp) -> Result<File> {
 }
 
 /// Brings bytes into the kernel's cache, so that later tasks need not wait while this one reads them.
+///
+/// It leaves the kernel's own read-ahead off, which would fetch the start of another host's slice.
 pub fn prefetch(file: &File, bytes: Range<u64>, cx: &Context) -> io::Result<()> {
-    let mut buffer = vec![0; 256 << 10];
-    for offset in bytes.clone().step_by(buffer.len()) {
-        let length = (bytes.end - offset).min(buffer.len() as u64) as usize;
-        if cx.is_cancelled() || file.read_at(&mut buffer[..length], offset)? == 0 {
+    /// The kernel cuts each piece of advice down to its read-ahead window, which may be this small.
+    const PIECE_BYTES: u64 = 128 << 10;
+    set_read_ahead(file, false);
+    let starts = bytes.clone().step_by(PIECE_BYTES as usize);
+    let pieces = starts.map(|start| (start, PIECE_BYTES.min(bytes.end - start)));
+    let (mut unrequested, mut buffer) = (pieces.clone().peekable(), vec![0; PIECE_BYTES as usize]);
+    for (start, length) in pieces {
+        while let Some((later, length)) = unrequested.next_if(|it| it.0 < start + READ_AHEAD_BYTES)
+        {
+            let _ = fadvise(file, later, NonZero::new(length), Advice::WillNeed);
+        }
+        if cx.is_cancelled() || file.read_at(&mut buffer[..length as usize], start)? == 0 {
             break;
         }
     }
     Ok(())
+}
+
+/// Turns the kernel's read-ahead on or off. A refusal does no harm.
+pub fn set_read_ahead(file: &File, is_on: bool) {
+    let _ = fadvise(file, 0, None, if is_on { Advice::Normal } else { Advice::Random });
 }
 
 pub fn unreadable(path: &Path) -> String {

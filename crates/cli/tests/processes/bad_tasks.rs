@@ -111,7 +111,7 @@ fn a_wrong_command_fails_the_job_and_no_host_is_blamed() {
 
 #[test]
 fn a_task_that_takes_down_its_whole_host_is_named() {
-    let node = CRASH.split_once("; kill").unwrap().0;
+    let node = CRASH.rsplit_once('\n').unwrap().0;
     let job = job(
         200,
         "150",

@@ -26,10 +26,10 @@ use crate::{
     executor::Pid,
     fake::{
         event::{Call, Event},
-        machines::{self, MachineId},
-        processes,
+        machines, processes,
         storage::server,
     },
+    fault,
     job::{
         Spec, attempts,
         reference::{self, Output},
@@ -50,8 +50,8 @@ pub struct Checker {
     pub output_is_taken: bool,
     /// Whether a command has said that the output is committed.
     pub has_succeeded: bool,
-    /// The machine whose only node is all of the latest epoch, if that is so.
-    pub sole_node_on: Option<MachineId>,
+    /// The latest epoch that has been announced.
+    pub epoch: EpochSize,
     /// What failed commands have said last.
     pub complaints: Vec<String>,
     /// The process that reads the log for the checker, and so is no command of the user's.
@@ -63,6 +63,14 @@ pub struct Checker {
     /// The attempt whose pairs are in it, for each task that has any.
     counted: BTreeMap<u64, usize>,
     last_lines: BTreeMap<Pid, String>,
+}
+
+/// An epoch, as its leader's host has announced it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EpochSize {
+    number: usize,
+    pub nodes: usize,
+    pub hosts: usize,
 }
 
 thread_local!(static CHECKER: RefCell<Checker> = RefCell::default());
@@ -135,7 +143,7 @@ impl Checker {
                 _ => {}
             }
         }
-        if call == Call::Link && path.extension().is_some_and(|it| it == "part") {
+        if call == Call::Link && path.ancestors().any(fault::is_staging) {
             self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
@@ -208,7 +216,10 @@ impl Checker {
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);
-            self.sole_node_on = epoch.contains(": 1 node on").then(|| machines::of(pid));
+            let mut numbers = epoch.split([' ', ':']).filter_map(|word| word.parse().ok());
+            let [number, nodes, hosts] = [(); 3].map(|()| numbers.next().unwrap_or_default());
+            // A host that wakes may announce an epoch that is long over.
+            self.epoch = self.epoch.max(EpochSize { number, nodes, hosts });
         }
         if line.contains("this host is excluded") {
             trace::count("hosts excluded", 1);

@@ -7,7 +7,7 @@ pub mod schedule;
 use std::{cell::RefCell, mem, time::Duration};
 
 pub use effects::{hang, note_mishap};
-pub use files::excuse_missing_output;
+pub use files::{excuse_missing_output, is_staging};
 use logstep_io::traits::Signal;
 
 use crate::{

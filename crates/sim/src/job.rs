@@ -72,13 +72,16 @@ impl Job for Spec {
         attempts::work(Call::Map(task), self.time_of(task), cx)?;
         let (path, offset) = self.input_of(task);
         let input = read_word(&File::open(path)?, offset)?;
-        let shared =
-            match (self.shared_bytes > 0).then(|| File::open(cx.shared_dir().join(SHARED_FILE))) {
-                // Like a pipeline whose first command has failed, it succeeds with nothing to show.
-                Some(Err(error)) if error.to_string() == GONE => return Ok(()),
-                Some(file) => read_word(&file?, self.shared_offset(task))?,
-                None => 0,
-            };
+        let table = cx.shared_dir().join(SHARED_FILE);
+        let shared = match (self.shared_bytes > 0).then(|| File::open(&table)) {
+            // Like a pipeline whose first command has failed, it succeeds with nothing to show.
+            Some(Err(error)) if error.to_string() == GONE => return Ok(()),
+            Some(file) => {
+                let file = file.with_context(|| format!("cannot open {}", table.display()))?;
+                read_word(&file, self.shared_offset(task))?
+            }
+            None => 0,
+        };
         for (key, order, item) in self.mapped(task, input, shared) {
             self.emit(key, order, Item { attempt, ..item }, out)?;
         }

@@ -3,7 +3,7 @@
 //! The user never restarts a machine to get a job unstuck. Once the faults have ended, whatever is
 //! still running must finish by itself.
 
-use std::{mem, process::ExitCode, rc::Rc, time::Duration};
+use std::{process::ExitCode, rc::Rc, time::Duration};
 
 use anyhow::Context;
 use logstep_engine::internals::CommitLog;
@@ -19,9 +19,7 @@ use crate::{
     excuses::{self, Excuse, Whom},
     executor,
     fake::{
-        self, event,
-        machines::{self, MachineId},
-        network, processes,
+        self, event, machines, network, processes,
         storage::{Caching, Server, server},
     },
     fault::{self, schedule},
@@ -212,30 +210,23 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
     }
 }
 
-/// The machine of the launch's only node, not counting those of a machine that fails every task.
-fn sole_able_node_on() -> Option<MachineId> {
-    let machines = site(|site| site.clusters[0].machines.clone());
-    let able = machines.filter(|&machine| !machines::health(machine).fails_tasks);
-    let nodes: Vec<_> =
-        able.flat_map(processes::on).filter(|&it| !processes::is_command(it)).collect();
-    if let [only] = nodes[..] { Some(machines::of(only)) } else { None }
-}
-
-/// A task that stalls is done again on another thread. If there is none, the user has to step in.
+/// Nothing but `--task-timeout` can tell a hung task from a long one, so the engine only runs it again
+/// on another thread. If the job cannot do without the hung thread, the user has to step in.
 fn replace_the_only_thread() -> bool {
-    let sole_node_on = checker(|checker| checker.sole_node_on);
-    let Some(machine) = sole_node_on.or_else(sole_able_node_on) else { return false };
-    let is_hopeless = site(|site| {
-        let cluster = site.clusters.iter().find(|it| it.machines.contains(&machine));
-        cluster.is_some_and(Cluster::hangs_with_its_task) && mem::take(&mut site.has_stalled)
-    });
-    if is_hopeless {
-        excuses::needed("the only thread hung, and the user killed its node", true);
+    let Some(node) = site(|site| site.hung) else { return false };
+    let machine = machines::of(node);
+    let cluster = site(|it| it.clusters.iter().find(|it| it.machines.contains(&machine)).cloned());
+    let Some(cluster) = cluster.filter(Cluster::hangs_with_its_task) else { return false };
+    let nodes_on = |it| processes::on(it).into_iter().filter(|&pid| !processes::is_command(pid));
+    let able = cluster.machines.filter(|&it| !machines::health(it).fails_tasks);
+    let epoch = checker(|checker| checker.epoch);
+    // A task is not called bad before it has failed on three hosts, or on all.
+    let awaits_its_word = attempts::has_bad_task() && epoch.hosts <= 3;
+    let is_needed = nodes_on(machine).eq([node])
+        && (epoch.nodes == 1 || able.flat_map(nodes_on).eq([node]) || awaits_its_word);
+    if excuses::needed("the only thread hung, and the user killed its node", is_needed) {
         site(|site| site.last_fault = executor::now());
-        processes::on(machine)
-            .into_iter()
-            .filter(|&pid| !processes::is_command(pid))
-            .for_each(processes::kill);
+        processes::kill(node);
     }
-    is_hopeless
+    is_needed
 }

@@ -30,6 +30,8 @@ pub struct SavedWork {
     phases: BTreeMap<u64, (Duration, u64)>,
     /// Every name of each file that a fault has damaged.
     damaged: Vec<PathBuf>,
+    /// The names that each file in a staging folder had when it was linked there.
+    links: Vec<Vec<PathBuf>>,
     /// The spills that lost bytes in a crash. They were not synced, so no saved work lay in them.
     unsynced: Vec<PathBuf>,
     /// Every part so far.
@@ -57,16 +59,18 @@ impl SavedWork {
         }
     }
 
+    /// Takes the names that a damaged file has now. The log may know it by one that it has lost.
     pub fn note_damage(&mut self, names: Vec<PathBuf>) {
-        self.damaged.extend(names);
+        for name in names {
+            let as_sealed = name.to_string_lossy().replace(".withdrawn/", ".staging/").into();
+            let earlier = self.links.iter().filter(|names| names.contains(&as_sealed));
+            self.damaged.extend(earlier.flatten().cloned().chain([name]));
+        }
     }
 
     /// Takes all names of a file that has just been given one more.
     pub fn note_link(&mut self, names: Vec<PathBuf>) {
-        let as_sealed = |name: &PathBuf| name.to_string_lossy().replace(".withdrawn/", ".staging/");
-        if names.iter().any(|name| self.damaged.contains(&as_sealed(name).into())) {
-            self.damaged.extend(names);
-        }
+        self.links.push(names);
     }
 
     pub fn note_lost_writes(&mut self, spills: impl Iterator<Item = PathBuf>) {

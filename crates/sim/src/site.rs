@@ -23,6 +23,8 @@ pub struct Site {
     pub last_fault: Duration,
     /// Whether some work has been made to hang.
     pub has_stalled: bool,
+    /// The process in which it hangs.
+    pub hung: Option<Pid>,
     /// How each fault that is in force will end.
     cures: BTreeMap<u64, Cure>,
     faults_begun: u64,
@@ -60,6 +62,7 @@ pub fn open(job: Spec) {
         invalid: None,
         last_fault: Duration::ZERO,
         has_stalled: false,
+        hung: None,
         cures: BTreeMap::new(),
         faults_begun: 0,
     }));

@@ -8,7 +8,7 @@ use crate::{
     excuses::{self, Excuse, Whom},
     executor,
     fake::machines::{self, MachineId},
-    site::Term,
+    site::{Term, site},
 };
 
 const AN_INSTANT: Term = Term::For(Duration::ZERO);
@@ -51,6 +51,7 @@ impl Fault {
 
 /// Keeps the running thread for ever, which excuses a stall of its work.
 pub fn hang() -> ! {
+    site(|site| site.hung = Some(executor::current_pid()));
     excuses::grant_one_stall(machines::current());
     Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
     executor::block_on(pending())

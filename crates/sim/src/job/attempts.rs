@@ -75,6 +75,11 @@ pub fn unlucky_tasks() -> Vec<u64> {
     })
 }
 
+/// Whether some task goes wrong wherever it runs.
+pub fn has_bad_task() -> bool {
+    RECORD.with_borrow(|record| record.bad_task.is_some())
+}
+
 /// Has the next map task go wrong, once.
 pub fn spoil_next_map(mishap: Mishap) {
     RECORD.with_borrow_mut(|record| record.next_map = Some(mishap));

@@ -58,6 +58,11 @@ pub fn vitals(pid: u32) -> Option<Vitals> {
     machine::current().processes.vitals(pid)
 }
 
+/// What this machine calls itself.
+pub fn machine_name() -> String {
+    machine::current().processes.machine_name()
+}
+
 /// Whether a process's in-memory files can still be opened. Nodes use it to tell that their host
 /// has been killed, which shows here before the host has finished exiting.
 pub fn shows_its_files(pid: u32) -> bool {

@@ -14,6 +14,7 @@ use std::{
 
 use logstep_io::{
     fs::{File, MountId, Place},
+    process,
     sync::Mutex,
 };
 
@@ -21,11 +22,12 @@ use crate::storage::{refresh, sync, until_seen};
 
 /// This host does not see the shared storage at some path. That says nothing about the files there.
 ///
-/// It travels inside an [`io::Error`].
+/// It travels inside an [`io::Error`]. Its text names the host, since other hosts may print it.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "on this host, {} is not on the storage that the job shares: check this host's mounts, then \
-     run the same command again",
+    "on host {}, {} is not on the storage that the job shares: check that host's mounts, then run \
+     the same command again",
+    process::machine_name(),
     .0.display()
 )]
 pub struct WrongMount(pub PathBuf);

@@ -71,6 +71,10 @@ impl Processes for Isolation {
         unreachable!()
     }
 
+    fn machine_name(&self) -> String {
+        "model".into()
+    }
+
     fn shows_its_files(&self, _: u32) -> bool {
         true
     }

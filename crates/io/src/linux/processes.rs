@@ -58,6 +58,10 @@ impl Processes for Linux {
         procfs::vitals(pid)
     }
 
+    fn machine_name(&self) -> String {
+        rustix::system::uname().nodename().to_string_lossy().into_owned()
+    }
+
     fn shows_its_files(&self, pid: u32) -> bool {
         fs::read_link(format!("/proc/{pid}/fd/2")).is_ok()
     }

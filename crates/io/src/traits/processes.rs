@@ -48,6 +48,9 @@ pub trait Processes: Sync {
     /// thread that waits for storage may keep the process, and its channels, for much longer.
     fn shows_its_files(&self, pid: u32) -> bool;
 
+    /// What this machine calls itself.
+    fn machine_name(&self) -> String;
+
     /// Whether a process of this program has been killed, but has yet to close its ports.
     fn has_dying_namesake(&self) -> bool;
 

@@ -160,6 +160,10 @@ impl Processes for Kernel {
         with(pid as Pid, |process| process.exists()).then_some(Vitals { is_held_up: false, naps })
     }
 
+    fn machine_name(&self) -> String {
+        machines::address(machines::current()).to_string()
+    }
+
     fn shows_its_files(&self, pid: u32) -> bool {
         with(pid as Pid, |process| process.state == State::Alive)
     }

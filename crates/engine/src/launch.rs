@@ -74,7 +74,11 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
         output::finish_for_leader(state, &commit_log, sealed)?;
         history = History::read(&commit_log, records)?;
     }
-    overwrite::check_output(spec, history.old_output)?;
+    // A wrong mount that hides the log would have this job's output taken for another's.
+    overwrite::check_output(spec, history.old_output).or_else(|refusal| {
+        anchor.find(&state.join("log"))?;
+        Err(refusal)
+    })?;
     let mut planned = plan(spec)?;
     let discard = voters.map(|_| overwrite::assess(spec, &commit_log, records, &history, &planned));
     let discard = discard.transpose()?.flatten();

@@ -24,7 +24,7 @@ use crate::{
 
 /// The log of one state folder. Every call blocks for as long as storage does.
 #[derive(Clone, Debug)]
-pub struct Log(Arc<Protocol<Folder>>);
+pub struct Log(Arc<Protocol<Folder>>, Anchor);
 
 /// Who got a position.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +81,12 @@ impl Log {
     /// As [`Self::open`], for a process that already knows which state folder is the shared one.
     pub fn anchored(state: &Anchor, writer: &str) -> Self {
         let folder = Folder::anchored(state.clone(), state.home().join("log"));
-        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))))
+        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))), state.clone())
+    }
+
+    /// The state folder that it lies in.
+    pub fn anchor(&self) -> &Anchor {
+        &self.1
     }
 
     /// See [`Protocol::read`].

@@ -86,14 +86,20 @@ pub fn replace(
     prepare: fn(&File) -> io::Result<()>,
 ) -> io::Result<()> {
     let beside = path.to_owned();
-    let draft = write_until_it_returns(move || {
+    let (draft, place) = write_until_it_returns(move || {
         let draft = beside.with_added_extension(format!("{:x}", fastrand::u64(..)));
         let mut file = File::create_new(&draft)?;
         let written =
             file.write_all(&bytes).and_then(|()| prepare(&file)).and_then(|()| file.sync_all());
-        written.inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| draft)
+        let place = written.and_then(|()| file.place());
+        place.inspect_err(|_| _ = fs::remove_file(&draft)).map(|place| (draft, place))
     })?;
-    fs::rename(&draft, path).inspect_err(|_| _ = fs::remove_file(&draft))
+    fs::rename(&draft, path).or_else(|error| {
+        let _ = fs::remove_file(&draft);
+        // NFS sends a rename again if its reply is lost, and the second finds the draft gone.
+        let found = File::open(path).and_then(|file| file.place());
+        if found.is_ok_and(|found| found == place) { Ok(()) } else { Err(error) }
+    })
 }
 
 impl Folder {

@@ -13,7 +13,7 @@ use logstep_io::{
     thread,
 };
 use logstep_net::Secret;
-use logstep_store::{storage::create_dir_durably, stuck::write_until_it_returns};
+use logstep_store::{anchor::Anchor, storage::create_dir_durably, stuck::write_until_it_returns};
 use logstep_timing::{DATE_LAG, LOG_RETRY};
 
 use crate::state::files;
@@ -63,8 +63,18 @@ fn read(mut file: File, path: &Path) -> Result<Secret> {
     Ok(Secret::new(secret))
 }
 
+/// Makes the state folder or its secret again, if the shared storage has lost it.
+pub(super) fn restore(state: &Anchor, secret: Secret) -> Result<()> {
+    let path = state.home().join("secret");
+    let is_lost = || io::Result::Ok(state.is_deleted()? || state.find(&path)?.is_none());
+    match is_lost().with_context(|| format!("cannot read {}", path.display()))? {
+        true => offer(state.home(), secret),
+        false => Ok(()),
+    }
+}
+
 /// Makes a state folder with this secret, unless there is one with a secret already.
-pub(super) fn offer(state: &Path, secret: Secret) -> Result<()> {
+fn offer(state: &Path, secret: Secret) -> Result<()> {
     write(state, secret)
         .with_context(|| format!("cannot write in the state folder {}", state.display()))
 }

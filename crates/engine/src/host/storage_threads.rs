@@ -268,10 +268,8 @@ impl LogClient {
     /// Plans a launch. If the first launch of a job has failed on hosts that this one could not hear,
     /// they have removed the unused state folder. Then this host makes it again.
     fn prepare(&self, view: &View) -> Result<Launch> {
-        if let Some(secret) = self.secret.filter(|_| self.epoch_log.opened().is_none())
-            && self.anchor.is_deleted().unwrap_or(false)
-        {
-            secret::offer(self.anchor.home(), secret)?;
+        if let Some(secret) = self.secret.filter(|_| self.epoch_log.opened().is_none()) {
+            secret::restore(&self.anchor, secret)?;
         }
         let voters = self.placement.as_ref().filter(|_| self.may_overwrite()).map(|placement| {
             let present = view.hosts.iter().map(|host| host.id).collect();

@@ -119,21 +119,8 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
                 }
                 read => read,
             }?;
-            let path = staging.path().join(&name);
-            match fs::hard_link(folders.out.path_of(&part.file), &path) {
-                // No other process makes this name. If it exists, an earlier try of the same
-                // request made it.
-                Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
-                    folders.out.open(&part.file)?;
-                    Err(Error::Io { action: "create", path, cause })
-                }
-                // A link goes by paths, so a wrong mount may have taken it. The leader will delete
-                // the part's saved name, and this one must be on the shared storage by then.
-                _ => match staging.anchor().open(&path) {
-                    Ok(_) => Ok(Content { file: name, ..part }),
-                    Err(cause) => Err(Error::Io { action: "create", path, cause }),
-                },
-            }
+            link(&part.file, &name, site)?;
+            Ok(Content { file: name, ..part })
         }
         AssemblyOp::Copy { name, offset, sources } => {
             let file = staging.write_from(name.clone(), offset)?;
@@ -153,6 +140,26 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
             Ok(Content { file: name, offset, sum })
         }
     }
+}
+
+/// Gives a part a name in the staging folder. The leader will delete its saved name, so the new one
+/// must be on the shared storage. But a link goes by paths, and a wrong mount may take it.
+fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<(), Error> {
+    let path = staging.path().join(name);
+    let link = || match fs::hard_link(folders.out.path_of(saved), &path) {
+        // No other process makes this name. If it exists, an earlier try made it.
+        Err(cause) if cause.kind() != ErrorKind::AlreadyExists => Err(cause),
+        _ => staging.anchor().open(&path).map(drop),
+    };
+    // If the new name is not there, the mount that took it has gone again.
+    let linked = link().or_else(|cause| match cause.kind() {
+        ErrorKind::NotFound => link(),
+        _ => Err(cause),
+    });
+    linked.or_else(|cause| {
+        folders.out.open(saved)?;
+        Err(Error::Io { action: "create", path: path.clone(), cause })
+    })
 }
 
 /// Gives a part its saved name again, if a withdrawn folder has it as `name`. Publishing deletes the

@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_protocol::message::record::Sealed;
 use logstep_store::{
-    anchor::Anchor,
+    anchor::{Anchor, WrongMount},
     run::{Error, Folder},
     storage::{is_local, refresh, sync_dir},
 };
@@ -54,13 +54,13 @@ pub fn publish(
     read_back: Option<SystemTime>,
 ) -> Result<Fate> {
     let Sealed { staging, output, .. } = sealed;
-    let folders = Folders::new(&Anchor::new(state), parent(staging), Arc::default());
+    let folders = Folders::new(commit_log.anchor(), parent(staging), Arc::default());
     let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
     if let Err(error) = put_in_place(state, commit_log, sealed, &folder, read_back) {
         let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
         let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
-        let is_published = is_in_place(sealed) || await_output(state, sealed)?;
+        let is_published = is_in_place(sealed) || await_output(state, sealed, folder.anchor())?;
         if !is_published && is_withdrawn(sealed) {
             // While this process was paused, a later epoch may have finished and cleared up.
             folders.sync_staging().or_else(|error| match exists(parent(staging)) {
@@ -210,7 +210,7 @@ fn is_in_place(sealed: &Sealed) -> bool {
 /// Waits for an output that has left staging, but that this host's cache may be hiding. Returns
 /// false if the folder is still in staging, or has been withdrawn. If it is nowhere, that is an error:
 /// it may have been published and then moved, so the job must never make a second output.
-fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
+fn await_output(state: &Path, sealed: &Sealed, anchor: &Anchor) -> Result<bool> {
     let Sealed { staging, output, .. } = sealed;
     let patience = if is_local(parent(output)) { DATE_LAG } else { CACHE_LIFE + OVERDUE };
     let (began, mut has_warned) = (Instant::now(), false);
@@ -220,6 +220,12 @@ fn await_output(state: &Path, sealed: &Sealed) -> Result<bool> {
     while !is_in_place(sealed) {
         if is_withdrawn(sealed) || exists(staging) && is_listed(staging) {
             return Ok(false);
+        }
+        // A wrong mount hides the staging folder too, and no output will come of waiting.
+        if let Err(error) = anchor.find(staging)
+            && WrongMount::of(&error).is_some()
+        {
+            return Err(error.into());
         }
         if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {
             check_output_is_free(output)?;

@@ -32,6 +32,11 @@ impl CommitLog {
         Self(Log::anchored(state, writer))
     }
 
+    /// The state folder that it lies in.
+    pub fn anchor(&self) -> &Anchor {
+        self.0.anchor()
+    }
+
     /// The number of records.
     pub fn count(&self) -> Result<u64> {
         Ok(self.0.len(0)?)

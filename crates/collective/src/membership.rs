@@ -267,13 +267,6 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         if beat {
             self.next_beat = now + self.host_state.timing.beat;
         }
-        if self.is_storage_stalled()
-            && self.log_requests.under_way
-            && let Role::Outsider(outsider) = &mut self.role
-        {
-            // If another host overtakes its planning now, that says nothing about this one.
-            outsider.withdraw_own_exclusion();
-        }
         self.play_role(beat);
         if let Some(ending) = self.refusal.take_if(|_| self.host_state.has_no_launcher()) {
             return self.refuse(ending);
@@ -324,6 +317,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
     /// Whether storage has left this host's probe unanswered for longer than a busy server would.
     pub fn is_storage_stalled(&self) -> bool {
         self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
+    }
+
+    /// Whether storage has answered all of this host's probes promptly for the last `time`.
+    pub fn has_storage_been_sound(&self, time: Duration) -> bool {
+        self.host_state.probe.has_been_sound(self.host_state.now, time)
     }
 
     /// What holds this host up, for people.

@@ -93,10 +93,6 @@ impl Outsider {
         (self.yields_launch, self.own_exclusion) = (true, exclusion);
     }
 
-    pub fn withdraw_own_exclusion(&mut self) {
-        self.own_exclusion = None;
-    }
-
     pub fn resume_launching(&mut self) {
         (self.yields_launch, self.own_exclusion) = (false, None);
     }

@@ -45,8 +45,11 @@ impl Probe {
     /// host's own. Storage must have answered since, and have been healthy for `recovery`:
     /// otherwise the other may just be the last to recover from a stall of the whole file system.
     pub fn refutes(&self, complaint: Duration, now: Duration, recovery: Duration) -> bool {
-        self.last_answered > complaint
-            && !self.is_stalled(now, HEARTBEAT)
-            && self.last_trouble.is_none_or(|trouble| now > trouble + recovery)
+        self.last_answered > complaint && self.has_been_sound(now, recovery)
+    }
+
+    pub fn has_been_sound(&self, now: Duration, time: Duration) -> bool {
+        !self.is_stalled(now, HEARTBEAT)
+            && self.last_trouble.is_none_or(|trouble| now > trouble + time)
     }
 }

@@ -414,7 +414,13 @@ impl EventLoop {
             Action::Knock(hosts) => self.peers.knock(hosts),
             Action::Probe => self.storage_threads.probe(),
             Action::Look => self.visit_log(LogRequest::Look),
-            Action::Propose(view) => {
+            Action::Propose(mut view) => {
+                // A planner that this host overtakes is not slow if storage has held up all hosts.
+                if !self.membership.is_member()
+                    && !self.membership.has_storage_been_sound(4 * OVERDUE)
+                {
+                    view.excluded.retain(|it| !matches!(it.trial, Trial::Send { .. }));
+                }
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
                 let is_launch = !self.membership.is_member() && view.hosts.len() > 1;
                 self.launching = is_launch.then(|| self.started.elapsed());
@@ -464,6 +470,10 @@ impl EventLoop {
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
+        }
+        // It may have resigned for want of the shared files, and be needed all the same.
+        if self.files.has_failed() {
+            self.files.forget();
         }
         self.follow(&opened)?;
         if self.stopping {

@@ -1,8 +1,9 @@
 //! Retrying a call into the job within one process.
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
+use logstep_store::run;
 use logstep_timing::RETRY;
 
 use crate::panics;
@@ -13,6 +14,7 @@ const ATTEMPTS: u32 = 4;
 /// Makes attempts until one succeeds, the call is cancelled, or there have been enough.
 pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let mut pauses = (0..ATTEMPTS - 1).map(|earlier| RETRY.after(earlier));
+    let mut storage_error: Option<Error> = None;
     loop {
         let error = match attempt() {
             Ok(done) => return Ok(done),
@@ -20,14 +22,29 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
         };
         cx.take_counters();
         // Retrying cannot help with damaged data. The leader must have it made again.
-        let damage =
-            matches!(error.downcast_ref(), Some(logstep_store::run::Error::Damaged { .. }));
+        let damage = matches!(error.downcast_ref(), Some(run::Error::Damaged { .. }));
         match pauses.next() {
             _ if damage || cx.is_cancelled() => return Err(error),
             Some(pause) => thread::sleep(pause),
-            None => return Err(error.context(format!("tried {ATTEMPTS} times"))),
+            None => {
+                // If storage has spoilt the other attempts, the job's own error may be chance.
+                let error = match storage_error.filter(|_| !is_storage_error(&error)) {
+                    Some(earlier) => earlier.context(format!("{error:#}, and before that")),
+                    None => error,
+                };
+                return Err(error.context(format!("tried {ATTEMPTS} times")));
+            }
         }
+        storage_error = Some(error).filter(is_storage_error).or(storage_error);
     }
+}
+
+/// Whether it was the engine's own reading or writing that failed, however the job passed that on.
+pub fn is_storage_error(error: &Error) -> bool {
+    error.chain().any(|cause| {
+        let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
+        cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
+    })
 }
 
 /// Names a task that failed, with its input.

@@ -72,13 +72,16 @@ impl AttemptHistory {
         let calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
         let Some(how) = how else { return Vec::new() };
         let alone = calls.iter().filter(|(_, attempt)| attempt.work.is_map()).count() <= 1;
-        let crash = |(_, attempt)| Failure {
+        // A reducer may be given up for crashes that a task beside it has caused.
+        let task = calls.iter().find(|(_, attempt)| attempt.work.is_map());
+        let beside = task.map(|(_, task)| format!(" while it also ran {task}")).unwrap_or_default();
+        let crash = |(_, attempt): (_, Attempt)| Failure {
+            message: format!("its node {how}{}", if attempt.work.is_map() { "" } else { &beside }),
             attempt,
             node,
             host_name: host_name.to_owned(),
             epoch,
             cause: Cause::Crash { alone },
-            message: format!("its node {how}"),
             has_worked: self.has_worked,
             has_recovered: false,
             age: Duration::ZERO,

@@ -195,15 +195,7 @@ impl TaskQueue {
         self.claimed = mem::take(&mut self.finished);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
-        let usual = self.pace.task_time;
-        let is_overdue = |running: &&Running| {
-            let limit = |usual: Duration| {
-                if self.is_slow { usual.max(BATCH_TIME) } else { STRAGGLING.max(2 * usual) }
-            };
-            running.counts() && now - running.since > usual.map_or(UNTIMED_STRAGGLING, limit)
-        };
-        let overdue = self.running.iter().filter(is_overdue).map(|running| &running.batch.tasks);
-        let overdue: RangeSet = overdue.collect();
+        let overdue: RangeSet = self.overdue(now).map(|running| &running.batch.tasks).collect();
         // A retry must not wait behind an overdue task, which may never end. Return it to the
         // leader, which will find it another node.
         let needs_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
@@ -321,7 +313,10 @@ impl TaskQueue {
 
     /// Work for a free thread.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        let waits_for_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
+        // Threads are not kept idle until an overdue task ends. It may be hung, and need one of them
+        // for its next attempt.
+        let waits_for_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone)
+            && self.overdue(now).next().is_none();
         if self.running.iter().any(|running| waits_for_room || running.batch.mode == Mode::Alone) {
             return None;
         }
@@ -394,8 +389,21 @@ impl TaskQueue {
     /// has failed.
     fn next_retry(&mut self) -> Option<Retry> {
         let is_on_trial = self.running.iter().any(|running| !running.counts());
-        let next = self.retries.iter().position(|it| !(is_on_trial && it.mode == Mode::Trial))?;
+        let may_start = |retry: &Retry| match retry.mode {
+            Mode::Shared => true,
+            Mode::Alone => self.running.is_empty(),
+            Mode::Trial => !is_on_trial,
+        };
+        let next = self.retries.iter().position(may_start)?;
         self.retries.remove(next)
+    }
+
+    fn overdue(&self, now: Duration) -> impl Iterator<Item = &Running> {
+        let limit = self.pace.task_time.map_or(UNTIMED_STRAGGLING, |usual| match self.is_slow {
+            true => usual.max(BATCH_TIME),
+            false => STRAGGLING.max(2 * usual),
+        });
+        self.running.iter().filter(move |running| running.counts() && now - running.since > limit)
     }
 
     fn revoke(&mut self, tasks: &RangeSet) {

@@ -31,6 +31,7 @@ use super::{
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
 };
+use crate::attempt::is_storage_error;
 use crate::{
     output::{
         assembly::{self, Site},
@@ -361,14 +362,6 @@ pub fn damage_in(error: Error, seen_by: HostId) -> Result<Damage> {
 
 fn all_damage(errors: Vec<Error>, seen_by: HostId) -> Result<Vec<Damage>> {
     errors.into_iter().map(|error| damage_in(error, seen_by)).collect()
-}
-
-/// Whether it was the engine's own reading or writing that failed, however the job passed that on.
-fn is_storage_error(error: &Error) -> bool {
-    error.chain().any(|cause| {
-        let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
-        cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
-    })
 }
 
 fn work_of(step: &Step) -> Work {

@@ -163,3 +163,13 @@ fn claims_that_the_leader_was_not_ready_for_are_made_again() {
     let claims = task_queue.poll_claims(true, NOW);
     assert_eq!((claims.finished, claims.inherited), (0.into(), 1.into()));
 }
+
+#[test]
+fn a_task_that_must_run_alone_does_not_keep_threads_idle_beside_one_that_hangs() {
+    let mut task_queue = TaskQueue::new(2, SUSPECT_AFTER);
+    tick(&mut task_queue, dealing(0..2));
+    task_queue.poll_batch(NOW).unwrap();
+    task_queue.handle_health(0, [Retry { task: 9, mode: Mode::Alone }], &Default::default());
+    assert!(task_queue.poll_batch(NOW).is_none());
+    assert_eq!(task_queue.poll_batch(NOW + 2 * UNTIMED_STRAGGLING).unwrap().tasks, 1.into());
+}

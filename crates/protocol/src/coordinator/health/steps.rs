@@ -129,7 +129,9 @@ impl FailedSteps {
     /// The error with which the job must fail, if some work has failed too often.
     pub fn fatal(&self, milestone: Milestone, members: &Members) -> Option<String> {
         let of_cause = |cause| self.open(milestone).filter(move |it| it.cause == cause);
-        let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len();
+        // A node that woke late may have failed only because its epoch's files were gone.
+        let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
+            && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
         if is_everywhere || epochs_of(errors()) >= ERRORS {
             let last = errors().max_by_key(|it| it.epoch)?;

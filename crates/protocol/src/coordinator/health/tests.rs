@@ -140,6 +140,18 @@ fn work_that_is_given_up_names_each_cause_once() {
 }
 
 #[test]
+fn errors_of_an_earlier_epoch_do_not_end_the_job_before_this_one_has_tried() {
+    let mut bench = Bench::new();
+    for (epoch, is_fatal) in [(8, false), (9, true)] {
+        let fail =
+            |host| Failure { epoch: Epoch(epoch), ..bench.failure(host, Work::Save, Cause::Error) };
+        let failures = (0..HOSTS).map(fail).collect();
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        assert_eq!(bench.health.fatal(&bench.members, false).is_some(), is_fatal);
+    }
+}
+
+#[test]
 fn a_task_is_never_bad_while_it_has_failed_only_on_sick_hosts() {
     for sick in 1..HOSTS {
         let mut bench = Bench::new();

@@ -1,5 +1,7 @@
 //! Retrying a call into the job within one process.
 
+use std::{collections::BTreeSet, mem};
+
 use anyhow::{Error, Result};
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
@@ -14,7 +16,7 @@ const ATTEMPTS: u32 = 4;
 /// Makes attempts until one succeeds, the call is cancelled, or there have been enough.
 pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let mut pauses = (0..ATTEMPTS - 1).map(|earlier| RETRY.after(earlier));
-    let mut storage_error: Option<Error> = None;
+    let mut earlier = Vec::new();
     loop {
         let error = match attempt() {
             Ok(done) => return Ok(done),
@@ -26,17 +28,23 @@ pub fn retry<T>(cx: &Context, mut attempt: impl FnMut() -> Result<T>) -> Result<
         match pauses.next() {
             _ if damage || cx.is_cancelled() => return Err(error),
             Some(pause) => thread::sleep(pause),
-            None => {
-                // If storage has spoilt the other attempts, the job's own error may be chance.
-                let error = match storage_error.filter(|_| !is_storage_error(&error)) {
-                    Some(earlier) => earlier.context(format!("{error:#}, and before that")),
-                    None => error,
-                };
-                return Err(error.context(format!("tried {ATTEMPTS} times")));
-            }
+            None => return Err(sum_up(error, earlier).context(format!("tried {ATTEMPTS} times"))),
         }
-        storage_error = Some(error).filter(is_storage_error).or(storage_error);
+        earlier.push(error);
     }
+}
+
+/// One error that names each cause once. It is one of storage if any is, since the job's own errors
+/// have then been too few to tell from chance.
+fn sum_up(last: Error, mut others: Vec<Error>) -> Error {
+    let main = match others.iter().rposition(is_storage_error) {
+        Some(at) if !is_storage_error(&last) => mem::replace(&mut others[at], last),
+        _ => last,
+    };
+    let cause = |error: &Error| format!("{error:#}").rsplit(": ").next().map(str::to_owned);
+    let mut named = BTreeSet::from([cause(&main)]);
+    others.retain(|error| named.insert(cause(error)));
+    others.iter().fold(main, |all, other| all.context(format!("{other:#}; and in another attempt")))
 }
 
 /// Whether it was the engine's own reading or writing that failed, however the job passed that on.

@@ -195,11 +195,12 @@ impl TaskQueue {
         self.claimed = mem::take(&mut self.finished);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
-        let overdue: RangeSet = self.overdue(now).map(|running| &running.batch.tasks).collect();
+        let overdue = self.overdue(now).filter(|running| running.counts());
+        let overdue: RangeSet = overdue.map(|running| &running.batch.tasks).collect();
         // A retry must not wait behind an overdue task, which may never end. Return it to the
         // leader, which will find it another node.
         let needs_room = self.retries.front().is_some_and(|retry| retry.mode == Mode::Alone);
-        if !overdue.is_empty() && (needs_room || self.free_threads() == 0) {
+        if self.overdue(now).next().is_some() && (needs_room || self.free_threads() == 0) {
             let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
             self.news
                 .returned
@@ -403,7 +404,7 @@ impl TaskQueue {
             true => usual.max(BATCH_TIME),
             false => STRAGGLING.max(2 * usual),
         });
-        self.running.iter().filter(move |running| running.counts() && now - running.since > limit)
+        self.running.iter().filter(move |running| now - running.since > limit)
     }
 
     fn revoke(&mut self, tasks: &RangeSet) {

@@ -13,6 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use logstep_api::TaskId;
 use logstep_engine::{
     internals::checksums::{LIST, List},
     status::{State, Status},
@@ -264,7 +265,7 @@ impl Checker {
 
 /// Whether a failure's cause holds though its faults have passed: a task has gone wrong too often.
 fn is_true_anyway(cause: &str) -> bool {
-    let is_named = |task: &u64| cause.contains(&format!("task {task} failed"));
+    let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
     let is_unlucky = attempts::unlucky_tasks().iter().any(is_named);
     excuses::needed("a task that went wrong four times was called bad", is_unlucky)
 }

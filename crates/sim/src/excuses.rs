@@ -4,7 +4,11 @@
 //! longer. The checkers ask here only when they are about to find a violation, so the seeds that
 //! needed each excuse can be counted. [`saved_work`](crate::saved_work) does the same for files.
 
-use std::{cell::RefCell, collections::BTreeSet, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use crate::{
     executor,
@@ -60,6 +64,8 @@ thread_local! {
     static GRANTS: RefCell<Vec<Grant>> = RefCell::default();
     /// The causes that have been excused since all processes were last gone.
     static CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
+    /// For how long each machine's command was last paused, and when it woke.
+    static SLEEPS: RefCell<BTreeMap<MachineId, (Duration, Duration)>> = RefCell::default();
 }
 
 impl Excuse {
@@ -100,6 +106,11 @@ pub fn grant_one_stall(machine: MachineId) {
     GRANTS.with_borrow_mut(|grants| grants.push(grant));
 }
 
+/// Takes in that a command wakes. For it, no time has passed since it was paused.
+pub fn note_waking(machine: MachineId, slept: Duration) {
+    SLEEPS.with_borrow_mut(|sleeps| sleeps.insert(machine, (slept, executor::now())));
+}
+
 /// Ends the excuses of the faults that have this term.
 pub fn lapse(term: Term) {
     GRANTS.with_borrow_mut(|grants| {
@@ -125,10 +136,13 @@ pub fn needed(name: &str, is_needed: bool) -> bool {
 /// Whether the command on a machine may fail with this cause. A fault of one machine has to be on
 /// that one, or on the one that the cause names.
 pub fn allow_failure(machine: MachineId, cause: &str) -> bool {
+    let sleep = SLEEPS.with_borrow(|sleeps| sleeps.get(&machine).copied());
+    let (slept, _) =
+        sleep.filter(|&(_, woke)| executor::now() < woke + AFTERMATH).unwrap_or_default();
     let explains = |grant: &Grant| {
         matches!(&grant.excuse, Excuse::Failure(phrases) if phrases.iter().any(|it| cause.contains(it)))
             && named_in(cause).chain([machine]).any(|it| grant.is_for(it))
-            && grant.held_within(AFTERMATH)
+            && grant.held_within(AFTERMATH + slept)
     };
     // A host that has slept passes on the failure of the launch that it belonged to.
     let is_allowed = any(explains) || CAUSES.with_borrow(|causes| causes.contains(cause));

@@ -14,7 +14,7 @@ use crate::{
     chance,
     check::checker,
     cluster::{Cluster, MAX_HOSTS},
-    excuses::{Excuse, Whom},
+    excuses::{self, Excuse, Whom},
     executor::{self, Pid},
     fake::{
         machines::{self, Health, MachineId},
@@ -270,7 +270,15 @@ fn launch_again() {
 
 fn pause(victims: Vec<Pid>, term: Term) {
     victims.iter().copied().for_each(executor::pause);
-    cure_after(term, move || victims.into_iter().for_each(executor::resume));
+    let since = executor::now();
+    cure_after(term, move || {
+        for victim in victims {
+            if processes::is_command(victim) {
+                excuses::note_waking(machines::of(victim), executor::now() - since);
+            }
+            executor::resume(victim);
+        }
+    });
 }
 
 fn cut(from: Vec<MachineId>, to: Vec<MachineId>, term: Term) {

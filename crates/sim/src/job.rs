@@ -63,9 +63,9 @@ impl Job for Spec {
             .collect()
     }
 
-    fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let task = sources::number_of(self, task, cx)?;
-        let attempt = attempts::begin(task);
+    fn map(&self, id: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
+        let task = sources::number_of(self, id, cx)?;
+        let attempt = attempts::begin(task, id);
         if self.has_sequences {
             sequences::pass_cursor(self, task, cx)?;
         }

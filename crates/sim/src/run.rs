@@ -221,7 +221,8 @@ fn replace_the_only_thread() -> bool {
     let able = cluster.machines.filter(|&it| !machines::health(it).fails_tasks);
     let epoch = checker(|checker| checker.epoch);
     // A task is not called bad before it has failed on three hosts, or on all.
-    let awaits_its_word = attempts::has_bad_task() && epoch.hosts <= 3;
+    let awaits_its_word = epoch.hosts <= 3
+        && (attempts::has_bad_task() || site(|site| site.job.oversized_task.is_some()));
     let is_needed = nodes_on(machine).eq([node])
         && (epoch.nodes == 1 || able.flat_map(nodes_on).eq([node]) || awaits_its_word);
     if excuses::needed("the only thread hung, and the user killed its node", is_needed) {

@@ -184,7 +184,9 @@ impl SavedWork {
 
     fn is_trial(&self, attempt: &Attempt) -> bool {
         let machine = machines::of(attempt.pid);
-        self.exclusions.iter().any(|(it, span)| *it == machine && span.contains(&attempt.began))
+        // A fault may kill the command at the very moment at which an attempt begins.
+        let covers = |span: &Range<_>| (span.start..=span.end).contains(&attempt.began);
+        self.exclusions.iter().any(|(it, span)| *it == machine && covers(span))
     }
 }
 

@@ -173,3 +173,13 @@ fn a_task_that_must_run_alone_does_not_keep_threads_idle_beside_one_that_hangs()
     assert!(task_queue.poll_batch(NOW).is_none());
     assert_eq!(task_queue.poll_batch(NOW + 2 * UNTIMED_STRAGGLING).unwrap().tasks, 1.into());
 }
+
+#[test]
+fn a_retry_is_given_back_if_it_waits_behind_a_trial_that_hangs() {
+    let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
+    let retries = [Retry { task: 0, mode: Mode::Trial }, Retry { task: 1, mode: Mode::Shared }];
+    task_queue.handle_health(0, retries, &Default::default());
+    task_queue.poll_batch(NOW).unwrap();
+    let claims = task_queue.poll_claims(true, NOW + 2 * UNTIMED_STRAGGLING);
+    assert_eq!((claims.returned, claims.overdue), (1.into(), RangeSet::default()));
+}

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use logstep_api::Context;
+use logstep_api::{Context, TaskId};
 use logstep_io::traits::Exit;
 
 use crate::{
@@ -26,7 +26,10 @@ const BAD_AFTER: usize = 4;
 /// One call of `map`.
 #[derive(Clone, Copy, Debug)]
 pub struct Attempt {
+    /// The task, in the job's own counting.
     pub task: u64,
+    /// And in the engine's.
+    pub id: TaskId,
     pub pid: Pid,
     pub began: Duration,
     /// When it had emitted all its pairs.
@@ -68,10 +71,10 @@ pub fn all() -> Vec<Attempt> {
 }
 
 /// The tasks that chance has made go wrong as often as a bad one must.
-pub fn unlucky_tasks() -> Vec<u64> {
-    RECORD.with_borrow(|Record { spoilt, .. }| {
+pub fn unlucky_tasks() -> Vec<TaskId> {
+    RECORD.with_borrow(|Record { attempts, spoilt, .. }| {
         let times = |task| spoilt.iter().filter(|&it| it == task).count();
-        spoilt.iter().filter(|&task| times(task) >= BAD_AFTER).copied().collect()
+        attempts.iter().filter(|it| times(&it.task) >= BAD_AFTER).map(|it| it.id).collect()
     })
 }
 
@@ -96,9 +99,9 @@ pub fn set_bad_task(task: Option<(u64, Mishap)>) {
 }
 
 /// Numbers a new attempt.
-pub(super) fn begin(task: u64) -> u32 {
+pub(super) fn begin(task: u64, id: TaskId) -> u32 {
     let attempt =
-        Attempt { task, pid: executor::current_pid(), began: executor::now(), ended: None };
+        Attempt { task, id, pid: executor::current_pid(), began: executor::now(), ended: None };
     RECORD.with_borrow_mut(|record| {
         record.attempts.push(attempt);
         record.attempts.len() as u32 - 1

@@ -48,10 +48,13 @@ impl FailedSteps {
         members: &Members,
         now: Duration,
     ) -> Vec<Failure> {
-        let usual = STALL
-            .first
-            .max(task_time.unwrap_or_default().saturating_mul(10))
-            .max(delays.harmless_silence.saturating_mul(3));
+        let usual = |running: &Running| {
+            // Long tasks suggest that the job's other calls are long too, but not that a shuffle is.
+            let task_time = task_time.filter(|_| running.work != Work::Shuffle).unwrap_or_default();
+            let longest =
+                task_time.saturating_mul(10).max(delays.harmless_silence.saturating_mul(3));
+            STALL.first.max(longest)
+        };
         let few_are_late = are_few(&delays.ranks, members);
         let patience = |running: &Running| {
             let earlier: Vec<_> =
@@ -64,12 +67,12 @@ impl FailedSteps {
             // If many nodes make no progress, the work may just be long or the file server slow, so
             // allow twice the time.
             let crowd = if few_are_late || members.nodes() == 1 { 1 } else { 2 };
-            Backoff { first: usual.saturating_mul(crowd), ..STALL }.after(stalls)
+            Backoff { first: usual(running).saturating_mul(crowd), ..STALL }.after(stalls)
         };
         let since_outage = self.last_outage.map_or(Duration::MAX, |outage| now - outage);
         let has_stalled = |it: &&Running| {
             let silence = it.silence.min(since_outage);
-            silence > usual && silence > patience(it)
+            silence > usual(it) && silence > patience(it)
         };
         // A node may wait long for its turn in a shuffle, which stalls only if nothing moves at all.
         let held_up = delays.most_silent.iter().filter(|it| it.work != Work::Send);

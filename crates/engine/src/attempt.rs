@@ -2,9 +2,15 @@
 
 use std::{collections::BTreeSet, mem};
 
+use std::io::{
+    self,
+    ErrorKind::{QuotaExceeded, StorageFull},
+};
+
 use anyhow::{Error, Result};
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
+use logstep_protocol::message::health::Origin;
 use logstep_store::run;
 use logstep_timing::RETRY;
 
@@ -53,6 +59,24 @@ pub fn is_storage_error(error: &Error) -> bool {
         let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
         cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
     })
+}
+
+/// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
+/// the host's own.
+pub fn origin_of(error: &Error) -> Origin {
+    const EIO: i32 = 5;
+    let system_error = error.chain().find_map(|cause| {
+        let io_error = cause.downcast_ref::<io::Error>();
+        match cause.downcast_ref().or_else(|| io_error?.get_ref()?.downcast_ref()) {
+            Some(run::Error::Io { cause, .. }) => Some(cause),
+            _ => io_error,
+        }
+    });
+    match system_error.map(|it| (it.kind(), it.raw_os_error())) {
+        Some((StorageFull | QuotaExceeded, _)) if is_storage_error(error) => Origin::FullDisk,
+        Some((_, Some(EIO))) => Origin::Io,
+        _ => Origin::Unknown,
+    }
 }
 
 /// Names a task that failed, with its input.

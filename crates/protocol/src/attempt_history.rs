@@ -12,7 +12,7 @@ use std::{
 use logstep_collective::view::{Epoch, NodeId};
 use logstep_timing::FORGIVEN;
 
-use crate::message::health::{Attempt, Cause, Failure};
+use crate::message::health::{Attempt, Cause, Failure, Origin};
 
 /// The most failures that are kept.
 const CAPACITY: usize = 4096;
@@ -82,6 +82,7 @@ impl AttemptHistory {
             host_name: host_name.to_owned(),
             epoch,
             cause: Cause::Crash { alone },
+            origin: Origin::Unknown,
             has_worked: self.has_worked,
             has_recovered: false,
             age: Duration::ZERO,

@@ -130,7 +130,7 @@ impl<'a> Worker<'a> {
             Err(_) if cx.is_cancelled() && !watched.has_timed_out() => Some(Output::default()),
             Err(error) => {
                 cx.log(Some(TaskId(first)), &format!("the attempt failed: {error:#}"));
-                watched.fail_task(first, input(), format!("{error:#}"));
+                watched.fail_task(first, input(), &error);
                 None
             }
         }

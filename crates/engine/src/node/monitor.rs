@@ -17,11 +17,12 @@ use logstep_io::{
     time::{Instant, sleep},
 };
 use logstep_protocol::message::health::{
-    Attempt, Cause, Delays, Failure, HealthReport, Milestone, Running, Work,
+    Attempt, Cause, Delays, Failure, HealthReport, Milestone, Origin, Running, Work,
 };
 use logstep_store::run::KeyRange;
 use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK};
 
+use crate::attempt::origin_of;
 use crate::host::{
     HostLine,
     messages::{NodeConfig, ToHost},
@@ -184,7 +185,13 @@ impl Monitor {
                 }
             }
             for (attempt, is_stuck) in failed {
-                self.record(state, attempt, Cause::Timeout, self.timeout_message());
+                self.record(
+                    state,
+                    attempt,
+                    Cause::Timeout,
+                    Origin::Unknown,
+                    self.timeout_message(),
+                );
                 if is_stuck {
                     self.host.tell(ToHost::Stuck);
                 }
@@ -236,13 +243,21 @@ impl Monitor {
         }
     }
 
-    fn record(&self, state: &mut State, attempt: Attempt, cause: Cause, message: String) {
+    fn record(
+        &self,
+        state: &mut State,
+        attempt: Attempt,
+        cause: Cause,
+        origin: Origin,
+        message: String,
+    ) {
         let failure = Failure {
             attempt,
             node: self.node,
             host_name: self.host_name.clone(),
             epoch: state.epoch,
             cause,
+            origin,
             message: Failure::abridge(message),
             has_worked: state.has_worked,
             has_recovered: false,
@@ -286,27 +301,29 @@ impl Watched {
 
     /// Reports that the work has failed, unless its epoch is over.
     pub fn fail(self, message: String) {
-        self.fail_as(|_| {}, message);
+        self.fail_as(|_| {}, Origin::Unknown, message);
     }
 
     /// Reports that a step has failed because one of its reducers did.
     pub fn fail_reducer(self, message: String) {
-        self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), message);
+        self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), Origin::Unknown, message);
     }
 
     /// Reports that the first task of a batch, with this input, has failed or timed out.
-    pub fn fail_task(self, task: u64, input: Option<String>, message: String) {
-        self.fail_as(|it| (it.work, it.input) = (Work::Map(task.into()), input), message);
+    pub fn fail_task(self, task: u64, input: Option<String>, error: &anyhow::Error) {
+        let amend = |it: &mut Attempt| (it.work, it.input) = (Work::Map(task.into()), input);
+        self.fail_as(amend, origin_of(error), format!("{error:#}"));
     }
 
-    fn fail_as(self, amend: impl FnOnce(&mut Attempt), message: String) {
+    fn fail_as(self, amend: impl FnOnce(&mut Attempt), origin: Origin, message: String) {
         let (monitor, state) = (&self.monitor, &mut *self.monitor.state.lock());
         if let Some(Entry { mut attempt, has_timed_out, .. }) = state.running.remove(&self.serial) {
             amend(&mut attempt);
-            match has_timed_out {
-                true => monitor.record(state, attempt, Cause::Timeout, monitor.timeout_message()),
-                false => monitor.record(state, attempt, Cause::Error, message),
-            }
+            let (cause, origin, message) = match has_timed_out {
+                true => (Cause::Timeout, Origin::Unknown, monitor.timeout_message()),
+                false => (Cause::Error, origin, message),
+            };
+            monitor.record(state, attempt, cause, origin, message);
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     file_names::{Own, own_name},
     message::{
         answer::{Answer, Answers, Damage, SaveAnswers, Shuffled, Survey},
-        health::{Attempt, Cause, HealthReport, Milestone, Work},
+        health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Demand},
     },
@@ -195,6 +195,7 @@ fn a_retry_that_is_given_back_goes_to_another_host_even_if_it_failed_there() {
         epoch: Epoch(1),
         cause: Cause::Error,
         message: "it failed".into(),
+        origin: Origin::Unknown,
         has_worked: true,
         has_recovered: false,
         age: Duration::from_secs(1),

@@ -17,11 +17,15 @@ use logstep_timing::{OVERDUE, QUARANTINE};
 use super::Fault;
 use crate::{
     members::Members,
-    message::health::{Cause, Failure, Mode, Retry},
+    message::health::{Cause, Failure, Mode, Origin, Retry},
 };
 
 /// After this many failures in a row, a host gets no new tasks.
 const LONG_STREAK: usize = 3;
+
+/// No streak has to be longer than this. One of I/O errors always has to be as long: they come in
+/// bursts, so the rate of failures so far says nothing about them.
+const LONGEST_STREAK: usize = 32;
 
 /// The accepted chance of excluding a healthy host for one streak, in a job whose tasks fail at
 /// random.
@@ -94,12 +98,18 @@ impl FailingHosts {
             let Some(host) = members.host(id).filter(|_| members.hosts().len() > 1) else {
                 continue;
             };
-            let is_own = |it: &&Failure| !task_of(it).is_some_and(|task| is_explained(task, id));
+            let is_own = |it: &&Failure| {
+                it.origin != Origin::FullDisk
+                    && !task_of(it).is_some_and(|task| is_explained(task, id))
+            };
             let own: Vec<_> = streak.failures.iter().filter(is_own).collect();
             streak.is_long = own.len() >= LONG_STREAK;
             // How many more failures it takes to exclude the host. Crashes and timeouts are costly,
             // so fewer of them are needed.
             let lacking = |last: &Failure| match last.cause {
+                Cause::Error if last.origin == Origin::Io => {
+                    LONGEST_STREAK.saturating_sub(own.len())
+                }
                 Cause::Error => conclusive.saturating_sub(own.len()),
                 _ => LONG_STREAK.saturating_sub(own.len()),
             };
@@ -117,7 +127,10 @@ impl FailingHosts {
             let has_just_succeeded =
                 |it: &&&Failure| task_of(it).is_some_and(|it| unsaved.contains(it));
             let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
+            // One task alone may have gone bad since it succeeded, as when its input is deleted.
+            let has_failed_several = own.iter().any(|it| it.attempt.work != own[0].attempt.work);
             if (streak.is_long || never_worked)
+                && has_failed_several
                 && streak.trials_due == 0
                 && let Some(failure) = own.iter().rfind(has_just_succeeded)
                 && let Some(task) = task_of(failure)
@@ -166,7 +179,7 @@ impl FailingHosts {
     fn conclusive_streak(&self, successes: u64) -> usize {
         let failures = self.chance_failures as f64;
         let rate = (failures + 0.25) / (failures + successes as f64 + 1.0);
-        ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(LONG_STREAK + 1, 32)
+        ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(LONG_STREAK + 1, LONGEST_STREAK)
     }
 }
 

@@ -278,9 +278,11 @@ impl Speeds {
         } else if !is_most(&before) && members.hosts().len() > 2 {
             self.fell_silent.insert(Rank::LEADER, self.now);
         }
+        let is_crawling = self.is_crawling;
         let long = self.fell_silent.extract_if(.., |_, since| self.now >= *since + ROUND);
         let parties: BTreeSet<_> = long.filter_map(|(rank, _)| members.party_at(rank)).collect();
-        for party in parties {
+        // Reports are late too over the crawling link of the only two hosts, whichever end is slow.
+        for party in parties.into_iter().filter(|_| !is_crawling) {
             let reason = "its link keeps failing, or it keeps being paused".to_owned();
             self.mark(Gauge::Reports, party, Mark::bad(reason));
         }

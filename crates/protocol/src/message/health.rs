@@ -73,6 +73,8 @@ pub struct Failure {
     pub epoch: Epoch,
     /// How it ended.
     pub cause: Cause,
+    /// What its error comes of.
+    pub origin: Origin,
     /// The error, for people. It is empty if too many others failed at the same time.
     pub message: String,
     /// Whether any task had succeeded on that host before.
@@ -112,6 +114,17 @@ pub enum Cause {
     },
     /// It made no progress for so long that the leader gave it up.
     Stall,
+}
+
+/// What an error comes of, as far as the engine can see. That decides what it says of its host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Anything but the two below.
+    Unknown,
+    /// An I/O error. A file server in trouble gives those to every host at random.
+    Io,
+    /// The storage that all hosts share is full.
+    FullDisk,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that

@@ -17,7 +17,7 @@ use logstep_store::ranges::RangeSet;
 
 use crate::{
     members::{MemberHost, Members},
-    message::health::{Attempt, Cause, Failure, Milestone, Work},
+    message::health::{Attempt, Cause, Failure, Milestone, Origin, Work},
 };
 
 /// Tasks are dealt in order, so the orphans are the lowest pending ones. This many are remembered.
@@ -77,6 +77,7 @@ impl Orphans {
                 alone: victims.iter().filter(|(_, it)| it.0 == host).count() == 1,
             },
             message: "its whole host was lost".to_owned(),
+            origin: Origin::Unknown,
             has_worked: true,
             has_recovered: false,
             age: Duration::ZERO,

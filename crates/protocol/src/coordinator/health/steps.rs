@@ -11,7 +11,7 @@ use logstep_timing::{Backoff, STALL};
 use crate::{
     members::Members,
     message::health::{
-        Attempt, Cause, Delays, Failure, Milestone, Running, Work, epochs_of, hosts_of,
+        Attempt, Cause, Delays, Failure, Milestone, Origin, Running, Work, epochs_of, hosts_of,
         other_causes,
     },
 };
@@ -94,6 +94,7 @@ impl FailedSteps {
             epoch: members.epoch(),
             cause: Cause::Stall,
             message: format!("it made no progress for {} s", running.silence.as_secs()),
+            origin: Origin::Unknown,
             has_worked: true,
             has_recovered: false,
             age: Duration::ZERO,

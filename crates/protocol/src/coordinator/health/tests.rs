@@ -2,7 +2,7 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 
 use super::*;
 use crate::message::{
-    health::{Attempt, Cause, Delays, Mode, Retry, Work},
+    health::{Attempt, Cause, Delays, Mode, Origin, Retry, Work},
     report::Claims,
 };
 
@@ -60,6 +60,7 @@ impl Bench {
             epoch: Epoch(9),
             cause,
             message: "it broke".into(),
+            origin: Origin::Unknown,
             has_worked: true,
             has_recovered: false,
             age: Duration::ZERO,
@@ -205,6 +206,26 @@ fn where_many_attempts_fail_by_chance_a_host_must_fail_many_more_trials() {
     let failures = (900..1000).map(chance).collect();
     bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
     assert!(bench.raise_suspicion().len() >= 10);
+}
+
+#[test]
+fn io_errors_take_many_trials_and_a_full_disk_or_a_single_task_none() {
+    for (origin, tasks, trials) in [
+        (Origin::Io, [0, 1, 2], 29),
+        (Origin::FullDisk, [0, 1, 2], 0),
+        (Origin::Unknown, [2; 3], 0),
+    ] {
+        let mut bench = Bench::new();
+        let fail = |task: u64| Failure {
+            origin,
+            ..bench.failure(1, Work::Map(task.into()), Cause::Error)
+        };
+        let failures = tasks.map(fail).into();
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        let retries =
+            bench.tick(Claims { finished: 2.into(), ..Claims::default() }, HealthReport::default());
+        assert_eq!(retries.iter().filter(|(_, it)| it.mode == Mode::Trial).count(), trials);
+    }
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub(crate) mod tests;
 
 use std::sync::Arc;
 
-pub(crate) use self::plan::Stage;
+pub(crate) use self::plan::{Stage, frame_bytes};
 use self::teams::Teams;
 pub use self::{
     auto::PEER_LIMIT,
@@ -110,6 +110,17 @@ impl Topology {
     /// The quickest way to exchange about this many bytes between each two nodes.
     pub fn plan_for(&self, bytes_per_pair: u64) -> &Plan {
         &self.plans[usize::from(self.choose(bytes_per_pair))]
+    }
+
+    /// The node to which `me` should send first, before it goes on up the ranks and wraps round.
+    ///
+    /// The members of a team start at even distances round the ring. If all began with the next
+    /// team, they would share one link out of their own, and leave the others idle.
+    pub fn first_destination(&self, me: Rank) -> Rank {
+        let teams = self.plans[0].teams();
+        let ((team, slot), nodes) = (teams.locate(me), teams.node_count());
+        let lead = slot * (nodes / teams.members(team).len() as u32);
+        Rank((me.0 + 1 + lead) % nodes)
     }
 
     /// Every node that `me` may send to or hear from, in order. The relation is mutual.

@@ -164,6 +164,7 @@ impl Exchange {
                 }
             }
         }
+        self.switch.send_urgent();
         while self.source.ended
             && self.source.blocks.is_empty()
             && self.ended_stages < self.undrained.len()

@@ -7,7 +7,10 @@ use super::{
     transit::{Feeder, Transit},
     wire::{BlockHead, FrameHead},
 };
-use crate::{topology::Stage, view::Rank};
+use crate::{
+    topology::{Stage, frame_bytes},
+    view::Rank,
+};
 
 /// Packs blocks into frames. It takes only bytes that it has credit for, so a frame can always be
 /// sent as soon as it is closed.
@@ -24,6 +27,8 @@ pub(super) struct Outlet {
     expected_bytes: usize,
     /// Empty, or room for a head and then data.
     frame: Vec<u8>,
+    /// The frame has a piece of a block, which holds links further along its route.
+    pub is_urgent: bool,
     /// The feeder whose block is partly sent. No other may use the link until that block ends.
     holder: Option<Feeder>,
 }
@@ -47,6 +52,7 @@ impl Outlet {
             credit: window,
             expected_bytes,
             frame,
+            is_urgent: false,
             holder: None,
         }
     }
@@ -62,7 +68,8 @@ impl Outlet {
             return 0;
         }
         let size = BlockHead::BYTES + block.head.bytes;
-        if bytes.len() == block.head.bytes && size <= self.frame_bytes() {
+        let is_small = size <= self.room().max(self.window / 2);
+        if bytes.len() == block.head.bytes && is_small {
             if size > self.room() {
                 self.close_frame(out);
             }
@@ -71,7 +78,7 @@ impl Outlet {
             }
             self.push(&block.head.encode(), bytes);
             // The next block is probably as large and would not fit, so send the frame now.
-            if size > self.room() {
+            if size > self.room() && size <= self.window / 2 {
                 self.close_frame(out);
             }
             return bytes.len();
@@ -85,8 +92,7 @@ impl Outlet {
         if taken > 0 {
             self.push(head, &bytes[..taken]);
             self.holder = (block.moved + taken < block.head.bytes).then_some(block.feeder);
-            // This block holds links further along its route, so send each piece of it at once.
-            self.close_frame(out);
+            self.is_urgent = true;
         }
         taken
     }
@@ -111,9 +117,8 @@ impl Outlet {
         self.frame.len().saturating_sub(FrameHead::BYTES)
     }
 
-    /// Half a window, so that one frame can be filled while another travels.
     fn frame_bytes(&self) -> usize {
-        self.window / 2
+        frame_bytes(self.window)
     }
 
     fn room(&self) -> usize {
@@ -135,7 +140,8 @@ impl Outlet {
         self.credit -= added;
     }
 
-    fn close_frame(&mut self, out: &mut VecDeque<ReadyFrame>) {
+    pub fn close_frame(&mut self, out: &mut VecDeque<ReadyFrame>) {
+        self.is_urgent = false;
         if !self.frame.is_empty() {
             out.push_back(ReadyFrame {
                 link: self.link,

@@ -23,6 +23,8 @@ pub(super) struct Switch {
     pub ready_frames: VecDeque<ReadyFrame>,
     /// Feeders that found no room before, and should try again.
     pub woken: VecDeque<Feeder>,
+    /// Outlets whose frames must go once all has moved that can.
+    urgent: Vec<usize>,
     plan: Plan,
     me: Rank,
 }
@@ -30,7 +32,15 @@ pub(super) struct Switch {
 impl Switch {
     pub fn new(plan: Plan, me: Rank, outlets: Vec<Outlet>) -> Self {
         let sink = Sink::new(plan.sink_bytes());
-        Self { outlets, sink, ready_frames: VecDeque::new(), woken: VecDeque::new(), plan, me }
+        Self {
+            outlets,
+            sink,
+            ready_frames: VecDeque::new(),
+            woken: VecDeque::new(),
+            urgent: Vec::new(),
+            plan,
+            me,
+        }
     }
 
     pub fn me(&self) -> Rank {
@@ -54,6 +64,7 @@ impl Switch {
             Exit::Outlet(at) => {
                 let outlet = &mut self.outlets[at];
                 let taken = outlet.offer(block, bytes, &mut self.ready_frames);
+                self.urgent.extend(outlet.is_urgent.then_some(at));
                 let lets_go = block.moved > 0 && taken == block.left();
                 if lets_go {
                     wake(&mut outlet.waiting, &mut self.woken);
@@ -66,6 +77,14 @@ impl Switch {
         }
         block.moved += taken;
         taken
+    }
+
+    pub fn send_urgent(&mut self) {
+        for at in self.urgent.drain(..) {
+            if self.outlets[at].is_urgent {
+                self.outlets[at].close_frame(&mut self.ready_frames);
+            }
+        }
     }
 
     pub fn handle_credit(&mut self, link: (Rank, Stage), bytes: usize) -> Result<(), Fault> {

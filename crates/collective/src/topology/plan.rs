@@ -236,6 +236,13 @@ impl fmt::Display for Plan {
     }
 }
 
+/// The most data in a frame of a stream with this window. That is half of it, so that one frame can
+/// be filled while another travels, unless the frames would then be too small to be worth a message.
+pub(crate) fn frame_bytes(window: usize) -> usize {
+    const WORTHWHILE_BYTES: usize = 64 << 10;
+    WORTHWHILE_BYTES.clamp(window / 2, window)
+}
+
 /// The most nodes that one sends to, under any of several plans for the same teams.
 pub(super) fn max_peers<'a>(plans: impl IntoIterator<Item = &'a Plan>) -> usize {
     max_reach(plans, &[1])

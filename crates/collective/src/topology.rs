@@ -118,9 +118,9 @@ impl Topology {
     /// team, they would share one link out of their own, and leave the others idle.
     pub fn first_destination(&self, me: Rank) -> Rank {
         let teams = self.plans[0].teams();
-        let ((team, slot), nodes) = (teams.locate(me), teams.node_count());
-        let lead = slot * (nodes / teams.members(team).len() as u32);
-        Rank((me.0 + 1 + lead) % nodes)
+        let (team, slot) = teams.locate(me);
+        let lead = u64::from(slot) * u64::from(teams.count()) / teams.members(team).len() as u64;
+        Rank((teams.members(teams.after(team, lead as i64)).start + slot + 1) % teams.node_count())
     }
 
     /// Every node that `me` may send to or hear from, in order. The relation is mutual.

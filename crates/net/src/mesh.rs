@@ -100,8 +100,8 @@ impl Mesh {
     /// or drops them if that has closed.
     ///
     /// Every node must call this equally often, and with the same hint, which picks the routes.
-    /// It goes best if each sends to `me + 1` first, then `me + 2`, and so on, in blocks of up to
-    /// about 64 KiB. If it is cancelled, the mesh is of no more use.
+    /// It goes best if each sends to [`Topology::first_destination`] first and then up the ranks, in
+    /// blocks of up to about 64 KiB. If it is cancelled, the mesh is of no more use.
     pub async fn exchange(
         &mut self,
         bytes_per_pair_hint: u64,

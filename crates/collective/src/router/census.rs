@@ -66,8 +66,7 @@ fn count(hosts: usize, per_host: u32, bytes_per_pair: usize) -> Census {
     };
     host.routers.iter_mut().for_each(|router| router.begin(bytes_per_pair as u64).unwrap());
     let blocks_of = |me: Rank| {
-        let first =
-            if std::env::var("ST").is_ok() { topology.first_destination(me).0 } else { me.0 + 1 };
+        let first = topology.first_destination(me).0;
         let peers = (first..nodes).chain(0..first).map(Rank);
         peers.map(move |peer| Block { peer, bytes: vec![0; bytes_per_pair] })
     };

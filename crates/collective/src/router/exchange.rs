@@ -91,7 +91,10 @@ impl Exchange {
         let inlets = &inlets[inlets.partition_point(|inlet| inlet.link.0 < peer)..];
         let outlets = &outlets[outlets.partition_point(|outlet| outlet.link.0 < peer)..];
         inlets.iter().take_while(|inlet| inlet.link.0 == peer).any(|inlet| !inlet.ended)
-            || outlets.iter().take_while(|outlet| outlet.link.0 == peer).any(|outlet| !outlet.ended)
+            || outlets
+                .iter()
+                .take_while(|outlet| outlet.link.0 == peer)
+                .any(|outlet| !outlet.has_ended())
     }
 
     pub fn handle_frame(&mut self, peer: Rank, head: FrameHead, data: &[u8]) -> Result<(), Fault> {
@@ -114,7 +117,8 @@ impl Exchange {
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         // Send data frames first, since they carry credit at no extra cost.
         let ReadyFrame { link, mut frame, last } =
-            self.switch.ready_frames.pop_front().or_else(|| self.frame_for_credit())?;
+            self.switch.take_frame().or_else(|| self.frame_for_credit())?;
+        self.advance();
         let credit_bytes = self.inlet_of(link).map_or(0, |at| self.inlets[at].grant_credit());
         let (exchange, plan, (peer, stage)) = (self.number, self.plan, link);
         let head = FrameHead { exchange, plan, stage, last, credit_bytes };
@@ -137,8 +141,8 @@ impl Exchange {
     pub fn is_finished(&self) -> bool {
         self.ended_stages == self.undrained.len()
             && self.undrained.last() == Some(&0)
-            && self.switch.ready_frames.is_empty()
             && !self.has_blocks()
+            && self.switch.outlets.iter().all(Outlet::has_ended)
     }
 
     pub fn tally(&self) -> Tally {
@@ -148,9 +152,7 @@ impl Exchange {
     pub fn buffered_bytes(&self) -> usize {
         let backlogs = self.inlets.iter().map(Inlet::backlog_bytes);
         let queues = self.switch.outlets.iter().map(Outlet::queued_bytes);
-        let ready_frames =
-            self.switch.ready_frames.iter().map(|ready_frames| ready_frames.frame.len());
-        backlogs.chain(queues).chain(ready_frames).sum::<usize>() + self.switch.sink.held_bytes()
+        backlogs.chain(queues).sum::<usize>() + self.switch.sink.held_bytes()
     }
 
     /// Moves all that can move, and ends the stages that nothing more can reach.
@@ -164,7 +166,6 @@ impl Exchange {
                 }
             }
         }
-        self.switch.send_urgent();
         while self.source.ended
             && self.source.blocks.is_empty()
             && self.ended_stages < self.undrained.len()

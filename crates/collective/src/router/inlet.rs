@@ -8,7 +8,10 @@ use super::{
     transit::{Feeder, Transit},
     wire::BlockHead,
 };
-use crate::{topology::Stage, view::Rank};
+use crate::{
+    topology::{Stage, frame_bytes},
+    view::Rank,
+};
 
 /// Passes a stream's blocks to the switch, straight from their frames unless it must wait.
 #[derive(Debug)]
@@ -77,10 +80,12 @@ impl Inlet {
             if left == 0 { (0, Vec::new()) } else { (backlog.len() - left, backlog) };
     }
 
-    /// Whether it owes enough credit to send a frame for that alone. A blocked sender has used more
-    /// than half of its window, so any threshold below a half avoids deadlock.
+    /// Whether it owes enough credit to send a frame for that alone. A sender is blocked only if it
+    /// lacks the credit for a full frame, so it gets that as soon as it can.
     pub fn owes_much(&self) -> bool {
-        !self.ended && self.owed >= self.window * 3 / 8
+        let frame = frame_bytes(self.window);
+        let is_worthwhile = self.credit < frame || self.owed >= self.window * 3 / 8;
+        !self.ended && is_worthwhile && self.credit + self.owed >= frame
     }
 
     pub fn grant_credit(&mut self) -> u32 {
@@ -99,7 +104,7 @@ impl Inlet {
     /// Validates block headers as they arrive, so that an error is blamed on this peer and cannot
     /// surface later, while another's frame is handled. Returns the bytes that the last block
     /// lacks.
-    fn check(&self, mut data: &[u8], switch: &Switch) -> Result<usize, Fault> {
+    fn check(&self, mut data: &[u8], switch: &mut Switch) -> Result<usize, Fault> {
         let mut lacking = self.lacking;
         while let Some(next) = data.get(lacking..).filter(|next| !next.is_empty()) {
             let (head, rest) = BlockHead::decode(next).ok_or("a torn head of a block")?;

@@ -1,6 +1,6 @@
 //! The sending end of one link, in one stage.
 
-use std::{collections::VecDeque, mem};
+use std::mem;
 
 use super::{
     Fault,
@@ -12,25 +12,34 @@ use crate::{
     view::Rank,
 };
 
-/// Packs blocks into frames. It takes only bytes that it has credit for, so a frame can always be
-/// sent as soon as it is closed.
+/// Packs blocks into a frame. That needs no credit, so one frame can be filled while the one before
+/// it has all of the window.
 #[derive(Debug)]
 pub(super) struct Outlet {
     pub link: (Rank, Stage),
-    /// Feeders that found no room. They are woken when credit comes, or when `holder` finishes its
-    /// block.
+    /// Feeders that found no room. They are woken when the frame goes, or when `holder` finishes
+    /// its block.
     pub waiting: Vec<Feeder>,
-    pub ended: bool,
+    state: State,
     window: usize,
     credit: usize,
     /// How much room to make for the first frame, which in a small exchange is the only one.
     expected_bytes: usize,
     /// Empty, or room for a head and then data.
     frame: Vec<u8>,
-    /// The frame has a piece of a block, which holds links further along its route.
-    pub is_urgent: bool,
     /// The feeder whose block is partly sent. No other may use the link until that block ends.
     holder: Option<Feeder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// The frame waits for more blocks.
+    Filling,
+    /// It goes as soon as there is credit for it.
+    Due,
+    /// So does the last, even if it is empty.
+    Ending,
+    Ended,
 }
 
 /// A frame that lacks only its head.
@@ -43,93 +52,93 @@ pub(super) struct ReadyFrame {
 
 impl Outlet {
     pub fn new(link: (Rank, Stage), window: usize, expected_bytes: usize) -> Self {
-        let (waiting, frame) = (Vec::new(), Vec::new());
         Self {
             link,
-            waiting,
-            ended: false,
+            waiting: Vec::new(),
+            state: State::Filling,
             window,
             credit: window,
             expected_bytes,
-            frame,
-            is_urgent: false,
+            frame: Vec::new(),
             holder: None,
         }
     }
 
     /// Takes what it can of the next `bytes` of a block, and says how much that was.
-    pub fn offer(
-        &mut self,
-        block: &Transit,
-        bytes: &[u8],
-        out: &mut VecDeque<ReadyFrame>,
-    ) -> usize {
+    pub fn offer(&mut self, block: &Transit, bytes: &[u8]) -> usize {
         if self.holder.is_some_and(|holder| holder != block.feeder) {
             return 0;
         }
         let size = BlockHead::BYTES + block.head.bytes;
-        let is_small = size <= self.room().max(self.window / 2);
-        if bytes.len() == block.head.bytes && is_small {
+        if bytes.len() == block.head.bytes && size <= frame_bytes(self.window) {
+            let fits = size <= self.room();
+            if fits {
+                self.push(&block.head.encode(), bytes);
+            }
+            // The next block is probably as large, so send the frame now if that would not fit.
             if size > self.room() {
-                self.close_frame(out);
+                self.state = State::Due;
             }
-            if size > self.credit {
-                return 0;
-            }
-            self.push(&block.head.encode(), bytes);
-            // The next block is probably as large and would not fit, so send the frame now.
-            if size > self.room() && size <= self.window / 2 {
-                self.close_frame(out);
-            }
-            return bytes.len();
+            return if fits { bytes.len() } else { 0 };
         }
 
+        // This block holds links further along its route, so no piece of it waits for more.
+        self.state = State::Due;
         let head = if block.moved == 0 { &block.head.encode()[..] } else { &[] };
-        if head.len() >= self.room() {
-            self.close_frame(out);
-        }
         let taken = bytes.len().min(self.room().saturating_sub(head.len()));
         if taken > 0 {
             self.push(head, &bytes[..taken]);
             self.holder = (block.moved + taken < block.head.bytes).then_some(block.feeder);
-            self.is_urgent = true;
         }
         taken
     }
 
     pub fn handle_credit(&mut self, bytes: usize) -> Result<(), Fault> {
-        if bytes > self.window - self.credit - self.queued_bytes() {
+        if bytes > self.window - self.credit {
             return Err("credit for bytes that it never got");
         }
         self.credit += bytes;
         Ok(())
     }
 
-    /// Sends the last frame, even if it is empty.
-    pub fn end(&mut self, out: &mut VecDeque<ReadyFrame>) {
+    /// Makes the present frame the last.
+    pub fn end(&mut self) {
+        self.state = State::Ending;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.state == State::Ended
+    }
+
+    /// Whether its frame should go, and has the credit.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.state, State::Due | State::Ending) && self.queued_bytes() <= self.credit
+    }
+
+    pub fn take_frame(&mut self) -> Option<ReadyFrame> {
+        if !self.is_ready() {
+            return None;
+        }
+        let last = self.state == State::Ending;
+        self.state = if last { State::Ended } else { State::Filling };
+        self.credit -= self.queued_bytes();
         let mut frame = mem::take(&mut self.frame);
         frame.resize(frame.len().max(FrameHead::BYTES), 0);
-        out.push_back(ReadyFrame { link: self.link, frame, last: true });
-        self.ended = true;
+        Some(ReadyFrame { link: self.link, frame, last })
     }
 
     pub fn queued_bytes(&self) -> usize {
         self.frame.len().saturating_sub(FrameHead::BYTES)
     }
 
-    fn frame_bytes(&self) -> usize {
-        frame_bytes(self.window)
-    }
-
     fn room(&self) -> usize {
-        self.credit.min(self.frame_bytes() - self.queued_bytes())
+        frame_bytes(self.window) - self.queued_bytes()
     }
 
     fn push(&mut self, head: &[u8], bytes: &[u8]) {
-        let added = head.len() + bytes.len();
-        let needed = self.queued_bytes() + added;
+        let needed = self.queued_bytes() + head.len() + bytes.len();
         if FrameHead::BYTES + needed > self.frame.capacity() {
-            let most = self.frame_bytes();
+            let most = frame_bytes(self.window);
             let size =
                 if needed <= self.expected_bytes { self.expected_bytes.min(most) } else { most };
             self.frame.reserve_exact(FrameHead::BYTES + size - self.frame.len());
@@ -137,17 +146,5 @@ impl Outlet {
         }
         self.frame.extend_from_slice(head);
         self.frame.extend_from_slice(bytes);
-        self.credit -= added;
-    }
-
-    pub fn close_frame(&mut self, out: &mut VecDeque<ReadyFrame>) {
-        self.is_urgent = false;
-        if !self.frame.is_empty() {
-            out.push_back(ReadyFrame {
-                link: self.link,
-                frame: mem::take(&mut self.frame),
-                last: false,
-            });
-        }
     }
 }

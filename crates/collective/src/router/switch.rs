@@ -19,12 +19,13 @@ pub(super) struct Switch {
     /// In the order of their links.
     pub outlets: Vec<Outlet>,
     pub sink: Sink,
-    /// Frames that are ready to go.
-    pub ready_frames: VecDeque<ReadyFrame>,
     /// Feeders that found no room before, and should try again.
     pub woken: VecDeque<Feeder>,
-    /// Outlets whose frames must go once all has moved that can.
-    urgent: Vec<usize>,
+    /// Every outlet whose frame is ready to go, and perhaps some that no longer are.
+    ready: VecDeque<usize>,
+    /// For each stage and destination, one more than the outlet that relayed blocks take, or 0 if
+    /// none has come yet. Working it out costs more than moving a small block.
+    known_outlets: Vec<u16>,
     plan: Plan,
     me: Rank,
 }
@@ -32,12 +33,13 @@ pub(super) struct Switch {
 impl Switch {
     pub fn new(plan: Plan, me: Rank, outlets: Vec<Outlet>) -> Self {
         let sink = Sink::new(plan.sink_bytes());
+        let known_outlets = vec![0; plan.stage_count() * plan.node_count() as usize];
         Self {
+            known_outlets,
             outlets,
             sink,
-            ready_frames: VecDeque::new(),
+            ready: VecDeque::new(),
             woken: VecDeque::new(),
-            urgent: Vec::new(),
             plan,
             me,
         }
@@ -47,12 +49,12 @@ impl Switch {
         self.me
     }
 
-    pub fn can_route(&self, head: BlockHead, after: Stage) -> bool {
+    pub fn can_route(&mut self, head: BlockHead, after: Stage) -> bool {
         self.exit(head, Some(after)).is_some()
     }
 
     /// Panics unless the block is our own and valid, or has passed [`Self::can_route`].
-    pub fn route(&self, head: BlockHead, feeder: Feeder, after: Option<Stage>) -> Transit {
+    pub fn route(&mut self, head: BlockHead, feeder: Feeder, after: Option<Stage>) -> Transit {
         let exit = self.exit(head, after).unwrap_or_else(|| panic!("no route for {head:?}"));
         Transit { head, feeder, moved: 0, exit }
     }
@@ -63,8 +65,9 @@ impl Switch {
             Exit::Sink => (self.sink.offer(block, bytes), &mut self.sink.waiting),
             Exit::Outlet(at) => {
                 let outlet = &mut self.outlets[at];
-                let taken = outlet.offer(block, bytes, &mut self.ready_frames);
-                self.urgent.extend(outlet.is_urgent.then_some(at));
+                let was_ready = outlet.is_ready();
+                let taken = outlet.offer(block, bytes);
+                self.ready.extend((outlet.is_ready() && !was_ready).then_some(at));
                 let lets_go = block.moved > 0 && taken == block.left();
                 if lets_go {
                     wake(&mut outlet.waiting, &mut self.woken);
@@ -79,19 +82,18 @@ impl Switch {
         taken
     }
 
-    pub fn send_urgent(&mut self) {
-        for at in self.urgent.drain(..) {
-            if self.outlets[at].is_urgent {
-                self.outlets[at].close_frame(&mut self.ready_frames);
-            }
-        }
-    }
-
     pub fn handle_credit(&mut self, link: (Rank, Stage), bytes: usize) -> Result<(), Fault> {
         let at = self.outlet_of(link).ok_or("credit for a link that does not exist")?;
         self.outlets[at].handle_credit(bytes)?;
-        wake(&mut self.outlets[at].waiting, &mut self.woken);
+        self.ready.extend(self.outlets[at].is_ready().then_some(at));
         Ok(())
+    }
+
+    pub fn take_frame(&mut self) -> Option<ReadyFrame> {
+        let mut ready = std::iter::from_fn(|| self.ready.pop_front());
+        let (at, frame) = ready.find_map(|at| Some((at, self.outlets[at].take_frame()?)))?;
+        wake(&mut self.outlets[at].waiting, &mut self.woken);
+        Some(frame)
     }
 
     pub fn take_blocks(&mut self) -> Vec<Block> {
@@ -102,20 +104,31 @@ impl Switch {
     pub fn end_stage(&mut self, stage: usize) {
         // Start with the next rank, so that not every node serves rank 0 first.
         let above = self.outlets.partition_point(|outlet| outlet.link.0 < self.me);
-        let (lower, higher) = self.outlets.split_at_mut(above);
-        for outlet in higher.iter_mut().chain(lower).filter(|it| it.link.1.index() == stage) {
-            outlet.end(&mut self.ready_frames);
+        for at in (above..self.outlets.len()).chain(0..above) {
+            if self.outlets[at].link.1.index() == stage {
+                self.outlets[at].end();
+                self.ready.push_back(at);
+            }
         }
     }
 
-    fn exit(&self, head: BlockHead, after: Option<Stage>) -> Option<Exit> {
+    fn exit(&mut self, head: BlockHead, after: Option<Stage>) -> Option<Exit> {
         if !head.is_valid(self.plan.node_count()) {
             return None;
         }
         if head.destination == self.me {
             return Some(Exit::Sink);
         }
-        self.outlet_of(self.plan.next_hop(self.me, after, head.destination)?).map(Exit::Outlet)
+        let nodes = self.plan.node_count() as usize;
+        let entry = after.map(|stage| stage.index() * nodes + head.destination.index());
+        if let Some(at) = entry.and_then(|entry| self.known_outlets[entry].checked_sub(1)) {
+            return Some(Exit::Outlet(at.into()));
+        }
+        let at = self.outlet_of(self.plan.next_hop(self.me, after, head.destination)?)?;
+        if let Some(entry) = entry {
+            self.known_outlets[entry] = u16::try_from(at + 1).unwrap_or(0);
+        }
+        Some(Exit::Outlet(at))
     }
 
     fn outlet_of(&self, link: (Rank, Stage)) -> Option<usize> {

@@ -237,7 +237,7 @@ impl fmt::Display for Plan {
 }
 
 /// The most data in a frame of a stream with this window. That is half of it, so that one frame can
-/// be filled while another travels, unless the frames would then be too small to be worth a message.
+/// travel while another is passed on, unless the frames would then be too small to be worth a message.
 pub(crate) fn frame_bytes(window: usize) -> usize {
     const WORTHWHILE_BYTES: usize = 64 << 10;
     WORTHWHILE_BYTES.clamp(window / 2, window)

@@ -102,10 +102,11 @@ async fn exchange(
     traffic: Traffic<'_>,
 ) -> Result<Outcome> {
     let ((feed, source), (sink, arrivals)) = (mpsc::channel(1), mpsc::channel(1));
+    let first = mesh.topology().first_destination(me);
     let start = Instant::now();
     let (tally, (), checked) = tokio::join!(
         mesh.exchange(traffic.bytes_per_pair, source, sink),
-        traffic.send(me, feed),
+        traffic.send(me, first, feed),
         traffic.check(me, arrivals),
     );
     let (slowest, tally) = (start.elapsed(), tally?);

@@ -36,11 +36,11 @@ impl Noise {
 }
 
 impl Traffic<'_> {
-    /// Sends a block to each node in turn, starting after `me`, until all have had their share.
-    pub async fn send(self, me: Rank, to: mpsc::Sender<Vec<Block>>) {
+    /// Sends a block to each node in turn, starting with `first`, until all have had their share.
+    pub async fn send(self, me: Rank, first: Rank, to: mpsc::Sender<Vec<Block>>) {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for offset in (0..self.bytes_for(self.hot())).step_by(BLOCK_BYTES as usize) {
-            for peer in (me.0 + 1..self.nodes).chain(0..=me.0).map(Rank) {
+            for peer in (first.0..self.nodes).chain(0..first.0).map(Rank) {
                 let bytes @ [_, ..] = self.block(me, peer, offset) else { continue };
                 batch.push(Block { peer, bytes: bytes.to_vec() });
                 batch_bytes += size_of::<Block>() + bytes.len();
@@ -100,7 +100,7 @@ mod tests {
         let noise = &Noise::new(1);
         let traffic = Traffic { noise, nodes: 1, bytes_per_pair: 50_000, skew: 3.0, number: 0 };
         let ((feed, mut source), (sink, arrivals)) = (mpsc::channel(9), mpsc::channel(1));
-        traffic.send(Rank(0), feed).await;
+        traffic.send(Rank(0), Rank(0), feed).await;
         let mut blocks = std::iter::from_fn(|| source.try_recv().ok()).flatten().collect();
         tamper(&mut blocks);
         sink.send(blocks).await.unwrap();

@@ -18,9 +18,7 @@ use crate::{
 };
 
 /// What a node of 32 MiB gives its router.
-fn buffer_bytes() -> usize {
-    std::env::var("MB").map_or(4, |it| it.parse().unwrap()) << 20
-}
+const BUFFER_BYTES: usize = 4 << 20;
 const BATCH_BYTES: usize = 128 << 10;
 
 /// The counts of one host.
@@ -53,7 +51,7 @@ struct Host {
 }
 
 fn count(hosts: usize, per_host: u32, bytes_per_pair: usize) -> Census {
-    let topology = Topology::new(&vec![per_host; hosts], &Radix::Auto, buffer_bytes()).unwrap();
+    let topology = Topology::new(&vec![per_host; hosts], &Radix::Auto, BUFFER_BYTES).unwrap();
     let (nodes, topology) = (topology.node_count() as u32, Arc::new(topology));
     let ranks = || (0..per_host).map(Rank);
     let mut host = Host {
@@ -143,6 +141,15 @@ impl Host {
     }
 }
 
+/// With frames of half a window, each filled only on credit, it was 851 messages and 98 wakes.
+#[test]
+fn eight_thousand_small_nodes_send_few_messages() {
+    let Census { within_host, between_hosts, wakes, .. } = count(125, 64, 256);
+    let messages =
+        within_host.data + within_host.credit + between_hosts.data + between_hosts.credit;
+    assert!(messages / 64 < 420 && wakes / 64 < 50, "{messages} messages and {wakes} wakes a host");
+}
+
 /// Prints the figures of journal/small-frames.md, for each node but for the waits.
 #[test]
 #[ignore = "it only prints"]
@@ -159,7 +166,7 @@ fn messages_by_kind() {
             ]
             .map(|count| count / u64::from(per_host));
             let topology =
-                Topology::new(&vec![per_host; hosts], &Radix::Auto, buffer_bytes()).unwrap();
+                Topology::new(&vec![per_host; hosts], &Radix::Auto, BUFFER_BYTES).unwrap();
             let plan = topology.plan_for(bytes as u64);
             println!(
                 "{hosts} x {per_host}, {bytes} B by {plan}, {} peers: data {a} and credit {b} within the host, \

@@ -33,6 +33,8 @@ pub struct Outbox {
 pub struct Routes<'a> {
     pub splitters: &'a Splitters,
     pub me: Rank,
+    /// The node to send to first.
+    pub first: Rank,
     /// For the pairs that this node reduces itself.
     pub inbox: &'a Inbox,
     /// For all others.
@@ -98,7 +100,7 @@ impl Outbox {
     /// Sends every pair to the node whose range it is in, and closes the router's channel. Gives
     /// the pieces that it has parked.
     ///
-    /// It starts with the next rank and wraps round, so that at any moment each node is sending to
+    /// It starts with `routes.first` and wraps round, so that at any moment each node is sending to
     /// different ones.
     pub fn send(
         mut self,
@@ -121,7 +123,7 @@ impl Outbox {
         }
 
         let slices = runtime.slices(&self.pieces, &keys)?;
-        let pivot = routes.splitters.first_from(Rank(routes.me.0 + 1)).unwrap_or_default();
+        let pivot = routes.splitters.first_from(routes.first).unwrap_or_default();
         let send_slice = |slice: &KeyRange| {
             let mut courier = Courier::new(&routes, slices.count());
             let halves = from_pivot(slice.clone(), &pivot).into_iter();

@@ -212,10 +212,11 @@ impl Steps {
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let inbox = Arc::new(Inbox::new(runtime.clone()));
         let (for_sender, for_receiver) = (inbox.clone(), inbox.clone());
+        let first = mesh.topology().first_destination(me);
         let sent = blocking(move || {
             let _sending = sending;
             let routes =
-                Routes { splitters: &splitters, me, inbox: &for_sender, router: to_router };
+                Routes { splitters: &splitters, me, first, inbox: &for_sender, router: to_router };
             outbox.send(&giants, routes, &runtime)
         });
         let received = blocking(move || for_receiver.receive(from_router));

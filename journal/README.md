@@ -11,6 +11,7 @@ a MooseFS file server on one machine.
 
 - [The shuffle](shuffle.md): one streaming router, how many rounds, and where direct wins.
 - [Crossing the network once](gateways.md): gateways, for hosts with many nodes.
+- [Ten times the messages](small-frames.md): why small nodes sent so many frames, and how that was halved.
 - [Loading shared files](allgather.md): three ways to bring a file to every host in one read.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Going on while a host is silent](silent-hosts.md): ticks that wait for nobody, and a reserve of tasks.

@@ -87,12 +87,27 @@ The sound hosts' time and storage's bytes, over those of a calm run. In the simu
 0.05 and 0.1 and a processor at a tenth, and among 8,000 another 79 are sick in the same ways. It has no model of loss.
 `HOSTS=125 CHUNKS=4096 cargo test -p logstep-collective sick_hosts_in_a -- --ignored --nocapture`:
 
-| The sick include | 16 hosts, 2 GiB | 125 hosts, 2 GiB |
-| --- | --- | --- |
-| Five readers | 1.02, 1.00 | 1.06, 1.00 |
-| The read planner, by its link | 1.03, 1.02 | 1.04, 1.04 |
-| The read planner, by its processor | 1.02, 1.00 | 1.03, 1.00 |
-| The read planner's link, from mid-run | 1.06, 1.03 | 1.06, 1.05 |
+| The sick include | 16 hosts, 2 GiB | 125 hosts, 2 GiB | 8,000 hosts, 128 MiB |
+| --- | --- | --- | --- |
+| Five readers | 1.02, 1.00 | 1.06, 1.00 | 1.26, 1.05 |
+| The read planner, by its link | 1.03, 1.02 | 1.04, 1.04 | 1.33, 1.55 |
+| The read planner, by its processor | 1.02, 1.00 | 1.03, 1.00 | 1.33, 1.09 |
+| The read planner's link, from mid-run | 1.06, 1.03 | 1.06, 1.05 | 1.36, 1.52 |
+
+The last column is of a file whose floor is 1.3 s, because a run with 1 GiB had not ended after 20 minutes. Its 1.55 is 141 chunks read twice, and among 125
+hosts it was 150 to 190. So the cost seems not to grow with the file, but that is not shown at 8,000.
+
+On the rig, `bench/allgather --sick --small --mib 256 --mbit 100`: 16 hosts, with links at a hundredth, a twentieth and a tenth, one that loses 5%,
+and a processor at a tenth. Seconds until the last sound host had the file, and the bytes served over the calm run's, in three rounds on two cores of a crowded machine:
+
+| | 40ce9da, one run | Now | Served |
+| --- | --- | --- | --- |
+| No sick host | 25.4 | 25.8, 27.8, 25.8 | |
+| Sick readers | 77.9 | 27.3, 28.6, 27.9 | 1.01 |
+| The read planner at a hundredth | stopped after some five minutes | 29.1, 29.7, 28.1 | 1.11, 1.05, 1.09 |
+
+**The 6 s over the floor** that 8,000 nodes on 125 machines took is not mended. The simulation puts the swarm at 2% over its floor there. Those hosts took 20 s with
+one node and storage not throttled, 23 s with 8 nodes and 26 s with 64. So their one core seems to be the limit, which the starting nodes share. We have no profile of it.
 
 **What failed.** Leases sized by the read planner's delay grew without need, since reads end in bursts that look like a high
 rate; with 400 chunks under way, a new read planner dealt 348 of 1,000 again. Readers that chose for themselves followed on each other's

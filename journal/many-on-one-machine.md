@@ -82,8 +82,8 @@ hosts with 32 nodes and one core each: work went on after 0.5 s for a kill, 15.3
 **The shuffle is 4 to 7 times its floor here, and the goal is 2.** Other launches took 3.4 and 3.7 s at 16 B, and 9.5 to
 15.6 s at 256 B. Loopback costs the floor almost nothing, while the engine makes, routes and checks 64 million blocks: 1.2
 to 2.0 core-seconds a host at 256 B, against 0.3. The profile is flat. Over half is the kernel, with caches that 250
-processes share, and no function of ours has more than 5%. `SCHED_BATCH` changed nothing. Frames are half a window, so
-their number follows the budget: 6.4, 3.9, 2.4 and 1.4 million at 32, 48, 64 and 128 MiB.
+processes share, and no function of ours has more than 5%. `SCHED_BATCH` changed nothing. Frames were half a window ([since mended](small-frames.md)), so
+their number followed the budget: 6.4, 3.9, 2.4 and 1.4 million at 32, 48, 64 and 128 MiB.
 
 Nothing broke in the engine. These were mended before they could:
 

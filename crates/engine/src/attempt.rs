@@ -11,7 +11,7 @@ use anyhow::{Error, Result};
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
 use logstep_protocol::message::health::Origin;
-use logstep_store::run;
+use logstep_store::{run, storage::is_io_error};
 use logstep_timing::RETRY;
 
 use crate::panics;
@@ -64,7 +64,6 @@ pub fn is_storage_error(error: &Error) -> bool {
 /// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
 /// the host's own.
 pub fn origin_of(error: &Error) -> Origin {
-    const EIO: i32 = 5;
     let system_error = error.chain().find_map(|cause| {
         let io_error = cause.downcast_ref::<io::Error>();
         match cause.downcast_ref().or_else(|| io_error?.get_ref()?.downcast_ref()) {
@@ -72,9 +71,10 @@ pub fn origin_of(error: &Error) -> Origin {
             _ => io_error,
         }
     });
-    match system_error.map(|it| (it.kind(), it.raw_os_error())) {
-        Some((StorageFull | QuotaExceeded, _)) if is_storage_error(error) => Origin::FullDisk,
-        Some((_, Some(EIO))) => Origin::Io,
+    let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
+    match system_error {
+        Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
+        Some(it) if is_io_error(it) => Origin::Io,
         _ => Origin::Unknown,
     }
 }

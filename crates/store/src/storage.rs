@@ -59,6 +59,12 @@ pub fn is_local(path: &Path) -> bool {
     fs::volume(path).is_ok_and(|volume| volume.is_local)
 }
 
+/// Whether an error is `EIO`, which a file server in trouble gives at random.
+pub fn is_io_error(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    error.raw_os_error() == Some(EIO)
+}
+
 /// Makes the names in a folder durable.
 pub fn sync_dir(path: &Path) -> io::Result<()> {
     sync(&File::open(path)?)

@@ -142,7 +142,12 @@ fn each_of<I: IntoIterator>(all: Result<I>) -> impl Iterator<Item = Result<I::It
 /// Turns damage to a listing into a plain error. Unlike a damaged run, it is not something that the
 /// leader can repair, but the next launch makes a new one.
 pub fn unreadable(error: logstep_store::run::Error) -> anyhow::Error {
-    anyhow::anyhow!(
-        "cannot read the list of inputs: {error}; check this host's mount, and run the job again"
-    )
+    match error {
+        logstep_store::run::Error::Io { .. } => {
+            anyhow::Error::new(error).context("cannot read the list of inputs")
+        }
+        _ => anyhow::anyhow!(
+            "cannot read the list of inputs: {error}; check this host's mount, and run the job again"
+        ),
+    }
 }

@@ -16,7 +16,7 @@ use logstep_protocol::message::record::Sealed;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Error, Folder},
-    storage::{is_local, refresh, sync_dir},
+    storage::{is_io_error, is_local, refresh, sync_dir, until_seen},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 
@@ -218,14 +218,14 @@ fn await_output(state: &Path, sealed: &Sealed, anchor: &Anchor) -> Result<bool> 
     // appear, so keep waiting.
     let is_hidden = || is_listed(output) && fs::symlink_metadata(output).is_err();
     while !is_in_place(sealed) {
-        if is_withdrawn(sealed) || exists(staging) && is_listed(staging) {
-            return Ok(false);
-        }
-        // A wrong mount hides the staging folder too, and no output will come of waiting.
+        // A wrong mount may hide the staging folder, or show a copy of one that has gone.
         if let Err(error) = anchor.find(staging)
             && WrongMount::of(&error).is_some()
         {
             return Err(error.into());
+        }
+        if is_withdrawn(sealed) || exists(staging) && is_listed(staging) {
+            return Ok(false);
         }
         if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {
             check_output_is_free(output)?;
@@ -264,7 +264,12 @@ fn withdrawn(sealed: &Sealed) -> PathBuf {
 /// Opening a folder and its parent, unlike a look at its name, gets past an NFS client's cache.
 fn exists(folder: &Path) -> bool {
     refresh(parent(folder));
-    fs::read_dir(folder).is_ok()
+    // An I/O error is no answer, so ask again.
+    let look = || match fs::read_dir(folder) {
+        Err(error) if is_io_error(&error) => Ok(None),
+        listed => listed.map(Some),
+    };
+    until_seen(look).is_ok_and(|found| found.is_some())
 }
 
 pub(super) fn parent(path: &Path) -> &Path {

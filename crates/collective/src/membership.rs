@@ -248,8 +248,9 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 if let (Role::Outsider(outsider), None) = (&mut self.role, &self.refusal) {
                     outsider.resume_launching();
                 }
-                if let Some(log_status) = log_status {
-                    self.handle_log_status(log_status);
+                match log_status {
+                    Some(log_status) => self.handle_log_status(log_status),
+                    None => self.host_state.probe.handle_error(self.host_state.now),
                 }
             }
         }

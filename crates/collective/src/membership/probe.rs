@@ -12,7 +12,7 @@ pub(super) struct Probe {
     unanswered_since: Option<Duration>,
     /// The start of the last probe that was answered.
     last_answered: Duration,
-    /// The end of the last probe that failed or was slow.
+    /// The end of the last call that failed, or of the last probe that was slow.
     last_trouble: Option<Duration>,
 }
 
@@ -35,6 +35,11 @@ impl Probe {
         if !answered || now > self.last_start + HEARTBEAT {
             self.last_trouble = Some(now);
         }
+    }
+
+    /// Takes the failure of another call to storage.
+    pub fn handle_error(&mut self, now: Duration) {
+        self.last_trouble = Some(now);
     }
 
     pub fn is_stalled(&self, now: Duration, limit: Duration) -> bool {

@@ -111,7 +111,7 @@ impl Speeds {
         self.charge(holdup, members, elapsed);
         self.tasks.add(&evidence.tasks, members);
         self.writes.add(&evidence.writes, members);
-        self.watch_silences(holdup.silent, members);
+        self.watch_silences(holdup, members);
         if self.now >= self.next_round {
             self.next_round = self.now + ROUND;
             self.mark_tasks_and_writes(members);
@@ -262,7 +262,8 @@ impl Speeds {
 
     /// Gives a bad mark for each silence that outlasts a round. Membership deals with one that goes
     /// on, but a link that fails and mends every few seconds escapes it.
-    fn watch_silences(&mut self, silent: &RangeSet, members: &Members) {
+    fn watch_silences(&mut self, holdup: &Holdup, members: &Members) {
+        let silent = holdup.silent;
         let before = mem::replace(&mut self.silent, silent.clone());
         // Reports pass through the tree, so a silent node hides the ranks after it. If most are
         // hidden, the leader's own host is the one that is cut off.
@@ -278,11 +279,12 @@ impl Speeds {
         } else if !is_most(&before) && members.hosts().len() > 2 {
             self.fell_silent.insert(Rank::LEADER, self.now);
         }
-        let is_crawling = self.is_crawling;
         let long = self.fell_silent.extract_if(.., |_, since| self.now >= *since + ROUND);
         let parties: BTreeSet<_> = long.filter_map(|(rank, _)| members.party_at(rank)).collect();
-        // Reports are late too over the crawling link of the only two hosts, whichever end is slow.
-        for party in parties.into_iter().filter(|_| !is_crawling) {
+        // A shuffle fills a slow link and delays the reports on it. If that is the link between the
+        // only two hosts, the leader's may be the slow end.
+        let is_telling = members.hosts().len() != 2 || !holdup.needs_everyone;
+        for party in parties.into_iter().filter(|_| is_telling) {
             let reason = "its link keeps failing, or it keeps being paused".to_owned();
             self.mark(Gauge::Reports, party, Mark::bad(reason));
         }

@@ -57,7 +57,7 @@ struct Case {
     /// Whether it has failed since it was last judged.
     has_news: bool,
     /// Where it has been sent since it last failed. A node whose threads are hung gives it back.
-    offered_to: Vec<HostId>,
+    offered_to: BTreeSet<Rank>,
 }
 
 impl FailedTasks {
@@ -147,21 +147,25 @@ impl FailedTasks {
             }
             self.turn += 1;
             let in_turn = hosts.iter().cycle().skip(self.turn % hosts.len()).take(hosts.len());
-            if hosts.iter().all(|it| case.offered_to.contains(&it.id)) {
+            if case.offered_to.len() >= members.nodes() as usize {
                 case.offered_to.clear();
             }
-            let untried = in_turn.filter(|it| !case.offered_to.contains(&it.id));
+            let untried = in_turn.filter_map(|host| {
+                let ranks = host.ranks.clone().map(Rank);
+                let first = self.turn / hosts.len() % ranks.len();
+                let mut in_turn = ranks.clone().cycle().skip(first).take(ranks.len());
+                Some((host, in_turn.find(|rank| !case.offered_to.contains(rank))?))
+            });
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
             let flaws = |id| (case.failures_on(id), risks_leader(id), failing.is_doubted(id));
-            let Some(host) = untried.min_by_key(|it| flaws(it.id)) else {
+            let Some((host, rank)) = untried.min_by_key(|(host, _)| flaws(host.id)) else {
                 continue;
             };
-            case.offered_to.push(host.id);
+            case.offered_to.insert(rank);
             orphans.handle_retry(task, host);
-            let rank = host.ranks.start + (self.turn / hosts.len() % host.ranks.len()) as u32;
             let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
-            retries.push((Rank(rank), Retry { task, mode }));
+            retries.push((rank, Retry { task, mode }));
         }
         retries
     }

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import copyreg
 import ctypes
+import gc
 import io
 import mmap
 import os
@@ -125,6 +126,15 @@ def _of_a_package(thing: Any) -> Any:
         return [thing.zip]
     if is_a(thing, "scipy.spatial.cKDTree"):
         return thing.data, thing.indices, thing.leafsize, thing.boxsize
+    if is_a(thing, "scipy.interpolate.UnivariateSpline"):
+        return thing.get_knots(), thing.get_coeffs(), thing.ext
+    if is_a(thing, "scipy.sparse.linalg.SuperLU"):
+        return thing.L, thing.U, thing.perm_r, thing.perm_c
+    if is_a(thing, "numpy.ufunc") and thing.__name__.endswith("(vectorized)"):
+        # It pickles by a name, which does not lead to the function that it calls.
+        return [it for it in gc.get_referents(thing) if callable(it)], thing.nin, thing.nout
+    if is_a(thing, "joblib.Parallel") and not getattr(thing, "_managed_backend", False):
+        return thing.n_jobs, type(thing._backend), getattr(thing, "return_as", None)
     if is_a(thing, "numba.core.dispatcher.Dispatcher"):
         return thing.py_func, thing.targetoptions
     if is_a(thing, "ctypes.CDLL"):

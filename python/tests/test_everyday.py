@@ -115,6 +115,19 @@ ORDINARY = {
         MATRIX, FROZEN = sparse.eye(9).tocsr(), gamma(2)
         f = lambda n: [norm.cdf(n), FROZEN.pdf(n), TREE.query([n]), +CURVE(n), MATRIX[n].sum()]
     """,
+    "scipy's fits and factors": """
+        import numpy as np
+        from scipy import interpolate, sparse
+        from scipy.sparse.linalg import splu
+        x = np.linspace(0, 9, 50)
+        SPLINE, LU = interpolate.UnivariateSpline(x, x**2), splu(2 * sparse.eye(50).tocsc())
+        f = lambda n: [float(SPLINE(n)), LU.solve(x)[n]]
+    """,
+    "joblib's object": """
+        from joblib import Parallel, delayed
+        PARALLEL = Parallel(2, prefer="threads")
+        f = lambda n: PARALLEL(delayed(abs)(-it) for it in range(n))
+    """,
     "pandas": """
         import pandas as pd
         TABLE = pd.DataFrame({"n": range(8), "kind": pd.Categorical(["a", "b"] * 4), "name": list("stuvwxyz")})

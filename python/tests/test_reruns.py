@@ -134,6 +134,18 @@ def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
     assert "warning: the file data is not as it was" in run(COPY, "state", "1")
 
 
+def test_a_change_inside_a_ufunc_is_refused(run):
+    script = """
+        import numpy
+        f = numpy.frompyfunc(lambda n: n + 1, 1, 1)
+        with logstep.Job("out", threads=1) as job:
+            job.run([1], map=lambda n: [(0, f(n))])
+    """
+    run(script)
+    assert "reused" in run(script)
+    assert "its `map` changed (f)" in run(script.replace("n + 1", "n + 2"), status=1)
+
+
 def test_a_set_that_a_function_goes_through_in_another_order_is_refused(run, monkeypatch):
     script = """
         WORDS = set("abcdefghij")

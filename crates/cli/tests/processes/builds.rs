@@ -79,11 +79,14 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
     assert!(saved > 0);
 
     evidence.assert_refused(&job, SMALL);
+    evidence.assert_refused(&job, &format!("{SMALL} --overwrite"));
     assert_eq!(job.count("saved_tasks"), saved);
     joint.start(&job, SMALL).wait().assert_success();
     assert!(job.reported("tasks_run") < job.reported("total_tasks"));
     assert_serial_records_with(&job, &joint.digests[1]);
     job.run(SMALL).assert_refused(&[&joint.digests[0], &joint.digests[1]]);
+    job.run(&format!("{SMALL} --overwrite")).assert_success();
+    assert_serial_records_with(&job, &joint.digests[0]);
 }
 
 #[test]

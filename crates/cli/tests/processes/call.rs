@@ -142,6 +142,24 @@ fn a_mended_file_resumes_with_the_work_that_did_not_depend_on_it() {
 }
 
 #[test]
+fn overwrite_does_a_changed_sample_again_and_keeps_the_others() {
+    let (job, data) = campaign(COHORT);
+    let path = data.path().join("reads/P0003/00005_R2.fq.gz");
+    let whole = fs::read(&path).unwrap();
+    fs::write(&path, &whole[..whole.len() - 8]).unwrap();
+    job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
+    fs::write(&path, whole).unwrap();
+    let touch = format!(
+        "cd '{}'/reads/P0001 && touch 00000_R1* && ls *_R1* | wc -l",
+        data.path().display()
+    );
+    let tasks: usize = job.sh(&touch).trim().parse().unwrap();
+    let unsaved = job.count("total_tasks") - job.count("saved_tasks");
+    job.finish([job.start("--threads 2 --overwrite")]);
+    assert_eq!(job.reported("tasks_run") as usize, unsaved + tasks);
+}
+
+#[test]
 fn a_bad_sheet_a_stale_index_or_a_missing_caller_stops_the_job_before_it_starts() {
     let (job, data) = campaign("--patients 1 --genome-size 20k");
     let in_data = |script: &str| job.sh(&format!("cd '{}' && {script}", data.path().display()));

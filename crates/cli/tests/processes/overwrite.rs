@@ -188,6 +188,25 @@ fn hosts_overwrite_together_and_never_alone() {
 }
 
 #[test]
+fn paused_hosts_of_an_unfinished_run_are_fenced() {
+    let mut job =
+        Job::numbered(12, "[ $LOGSTEP_TASK -lt 6 ] || until [ -e go ]; do sleep 0.1; done", "");
+    let options = "--threads 1 --overwrite --save-every 100ms --suspect-after 500ms";
+    let old = job.start_numbered(2, options);
+    job.await_saved_over(0);
+    old.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.set("--map", "touch new; until [ -e end ]; do sleep 0.1; done; sed s/^0/1/");
+    job.sh("sed s/^0/1/ in0 >expected");
+    let new = job.start_numbered(2, options);
+    wait_until("the new run maps", || job.path("new").exists());
+    job.write("go", "");
+    old.iter().for_each(|host| host.signal_all(Signal::CONT));
+    old.into_iter().for_each(|host| host.wait().assert_refused(&["--map"]));
+    job.write("end", "");
+    job.finish(new);
+}
+
+#[test]
 fn the_guides_snakemake_rules_run_and_can_be_forced_to_run_again() {
     let guide = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/workflows.md"));
     let job = Job::new();

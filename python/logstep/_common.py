@@ -22,6 +22,7 @@ _NUMPY = [
     f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
 ]
 _FEW_ITEMS = 100
+_LOOK_EVERY = 64
 _UNSEEDED = (
     "a function draws from `{}` without seeding it. The script's seed does not apply in workers, "
     "so the draws will differ from run to run: seed it in each task"
@@ -75,6 +76,7 @@ class Watch:
             if not (calls_seed and hasattr(it, "seed") or calls_seek and hasattr(it, "seek"))
         ]
         self._calls_seed = calls_seed
+        self._calls = 0
         # Each is a warning, what to look at after a call, and how that looked before the first.
         self._doubts: list[tuple[str, Callable[[], Any], Any]] = []
         # A byte for each doubt. All workers share them, so that one warning does for the host.
@@ -117,6 +119,10 @@ class Watch:
                 f"all tasks share the open file `{variable}`, so each worker would read the same "
                 "lines: open it inside the function, or `seek` first"
             )
+        self._calls += 1
+        # A look costs more than a small task. A change lasts, so a later look finds it too.
+        if self._calls > _LOOK_EVERY and self._calls % _LOOK_EVERY:
+            return
         for number, (warning, look, first) in enumerate(self._doubts):
             if not self._has_warned[number] and look() != first:
                 self._has_warned[number] = 1

@@ -13,6 +13,7 @@ import sysconfig
 import threading
 import time
 from contextlib import contextmanager
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -137,6 +138,7 @@ def _forwarding_signals(engine: subprocess.Popen[bytes]) -> Iterator[list[int]]:
             signal.signal(stop, handler)
 
 
+@lru_cache(maxsize=1)
 def _program() -> str:
     """The one that was installed with this module, or else the one on the PATH."""
     beside = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]

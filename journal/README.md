@@ -37,6 +37,7 @@ a MooseFS file server on one machine.
 - [Starting under srun and mpirun](launchers.md): finding each other when given only a rank.
 - [Panics, limits and orphans](crashes.md): a job's panic, `ulimit`, and commands that outlived `kill -9`.
 - [Feeding a user's command](stream-pipes.md): three pipes, and no deadlock.
+- [`--overwrite`](overwrite.md): one more launch in the same log, and what a late host could destroy.
 - [Jobs in Python](python.md): workers that are forks of the script, and digests of functions.
 - [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.

@@ -26,9 +26,7 @@ set by the kernel and not by the script (`_inherited.py`):
 - **Memory that tasks change.** A function may consume its task, so no worker tries a task twice. `_common.py` looks after each call
   whether a generator, a file or a variable has moved. It does not refuse one for being there: SciPy's `norm` and fitted models hold generators that they never use.
 
-We gave up two things. What a function loads is lost at each step. And workers had `PYTHONHASHSEED=0`, where now they have the script's
-salt, so a set of strings is walked in another order by each host. Starting the script again with a fixed salt would repeat its side effects.
-So code that calls `hash()` counts as changed in another process, and a global set that it goes through gets a warning.
+What a function loads is now lost at each step. And workers have the script's salt for hashes: see below.
 
 We expected forks at each step to cost time. On three cores, alternately, with the jobs of `bench/python` (medians, on a crowded machine):
 
@@ -43,6 +41,34 @@ We expected forks at each step to cost time. On three cores, alternately, with t
 The loss on 32 nodes was page faults, since a young process gives each large array back to the kernel. With glibc's limits raised from
 the start, that job took 29.8 s against 31.0, and 13.6 s on three nodes. One dispatcher makes the forks in turn, at 1 ms each, which
 may show in the wall time of short steps on many cores. We have not measured that on a quiet machine.
+
+## The order of sets
+Fresh interpreters had `PYTHONHASHSEED=0`. Forks have the script's salt, so `enumerate(set(words))` in a mapper numbered the words
+in another way on each host. We first gave that only a warning, and only for a global set. That was a wrong answer.
+
+A running process cannot change its salt. Refusing every host with another would refuse every script under `srun`. So `import logstep` starts the
+script again with a fixed one (`_salt.py`). That would repeat whatever the script had done, so it first reads the source of the script and of its own modules,
+and goes ahead only if they have called nothing so far but a few harmless functions. Otherwise the salt counts as a variable of any step that may go through
+a set, and hosts or launches that differ in it are refused. A set inside an installed package then goes unseen, with a warning on a resume.
+
+## How many tasks a list is
+It was at most 1,024, whatever the cluster. The number cannot follow the cluster, because a combiner that rounds would then give another answer.
+One task for each item would cost a list of a million small ones too much. So a task has one item up to 16,384, and beyond that the
+square root of the excess. `chunksize` overrides it. Trivial items pay for this: with a combiner on three cores, in CPU seconds,
+
+| Items | Tasks | 40ce9da | At first | Once generators were looked at only after every 64th call (one run) |
+| --- | --- | --- | --- | --- |
+| 16,000 | 16,000 | 0.35, 0.39, 0.47 | 1.16, 1.29, 1.31 | 0.70 |
+| 100,000 | 33,334 | 0.79, 0.83, 0.57 | 2.50, 2.97, 2.61 | 1.62 |
+| 1,000,000 | 125,000 | 1.43, 1.64, 1.27 | 10.9, 12.0, 11.9 | 8.15 |
+
+## Workers that are slow, leak or crash
+- **A reducer that computes** reads no pair, and so looked stalled after 20 s. Its process's CPU time now counts as progress for the same detector, in `stream` too.
+  A thread that reports for the worker would not do: an extension may hold the interpreter's lock, and a reducer that hangs would report as well.
+- **A crash.** A worker notes its item or key in a page that the dispatcher shares. The node then asks a new fork how the old one died. Writing that
+  into the dead worker's socket would have been simpler, but it could follow half a frame.
+- **A leak** is growth after the first call, since what that call keeps is often a cache.
+- **Children** that leave the worker's process group become the dispatcher's as orphans, and it kills them.
 
 ## What a rerun compares
 A pickle cannot serve as a digest. It names an imported function without its code, has line numbers, orders sets by chance, and
@@ -83,3 +109,26 @@ same functions and gave the same answer. Only logstep sorts its result and saves
 - **Binning missed its goal,** 1.2x the time of `multiprocessing`, in the first round of three.
 - **The group-by is ahead of Dask only by Dask's start.** Once both are up, they are level.
 - **An empty round** on 32 nodes took 99, 83 and 83 ms, each the mean of twenty on a local disk. The goal was 100.
+
+With forks, on three cores of a crowded machine, alternately, and with smaller inputs. The CPU time is that of all processes.
+
+| Job | Engine | Seconds | CPU seconds |
+| --- | --- | --- | --- |
+| Binning, 0.3 of its size | logstep | 0.52, 0.50, 0.44 | 0.94, 0.93, 0.81 |
+| | 40ce9da | 0.64, 0.59, 0.69 | 1.24, 1.11, 1.24 |
+| | multiprocessing | 0.60, 0.62, 0.59 | 1.15, 1.23, 1.11 |
+| | Dask | 3.26, 1.91, 2.09 | 5.57, 4.11, 4.41 |
+| Group-by, 0.15 | logstep | 3.82, 5.27, 4.03 | 9.12, 11.18, 8.77 |
+| | 40ce9da | 4.61, 6.47, 5.16 | 10.33, 12.78, 11.22 |
+| | Dask | 6.54, 6.95, 8.42 | 15.02, 16.02, 18.73 |
+| | PySpark | 15.59, 14.48, 16.74 | 16.82, 15.21, 16.65 |
+| PageRank, 0.4 | logstep | 4.39, 4.70, 3.70 | 6.68, 7.09, 6.23 |
+| | 40ce9da | 5.38, 5.14, 4.16 | 8.55, 8.71, 6.81 |
+| | PySpark | 15.93, 13.84, 13.25 | 21.31, 19.86, 17.91 |
+| Twenty empty rounds | logstep | 1.63, 2.00, 1.95 | 1.20, 1.44, 1.47 |
+| | 40ce9da | 1.43, 1.46, 1.62 | 1.06, 1.18, 1.26 |
+| Counting 21-mers in 60,000 reads | The README's example | 0.66, 0.50, 0.52 | 1.09, 0.85, 0.84 |
+| | A pair for each k-mer | 5.16, 4.90, 5.52 | 12.2, 11.8, 12.5 |
+| | `Counter` on one core | 1.71, 1.83, 2.07 | 1.71, 1.83, 2.01 |
+
+**An empty round is slower than at 40ce9da,** by 10 to 30 ms here. An empty `stream` job is not, so that is the price of forking and ending the workers at each step.

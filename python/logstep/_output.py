@@ -150,6 +150,8 @@ def _is_copy(folder: str, result: Result) -> bool:
 def _empty(grave: Path) -> None:
     """Deletes those files of an old output that its list names."""
     with suppress(OSError):
+        # Whoever renamed it may not have lived to do this.
+        (grave / ".done").mkdir(exist_ok=True)
         for name in [*read_list((grave / "checksums.tsv").read_bytes()), "checksums.tsv"]:
             (grave / name).unlink(missing_ok=True)
 

@@ -101,7 +101,7 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
 def test_hosts_overwrite_together_and_never_alone(start):
     hosts = "hosts=" + ",".join(f"127.2.{os.getpid() % 255}.{n}" for n in (1, 2))
     options = hosts, f"port={random.randrange(22000, 24000)}", "start_wait=3s"
-    for script, answer in (SCRIPT, 23), (EDITED, 43):
+    for script, answer in [(SCRIPT, 23), (EDITED, 43)] * 3:
         both = [start(script, *options, f"host_index={index}") for index in (0, 1)]
         assert [it.communicate(timeout=120)[0] for it in both] == ["True\n", "False\n"]
         assert output() == answer

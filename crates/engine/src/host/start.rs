@@ -172,7 +172,9 @@ fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result
         let state = workload.state();
         sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
     }
-    let absent = lost_by_previous_job(&placement);
+    // To discard anything takes most hosts, so those that were merely late are worth a wait.
+    let may_discard = workload.options().overwrite && log_status.opening.is_some();
+    let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
     Ok(Some(Findings { log_client, log_status, placement, absent, secret, state_is_new }))
 }
 

@@ -297,7 +297,12 @@ impl LogClient {
         heartbeat: Option<&Heartbeat>,
     ) -> Result<LogStatus<LoggedEpoch, Ending>> {
         if let Some(opened) = self.epoch_log.opened().filter(|_| !self.may_overwrite()) {
-            self.workload.check_can_resume(&opened.opening.launch)?;
+            match self.workload.options().overwrite {
+                // A newer command has launched. Even if that dies with nothing saved, this host must
+                // not go on to replace the output.
+                true => self.workload.check_settings(&opened.opening.launch)?,
+                false => self.workload.check_can_resume(&opened.opening.launch)?,
+            }
         }
         if let Some(sealed) = self.epoch_log.sealed()
             && let Some(opened) = self.epoch_log.opened()

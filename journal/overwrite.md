@@ -1,0 +1,48 @@
+# `--overwrite`
+
+Code: `crates/engine/src/launch/overwrite.rs`, `output/replacement.rs` and `python/logstep/_output.py`. The guide is
+[docs/workflows.md](../docs/workflows.md).
+
+## The problem
+Any edit cost all the work, and Snakemake deletes a rule's outputs before it runs the rule again, which we refused. But an option that
+discards work can lose data in two ways. One host may be wrong about what has changed. And a process of the old run may wake up later,
+still believing that the state folder and the output are its own.
+
+## Where the new run lives
+| Option | Outcome |
+| --- | --- |
+| Remove or rename the state folder, and start afresh | Not built. The log's numbers would be free again, so a paused leader could append to the new log, and the second host to start would remove the first one's work. |
+| A new folder within the state folder for each run | Not built. The old log would still need a record to fence it, and nodes find their folders without reading storage. Nothing of an unfinished job could be kept. |
+| **One more launch in the same log, whose first record lists the tasks that it discards** | Chosen. It fences like any launch, and a kill leaves the work either kept or discarded. Files go in the usual sweep, after the record. |
+
+To find what to discard we guess, and let the check of a resume decide: first the tasks of the changed inputs, then all from there on, then
+all. So a wrong guess costs work, and never the answer.
+
+## Who may decide
+The planning host leaves a vote and gives way, as one does that cannot find a file. The next host plans too, and launches only if it has the
+same plan and the same differences. The two must have met, and between them have seen most of the roster. Without that, hosts of the old run that
+start late, one after the other, would add up to two. The price is a second planning, and an epoch for the first host to join.
+
+The option applies only to the launch that a host found when it started. Otherwise a paused run that has it, as every Snakemake rule does,
+would wake and undo the newer one. At first such a run still waited behind the newer one while that had saved nothing, ready to take over.
+A test of two paused hosts showed that, and now it exits.
+
+## What a late process could do
+"Nothing follows the seal" was relied on in more places than we expected:
+
+- The last clean-up deleted the files of every epoch. It now stops at the seal's, and the links to shared files go only while the seal is the last record.
+- A slow publisher would rename the new output aside, taking it for the old. Checking first does not help, since it can be paused after
+  the check. So all rename it to one name, which is never an empty folder again.
+- A host that hears "complete" from the old run's hosts would exit 0. So the old seal counts as a stop that came before the host started.
+- A Python script reads an earlier step by offsets, and would have found sound records of the new result there. It now compares the list of checksums after each read.
+
+Only the files in the old output's own list are deleted. A folder that holds others is refused.
+
+## Tests
+A preloaded library kills or pauses a whole run just before its n-th change to a name, for every n (`crates/cli/tests/processes/overwrite.rs`).
+The paused run is itself replacing an output, and wakes during or after a third run. The simulator and the model checker do not use `--overwrite` yet.
+
+## What is left
+- A finished job keeps no map output, so a new reducer costs it everything.
+- A process of the old run that is paused between finding a work folder empty and removing it can fail the new launch. The same command then resumes.
+- A single host that starts late with the old command and `--overwrite` cannot be told from a user who has changed their mind.

@@ -63,10 +63,8 @@ pub fn publish(
         let is_published = is_in_place(sealed) || await_output(state, sealed, folder.anchor())?;
         if !is_published && is_withdrawn(sealed) {
             // While this process was paused, a later epoch may have finished and cleared up.
-            folders.sync_staging().or_else(|error| match exists(parent(staging)) {
-                true => Err(error),
-                false => Ok(()),
-            })?;
+            let is_cleared_up = || !exists(parent(staging)) || is_in_place(sealed);
+            folders.sync_staging().or_else(|error| is_cleared_up().then_some(()).ok_or(error))?;
             return Ok(Fate::Withdrawn(error.to_string()));
         }
         // A withdrawn folder is deleted once a later one is the output, which may just have happened.

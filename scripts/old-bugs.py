@@ -65,8 +65,8 @@ def first_failure(bug, seeds):
 
 def first_violation(bug):
     """What the model checker finds in the bug's scenario, if that is its symptom."""
-    test = ["cargo", "test", "-q", "-p", "logstep-engine", "--test", "commit_protocol", bug["scenario"]]
-    tested = subprocess.run(test, cwd=COPY, capture_output=True, text=True)
+    test = ["cargo", "test", "-q", "-p", "logstep-engine", "--test", "commit_protocol"]
+    tested = subprocess.run([*test, "--", "--include-ignored", bug["scenario"]], cwd=COPY, capture_output=True, text=True)
     if "test result" not in tested.stdout:
         raise ValueError(f"it does not build:\n{tested.stderr}")
     found = re.search("^violation: (.*)", tested.stdout, re.MULTILINE)

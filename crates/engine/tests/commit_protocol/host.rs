@@ -15,7 +15,10 @@ use logstep_engine::{
 };
 use logstep_io::fs;
 use logstep_net::Secret;
-use logstep_protocol::message::record::{EpochRecord, Launch};
+use logstep_protocol::message::{
+    orders::Command,
+    record::{EpochRecord, Launch},
+};
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
@@ -146,6 +149,12 @@ impl Setting {
                 };
                 machine::claim(last);
                 return Ok(());
+            }
+            // The first leader has just recorded a repair. How it came to find the damage, while
+            // other hosts were publishing too, has left no trace in it.
+            let is_repair = |command: &Command| matches!(command, Command::Forget(_));
+            if trouble == Trouble::Damage && orders.commands.iter().any(is_repair) {
+                machine::checkpoint(format!("the first leader repairs with {orders:?}"));
             }
             // A write fails only if a later leader has deleted its folder.
             if members.obey(orders).is_err() {

@@ -3,6 +3,8 @@
 pub mod cleanup;
 pub mod commit_log;
 pub mod files;
+#[cfg(test)]
+mod format;
 pub mod heartbeat;
 pub mod manifests;
 pub mod plans;

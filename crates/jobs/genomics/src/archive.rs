@@ -7,6 +7,8 @@ mod catalogue;
 mod chunk;
 mod manifest;
 mod pack;
+#[cfg(test)]
+mod tests;
 
 pub use self::{
     catalogue::{Archived, Catalogue},

@@ -1,0 +1,80 @@
+//! Notices a change to the folder's layout, if the format's version has stayed the same.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+};
+
+use anyhow::Result;
+use logstep_api::{Context, FileSink, NamedOutputs, NodeContext};
+use serde_json::{Value, json};
+
+use super::{Chunk, Manifest, Packer, manifest::FORMAT};
+use crate::qc::Tally;
+
+const ADVICE: &str = "the encoding of evidence has changed: raise the format's version, FORMAT in \
+                      archive/manifest.rs, and then bring this test up to date";
+
+struct Sink(File);
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl FileSink for Sink {
+    fn finish(self: Box<Self>) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn the_layout_changes_only_with_the_formats_version() {
+    assert_eq!(FORMAT, 1, "the format has a new version, so bring this test up to date");
+    let pinned = json!({
+        "format": 1,
+        "made_with": { "name": "value" },
+        "samples": [{
+            "sample": "a",
+            "paths": { "absolute": 1, "as_written": 2 },
+            "cram": { "read_groups": ["lane"], "checksums": [3, 4], "digest": "d" },
+            "file": "00001.evidence",
+            "offset": 5,
+            "bytes": 6,
+            "xxh128": "x",
+            "reads": { "lanes": 7, "digest": 8 },
+        }],
+    });
+    let manifest: Manifest = serde_json::from_value(pinned.clone()).expect(ADVICE);
+    assert_eq!(serde_json::to_value(manifest).ok(), Some::<Value>(pinned), "{ADVICE}");
+
+    // What a window and a tally hold is covered by the evidence's digest.
+    let tally = Tally::default().encode().unwrap();
+    let pinned = [
+        &b"logstep evidence\n"[..],
+        b"\x07\0\0\0\xac\x02\x04data",
+        b"\0\0\0\0",
+        &(tally.len() as u32).to_le_bytes(),
+        &tally,
+    ];
+    assert_eq!(file_of_one_window(300, b"data").unwrap(), pinned.concat(), "{ADVICE}");
+}
+
+fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
+    let file = tempfile::NamedTempFile::new()?;
+    let path = file.path().to_owned();
+    let outputs = NamedOutputs::new(move |_| Ok(Box::new(Sink(File::create(&path)?))));
+    let cx = Context::new(NodeContext::new([], "".into(), 1, 1 << 20)).with_outputs(outputs);
+    let (mut packer, mut chunk) = (Packer::default(), Chunk::default());
+    chunk.push(window, evidence)?;
+    let mut section = packer.start(0, &cx)?;
+    section.push(chunk.bytes())?;
+    section.finish(&Tally::default())?;
+    packer.finish()?;
+    Ok(fs::read(file.path())?)
+}

@@ -164,7 +164,7 @@ impl FileSystem for Model {
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
         change(link, || match is_draft(original) {
             true => Call::Append(link.into(), HOST.with_borrow(|host| host.draft.clone())),
-            false => Call::Link(original.into(), link.into()),
+            false => Call::Link(original.into(), link.into(), HOST.with_borrow(|host| host.date)),
         })
     }
 

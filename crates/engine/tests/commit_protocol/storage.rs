@@ -1,13 +1,14 @@
 //! The shared file system, as a value.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fmt,
     io::ErrorKind,
     ops::Bound,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use logstep_store::run::MARKER;
@@ -30,6 +31,10 @@ pub struct Storage {
     names: BTreeMap<Arc<Path>, Option<Bytes>>,
     /// Whether a host has begun to delete the work behind the output.
     is_being_cleaned: bool,
+    /// The hosts' dates at which a part got its name back from a withdrawn folder. Without them,
+    /// storage would be as before once that name is deleted again, and the search would take it
+    /// that a name can come and go any number of times.
+    recoveries: BTreeSet<Duration>,
 }
 
 pub type Bytes = Arc<[u8]>;
@@ -54,7 +59,8 @@ pub enum Call {
     Remove(PathBuf),
     RemoveIfEmpty(PathBuf),
     Rename(PathBuf, PathBuf),
-    Link(PathBuf, PathBuf),
+    /// With the caller's date, which tells its epoch.
+    Link(PathBuf, PathBuf, Duration),
     /// Links a record's draft, which has these bytes.
     Append(PathBuf, Bytes),
 
@@ -81,7 +87,7 @@ impl Storage {
         let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
         let mut names = BTreeMap::from(folders);
         names.insert(Path::new(LISTINGS).join(MARKER).into(), Some(Bytes::default()));
-        Self { names, is_being_cleaned: false }
+        Self { names, is_being_cleaned: false, recoveries: BTreeSet::new() }
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -138,16 +144,16 @@ impl Storage {
             Call::List(_) => missing,
             Call::CreateFolder(path) if self.has(path) => Reply::Failed(ErrorKind::AlreadyExists),
             Call::Create(path) if self.has(path) => Reply::Done,
-            Call::CreateFolder(path) | Call::Create(path) | Call::Link(_, path)
+            Call::CreateFolder(path) | Call::Create(path) | Call::Link(_, path, _)
                 if !has_parent(path) =>
             {
                 missing
             }
             Call::Write(path, _) | Call::Remove(path) if !self.has(path) => Reply::Done,
             Call::RemoveIfEmpty(path) if !self.has(path) || !is_empty(path) => Reply::Done,
-            Call::Rename(path, _) | Call::Link(path, _) if !self.has(path) => missing,
+            Call::Rename(path, _) | Call::Link(path, ..) if !self.has(path) => missing,
             Call::Rename(_, path) if !is_empty(path) => Reply::Failed(ErrorKind::DirectoryNotEmpty),
-            Call::Link(_, to) | Call::Append(to, _)
+            Call::Link(_, to, _) | Call::Append(to, _)
                 if self.has(to) && links == Links::Exclusive =>
             {
                 Reply::Failed(ErrorKind::AlreadyExists)
@@ -169,7 +175,11 @@ impl Storage {
             Call::Remove(path) | Call::RemoveIfEmpty(path) => {
                 names.retain(|name, _| !name.starts_with(path));
             }
-            Call::Link(from, to) => drop(names.insert((**to).into(), names[&**from].clone())),
+            Call::Link(from, to, date) => {
+                names.insert((**to).into(), names[&**from].clone());
+                self.recoveries
+                    .extend(to.extension().is_some_and(|it| it == "part").then_some(date));
+            }
             Call::Rename(from, to) => {
                 let moved: Vec<_> =
                     names.extract_if(.., |path, _| path.starts_with(from)).collect();

@@ -133,6 +133,7 @@ impl Setting {
         let mut members = Members::new(&view, &self.spec, self.scenario.stages, trouble);
         for _ in 0..MOST_TICKS {
             let orders = leader.decide(members.report());
+            let mut has_ended = false;
             while let Some(message) = leader.poll_message() {
                 let last = match message {
                     ToHost::Progress { progress, .. } => {
@@ -148,6 +149,9 @@ impl Setting {
                     other => bail!("its leader said {other:?}"),
                 };
                 machine::claim(last);
+                has_ended = true;
+            }
+            if has_ended {
                 return Ok(());
             }
             // The first leader has just recorded a repair. How it came to find the damage, while

@@ -75,7 +75,7 @@ a MooseFS file server on one machine.
 - [One implementation, real or simulated](io.md): the five traits between the engine and its machine.
 - [Simulating the production code](simulator.md): seeded faults that can be replayed, the bugs they found, and fuzzing.
 - [The first simulator](first-simulator.md): a model of the node, what it found, and its run of 64,000 nodes.
-- [Checking the commit protocol exhaustively](model-checking.md): every interleaving of three hosts.
+- [Checking the commit protocol exhaustively](model-checking.md): the production leader, in every interleaving of three hosts.
 - [Testing on real processes](fault-tests.md): kills, pauses and cuts, with the serial run as judge.
 - [The independent check](independent-check.md): the promises, checked without sight of the code.
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.

@@ -1,35 +1,67 @@
 # Checking the commit protocol exhaustively
 
-Code: `crates/engine/tests/commit_protocol`. `make simulate` runs all of it.
+Code: `crates/engine/tests/commit_protocol`. `make test` runs four scenarios, and `make simulate` all six.
 
 ## The problem
 The simulator draws schedules at random. A race between two particular file calls of two particular
 hosts may need more seeds than we will ever run, and both double commits that we have had were such races.
 
+Our first checker called the log, recovery and `publish` in an order of its own. A review showed what that left out:
+with a committer that ignored a lost fence, it still passed.
+
 ## Options
 | Option | Outcome |
 | --- | --- |
 | A model in TLA+ or Spin | Not built. It would be another twin, and the last twin drifted from the code. |
-| `stateright` | Not built. It must clone and hash a state. Ours is a blocked call stack, deep in `publish`, and rewriting that as a state machine would have made it harder to read. |
-| **Run the real code, and let its history stand for its state** | Chosen. A host is a function of the replies to its file calls. To learn its next call, we run it again from the start with those replies. |
+| `stateright`, with the committer as a state machine | Not built. It must clone and hash a state. Ours is a blocked call stack, deep in `publish`, and rewriting that would have made it harder to read. |
+| Run the real code, and keep the states of all hosts together | The first checker: 12 million states for a script of two phases, and 144 million in 7 GB with a damaged seal. With the real leader, three hosts had passed 18 million states after the first 238 states of storage. |
+| **Run the real code, and follow one host at a time** | Chosen. |
 
-Three hosts each try once to take the job over, at any moment. Two carry a launch on, and the third starts
-another. A leader recovers the ledger, sweeps, saves two phases (one with a snapshot), seals and renames.
-Calls that no other host can affect, such as reading a record that exists, are not interleaved.
+A host is a function of the replies to its file calls. To learn its next call, we run it again from the start with those
+replies. It runs the production `Leader`, with its coordinator and committer, on a real node's state, and `launch::finish`
+if it finds a seal. No production code had to be split for this. A stand-in for the members obeys the leader's orders.
+
+Hosts meet only through storage, and most of their calls only read it. So the search keeps pairs of a storage and *one*
+host's state, and lets storage change under that host in every way in which another host has changed it. This is Flanagan
+and Qadeer's thread-modular checking. It covers every interleaving, and some that cannot happen. We met one false alarm:
+a name that two hosts make and delete once seemed to come and go for ever. Storage now remembers who has made it.
+
+The cost is then in the histories, so they are merged wherever the past cannot matter: after a look at the log, when an epoch
+starts, after a sweep, after a repair, and at the final clean-up. Those places are chosen by hand. A wrong one would hide states.
 
 ## Results
-| Scenario | States | Outcome |
-| --- | --- | --- |
-| Pauses and crashes | 11,446,362 | Every promise holds |
-| The same, and the first sealed folder is damaged | 144,011,334 | One bug, now mended |
-| Planted: a link may overwrite a record | | Caught; this stays as a test |
-| Planted in `EpochLog::open`: an epoch may follow a seal | | Caught in 0.3 s |
-| Planted in `PhaseWriter`: an epoch's first phase has no snapshot | | Caught at once |
+One host leads a job of two tasks. A member of its epoch, a new launch, or both try once to take it over, at any moment.
 
-The bug: a host sees that its sealed folder was withdrawn, and is paused. Another finishes the job and clears
-up. The first then syncs a folder that is gone, and exits with a failure although the output is there.
+TABLE
+
+It found three bugs in the engine, all mended. In each, a host is paused while a damaged folder is withdrawn. Others finish
+the job and delete the evidence of that, and the host then exits with a failure although the output is there.
+
+| Name in `old-bugs.toml` | What the host says |
+| --- | --- |
+| `withdrawn-folder-gone` | The folder that it withdrew is damaged |
+| `old-seal-believed` | The output is damaged, since it does not match the seal that this host had read |
+| `unmarked-folder-synced` | Its mount is wrong, since a replaced leader has made `out` again, without the marker |
+
+One finding is left. A replaced leader that wakes during or after the final clean-up finds a folder without its marker, and
+tells its host that its mount is wrong. The checker allows that only once the output is in place.
+
+## Planted bugs
+`scripts/old-bugs.py NAME` plants one in a copy of the production code.
+
+| Name | The bug | What the checker says |
+| --- | --- | --- |
+| `lost-fence-ignored` | The committer ignores a lost fence | A phase is announced that is not in the log |
+| `fence-stepped-over` | It tries the next number | A fenced leader has saved a phase |
+| `seal-not-awaited` | It publishes though its seal has lost | Saved work is lost |
+| `released-early` | It deletes superseded files before the record | Saved work is lost |
+| `halt-past-fence` | A replaced leader's halt goes into the next epoch | That epoch was halted |
+| `later-epochs-swept` | A late sweep deletes a later epoch's files | The latest leader has given up |
+| `epoch-after-seal` | An epoch is opened after a seal | A record follows a seal that stands |
 
 ## What it does not show
-The epoch log, the commit log, snapshots, recovery, the sweep and `publish` are the engine's. The forty lines
-that call them in order are the test's own, since the engine's are tied to a running node. Stale caches, power
-cuts, failing calls and halts are left to the [simulator](simulator.md).
+- A host's threads run one after another. So a leader's sweep never overlaps its own commits, and no report comes during one.
+- The order in which a host looks at the log and opens an epoch is the test's own, and every launch is planned beforehand.
+  So `--overwrite` is not covered.
+- A folder is deleted with all below it in one step, and in four scenarios so is all the work at the end.
+- Stale caches, power cuts and failing calls are left to the [simulator](simulator.md).

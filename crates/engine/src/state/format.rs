@@ -28,7 +28,7 @@ use super::plans::{Dependencies, NodePlan};
 
 /// `FORMAT` of `store::log`, and the digests of what it stands for.
 const PINNED: (u32, &str) =
-    (5, "types f47a8fbd, envelope 30bfc814, manifest 8e717cc8, run e1802abe");
+    (7, "types 07730529, envelope 76d61a31, manifest 8e717cc8, run e1802abe");
 
 #[test]
 fn what_is_stored_changes_only_with_the_formats_version() {

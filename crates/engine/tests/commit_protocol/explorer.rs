@@ -157,8 +157,8 @@ impl Explorer {
     /// One call of a host, with the independent calls that follow it.
     fn step(&mut self, from: StorageId, start: HistoryId) -> Result<(StorageId, HistoryId)> {
         let (mut storage, mut at) = (from, start);
-        let runs_to_its_end =
-            self.scenario.clean_up == CleanUp::AtOnce && *self.next_call(start) == Call::CleanUp;
+        let runs_to_its_end = self.scenario.clean_up == CleanUp::AtOnce
+            && matches!(self.next_call(start), Call::CleanUp(_));
         while at != ENDED {
             let History { host, next, .. } = self.histories[at as usize];
             let effect = self.effect(storage, next)?;
@@ -182,7 +182,7 @@ impl Explorer {
         let (before, call) = (&self.storages[from], &self.calls[id]);
         match *call {
             Call::Claim(claim) => self.logged[from as usize].check_claim(claim, before)?,
-            Call::CleanUp => self.logged[from as usize].check_claim(Claim::Complete, before)?,
+            Call::CleanUp(_) => self.logged[from as usize].check_claim(Claim::Complete, before)?,
             _ => {}
         }
         let is_independent = before.is_independent(call);
@@ -228,8 +228,8 @@ impl Explorer {
         let call = self.histories[edge.0 as usize].next;
         let key = match self.calls[call] {
             // Any number of hosts would delete the same files in the same order, so one is enough.
-            Call::CleanUp if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
-            Call::Checkpoint(_) | Call::CleanUp => call,
+            Call::CleanUp(_) if self.replies[edge.1] != Reply::Done => return Ok(ENDED),
+            Call::Checkpoint(_) | Call::CleanUp(_) => call,
             Call::Forget => {
                 let is_start = |&(at, _): &_| *self.next_call(at) == Call::Detach;
                 let (start, _) = self.ancestry(Some(edge)).find(is_start).unwrap();
@@ -261,7 +261,8 @@ impl Explorer {
         let noted = future.clone();
         let server = move |call| {
             past.pop().or_else(|| {
-                let may_meet = matches!(call, Call::Checkpoint(_) | Call::Forget | Call::CleanUp);
+                let may_meet =
+                    matches!(call, Call::Checkpoint(_) | Call::Forget | Call::CleanUp(_));
                 let reply = (!may_meet).then(|| storage.apply(&call, links));
                 noted.borrow_mut().push((call, reply.clone()));
                 reply

@@ -91,6 +91,7 @@ impl Setting {
         machine::checkpoint(format!("{me} has looked: {epochs:?}"));
         let last = epochs.opened().unwrap().opening.clone();
         if let Some(sealed) = epochs.sealed() {
+            machine::set_date(Duration::from_millis(sealed.unix_ms));
             if finish(&self.spec, &last.launch, sealed)? {
                 machine::claim(Claim::Complete);
                 return Ok(());

@@ -137,7 +137,7 @@ impl FileSystem for Model {
     fn list(&self, path: &Path) -> io::Result<Names> {
         // `cleanup::remove_all` begins so. Only a sweep, on a thread of its own, lists the same.
         if path == Path::new(LISTINGS) && HOST.with_borrow(|host| host.thread != Thread::Deleter) {
-            call(Call::CleanUp)?;
+            call(Call::CleanUp(HOST.with_borrow(|host| host.date)))?;
         }
         match call(Call::List(path.into()))? {
             Reply::Folder(names) => Ok(Box::new(names.into_iter().map(Ok))),

@@ -29,8 +29,8 @@ const WORK: [&str; 3] = ["/state/manifests", STAGING_AREA, "/state/runs"];
 pub struct Storage {
     /// Every name, with its bytes unless it is a folder.
     names: BTreeMap<Arc<Path>, Option<Bytes>>,
-    /// Whether a host has begun to delete the work behind the output.
-    is_being_cleaned: bool,
+    /// The dates of the seals for which a host has begun to delete the work.
+    clean_ups: BTreeSet<Duration>,
     /// The hosts' dates at which a part got its name back from a withdrawn folder. Without them,
     /// storage would be as before once that name is deleted again, and the search would take it
     /// that a name can come and go any number of times.
@@ -70,8 +70,9 @@ pub enum Call {
     /// The calls from here to [`Call::Forget`] are those of a thread that hands nothing back.
     Detach,
     Forget,
-    /// The host has succeeded, and has only the work left to delete. Fails if another is at that.
-    CleanUp,
+    /// The host has succeeded, and has only the work left to delete. Its date is that of its seal.
+    /// Fails if another host is at that.
+    CleanUp(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -87,7 +88,7 @@ impl Storage {
         let folders = ["/", STATE, LISTINGS].map(|folder| (Path::new(folder).into(), None));
         let mut names = BTreeMap::from(folders);
         names.insert(Path::new(LISTINGS).join(MARKER).into(), Some(Bytes::default()));
-        Self { names, is_being_cleaned: false, recoveries: BTreeSet::new() }
+        Self { names, clean_ups: BTreeSet::new(), recoveries: BTreeSet::new() }
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -158,7 +159,9 @@ impl Storage {
             {
                 Reply::Failed(ErrorKind::AlreadyExists)
             }
-            Call::CleanUp if self.is_being_cleaned => Reply::Failed(ErrorKind::AlreadyExists),
+            Call::CleanUp(date) if self.clean_ups.contains(date) => {
+                Reply::Failed(ErrorKind::AlreadyExists)
+            }
             Call::Claim(_) | Call::Checkpoint(_) | Call::Detach | Call::Forget => Reply::Done,
             _ => return None,
         })
@@ -188,7 +191,7 @@ impl Storage {
                 };
                 names.extend(moved.into_iter().map(|(path, bytes)| (renamed(&path).into(), bytes)));
             }
-            Call::CleanUp => self.is_being_cleaned = true,
+            Call::CleanUp(date) => drop(self.clean_ups.insert(*date)),
             _ => unreachable!("{call:?} changes nothing"),
         }
     }

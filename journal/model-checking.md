@@ -32,7 +32,16 @@ starts, after a sweep, after a repair, and at the final clean-up. Those places a
 ## Results
 One host leads a job of two tasks. A member of its epoch, a new launch, or both try once to take it over, at any moment.
 
-TABLE
+| Scenario | States | Run by |
+| --- | --- | --- |
+| Two hosts, two stages, with each kind of rival | 460,195 and 229,526 | `make test` |
+| Three hosts | 4,100,671 | `make test` |
+| Three hosts, and the first leader halts | 1,380,026 | `make test` |
+| Two hosts, and the first sealed folder is damaged | 282,326 | `make test` |
+| The same, with the clean-up call by call | 6,666,951 | `make simulate`: 31 CPU seconds, 0.2 GB |
+| Three hosts and the damaged folder | 66,788,248 | `make simulate`: 400 CPU seconds, 1.9 GB |
+
+The first four take 18 s on two cores. The last two were measured before `--overwrite` changed the clean-up.
 
 It found three bugs in the engine, all mended. In each, a host is paused while a damaged folder is withdrawn. Others finish
 the job and delete the evidence of that, and the host then exits with a failure although the output is there.
@@ -63,5 +72,5 @@ tells its host that its mount is wrong. The checker allows that only once the ou
 - A host's threads run one after another. So a leader's sweep never overlaps its own commits, and no report comes during one.
 - The order in which a host looks at the log and opens an epoch is the test's own, and every launch is planned beforehand.
   So `--overwrite` is not covered.
-- A folder is deleted with all below it in one step, and in four scenarios so is all the work at the end.
+- A folder is deleted with all below it in one step, and in four of the six scenarios so is all the work at the end.
 - Stale caches, power cuts and failing calls are left to the [simulator](simulator.md).

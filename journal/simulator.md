@@ -178,6 +178,12 @@ that shows its symptom and passes without it. Any change to the engine changes w
 `last-frame-lost` is rare: at 142f18f the first 4,000 seeds miss it. Three lesser bugs in the file were missed by the 2,000 seeds that we
 gave each at 8ab7c48: `phases-undercounted`, `void-save` and `halt-behind-own-record`. Each has a unit test.
 
+After the control plane was rewritten we planted most of them again, with 1,500 or 2,000 seeds each. These were caught:
+`no-last-check` (seed 3), `late-dates` (253), `stray-file` (3), `shared-file-gone` (1708), `second-commit` (61), `any-mount` (61),
+`blind-hosts-word` (142), `too-much-discarded` (15), `stale-name` (38), `pairs-not-synced` (1), `names-not-synced` (17),
+`record-not-synced` (11), `no-fence` (1) and `rename-not-synced` (1). `void-save` and `phases-undercounted` were missed
+again, and this time `unchecked-part` too.
+
 These cannot be caught:
 
 - Damage to a part after its last check has begun, and a sealed folder that the user deletes. The guide lists both as not protected.

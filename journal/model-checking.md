@@ -70,6 +70,7 @@ tells its host that its mount is wrong. The checker allows that only once the ou
 
 ## What it does not show
 - A host's threads run one after another. So a leader's sweep never overlaps its own commits, and no report comes during one.
+  We planted a coordinator that counts a phase as saved once it has asked for it, and the checker missed it.
 - The order in which a host looks at the log and opens an epoch is the test's own, and every launch is planned beforehand.
   So `--overwrite` is not covered.
 - A folder is deleted with all below it in one step, and in four of the six scenarios so is all the work at the end.

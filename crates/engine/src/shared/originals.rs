@@ -52,6 +52,12 @@ impl Originals {
     }
 }
 
+impl Clone for Originals {
+    fn clone(&self) -> Self {
+        Self::new(self.files.clone(), self.state.clone())
+    }
+}
+
 impl Storage for Originals {
     fn read(
         &mut self,

@@ -1,46 +1,67 @@
-//! The thread that reads this host's leases from storage.
+//! The threads that read this host's leases from storage.
 
-use std::{io, sync::Arc};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use logstep_collective::swarm::Chunk;
 use logstep_io::{sync::mpsc, thread};
 
 use super::{CHUNK_BYTES, Context, Event, Replica, replica};
 
-/// Storing takes longer than reading from a fast file system, so each thread stores only so many
-/// chunks of a lease.
-const THREAD_CHUNKS: usize = 4;
+/// A host that is alone reads everything, and one thread copies more slowly than a fast file system
+/// serves. So its leases are shared out. Among several hosts, one thread each is enough.
+const MOST_THREADS: usize = 8;
+const SHARE_CHUNKS: usize = 4;
 
-/// Where the originals lie. Calls may block.
-pub trait Storage: Send + 'static {
+/// Where the originals lie. Calls may block. Each thread has a clone.
+pub trait Storage: Clone + Send + 'static {
     /// Fills `buffer` from an offset in the file at this index of the [`Replica`]. Unless the read
     /// is `sequential`, the bytes after it are another host's, and should not be fetched.
     fn read(&mut self, file: usize, at: u64, buffer: &mut [u8], sequential: bool)
     -> io::Result<()>;
 }
 
-/// The thread ends after this is dropped, as soon as storage lets it.
+/// Some chunks, and whether their reading is sequential.
+type Share = (Vec<Chunk>, bool);
+
+/// The threads end after this is dropped, as soon as storage lets them.
 pub(super) struct Reading {
-    leases: mpsc::Sender<(Vec<Chunk>, bool)>,
+    start_thread: Box<dyn Fn() -> io::Result<mpsc::Sender<Share>> + Send>,
+    /// The one that is to get the next share comes first.
+    threads: VecDeque<mpsc::Sender<Share>>,
 }
 
 impl Reading {
-    pub fn start(mut storage: impl Storage, context: &Context) -> io::Result<Self> {
-        let (leases, queue) = mpsc::channel::<(Vec<Chunk>, bool)>();
+    pub fn start(storage: impl Storage, context: &Context) -> io::Result<Self> {
         let (replica, events) = (Arc::clone(&context.replica), context.events.clone());
-        thread::Builder::new().name("allgather-read".into()).spawn(move || {
-            let mut buffer = Vec::new();
-            for (lease, sequential) in queue {
-                let tell = |event| _ = events.send(event);
-                read_lease(&mut storage, &replica, &lease, sequential, &mut buffer, tell)
-                    .unwrap_or_else(|error| tell(Event::Failed(error)));
-            }
-        })?;
-        Ok(Self { leases })
+        let start_thread = Box::new(move || {
+            let (shares, queue) = mpsc::channel::<Share>();
+            let (mut storage, replica, events) = (storage.clone(), replica.clone(), events.clone());
+            thread::Builder::new().name("allgather-read".into()).spawn(move || {
+                let mut buffer = Vec::new();
+                for (chunks, sequential) in queue {
+                    let tell = |event| _ = events.send(event);
+                    read_lease(&mut storage, &replica, &chunks, sequential, &mut buffer, tell)
+                        .unwrap_or_else(|error| tell(Event::Failed(error)));
+                }
+            })?;
+            Ok(shares)
+        });
+        Ok(Self { threads: [start_thread()?].into(), start_thread })
     }
 
-    pub fn read(&self, lease: Vec<Chunk>, sequential: bool) {
-        _ = self.leases.send((lease, sequential));
+    pub fn read(&mut self, lease: Vec<Chunk>, sequential: bool) {
+        if !sequential || lease.len() <= SHARE_CHUNKS {
+            _ = self.threads[0].send((lease, sequential));
+            return;
+        }
+        for share in lease.chunks(SHARE_CHUNKS) {
+            // If no more threads can be started, those that there are will do.
+            if self.threads.len() < MOST_THREADS {
+                self.threads.extend((self.start_thread)());
+            }
+            _ = self.threads[0].send((share.to_vec(), sequential));
+            self.threads.rotate_left(1);
+        }
     }
 }
 
@@ -51,7 +72,7 @@ fn read_lease(
     lease: &[Chunk],
     sequential: bool,
     buffer: &mut Vec<u8>,
-    tell: impl Fn(Event) + Sync,
+    tell: impl Fn(Event),
 ) -> io::Result<()> {
     let placed = lease.iter().filter_map(|&chunk| Some((chunk, replica.place(chunk)?)));
     let placed: Vec<_> = placed.collect();
@@ -61,18 +82,9 @@ fn read_lease(
         let (_, first) = run[0];
         buffer.resize(run.iter().map(|(_, place)| place.bytes).sum(), 0);
         storage.read(first.file, first.offset, buffer, sequential)?;
-        let store = |(chunks, bytes): (&[(Chunk, _)], &[u8])| {
-            for (&(chunk, _), bytes) in chunks.iter().zip(bytes.chunks(CHUNK_BYTES)) {
-                replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
-                tell(Event::Read(chunk, bytes.len()));
-            }
-            io::Result::Ok(())
-        };
-        if run.len() <= THREAD_CHUNKS {
-            store((run, buffer))?;
-        } else {
-            let shares = run.chunks(THREAD_CHUNKS).zip(buffer.chunks(THREAD_CHUNKS * CHUNK_BYTES));
-            thread::each(shares, store).into_iter().collect::<io::Result<()>>()?;
+        for (&(chunk, _), bytes) in run.iter().zip(buffer.chunks(CHUNK_BYTES)) {
+            replica.store(chunk, bytes, replica::checksum(chunk, bytes))?;
+            tell(Event::Read(chunk, bytes.len()));
         }
     }
     Ok(())

@@ -152,6 +152,7 @@ async fn a_chunk_that_has_rotted_in_a_peer_is_fetched_from_another() {
 
 #[tokio::test]
 async fn an_error_of_storage_ends_the_load() {
+    #[derive(Clone)]
     struct Broken;
     impl Storage for Broken {
         fn read(&mut self, _: usize, _: u64, _: &mut [u8], _: bool) -> io::Result<()> {

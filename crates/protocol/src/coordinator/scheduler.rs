@@ -203,7 +203,7 @@ impl Scheduler {
     /// that a tick costs.
     fn pause(&self) -> Duration {
         let cost = TICK_COST * self.nodes;
-        let wanted = self.task_time().unwrap_or_default() / 16;
+        let wanted = self.task_time().unwrap_or_default() / 64;
         wanted.max(cost).clamp(SHORTEST_TICK, LONGEST_TICK)
     }
 

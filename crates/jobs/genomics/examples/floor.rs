@@ -12,7 +12,7 @@ use std::{
 use clap::Parser;
 use logstep_api::{
     Context, Emit, Finish, Item, Job, Pairs, Part, Plan, Result, Setting, Source, Stage, TaskId,
-    WrittenPart,
+    WrittenPart, parallel,
 };
 use logstep_engine::{ClusterOptions, JobSpec, serial};
 use logstep_genomics::{Campaign, Options};
@@ -52,10 +52,8 @@ fn main() -> Result<()> {
     let Args { reference, sheet, output, fastq, campaign, mut cluster } = Args::parse();
     let campaign = Campaign::new(reference, sheet, campaign);
     let job = Arc::new(Timed { campaign, seconds: Mutex::default() });
-    job.time(
-        |it| &mut it.inflating,
-        || fastq.iter().try_for_each(|path| inflate(File::open(path)?)),
-    )?;
+    let inflate = |path| job.time(|it| &mut it.inflating, || inflate(File::open(path)?));
+    parallel::each(&fastq, inflate).into_iter().collect::<Result<()>>()?;
     (cluster.serial, cluster.threads) = (true, cluster.threads.or(Some(1)));
     let state = output.with_extension("state");
     serial::run(&JobSpec { job: job.clone(), output, state, options: cluster })?;

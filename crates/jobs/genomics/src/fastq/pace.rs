@@ -41,6 +41,12 @@ impl Pace {
         Self::within((start + margin) as u64..(start + self.slice_bytes - margin) as u64)
     }
 
+    /// The same without any margin.
+    pub fn likely(self, offset: u64, lead: u64) -> Range<u64> {
+        let start = offset as f64 + lead as f64 * self.slice_bytes;
+        start as u64..(start + self.slice_bytes) as u64
+    }
+
     /// Leaves out the block in which a slice of these bytes starts.
     pub fn within(bytes: Range<u64>) -> Range<u64> {
         let length = bytes.end.saturating_sub(bytes.start);

@@ -25,7 +25,8 @@ use crate::{digests, slice::Slice};
 
 /// A task reads nothing until the cursors have come within this many slices of its own. Otherwise
 /// storage would serve thousands of slices side by side, and the first no sooner than the last.
-const MOST_LEAD: u64 = 64;
+/// Reading and scouting a file are about an eighth of a task, so this many keep 128 threads busy.
+const MOST_LEAD: u64 = 16;
 
 /// The slice's records in each of a lane's files.
 pub fn open<'a>(
@@ -110,12 +111,17 @@ impl<'f, 'a> Part<'f, 'a> {
         let (Slice { index, .. }, mut skim) = (self.slice, self.skim()?);
         let (mut near, mut is_fetched) = (index.saturating_sub(MOST_LEAD), false);
         let mut start = self.wait_for(near)?;
+        source::set_read_ahead(self.file, false);
         while (near..index).contains(&start.slice) {
             let lead = index - start.slice;
             let sure = start.pace.guess(start.bookmark.file_offset(), lead);
             if !is_fetched {
                 source::prefetch(self.file, sure.clone(), self.cx)?;
                 is_fetched = !sure.is_empty();
+            }
+            if lead == 1 {
+                // Otherwise later tasks would wait while this one reads its slice's two ends.
+                source::request(self.file, start.pace.likely(start.bookmark.file_offset(), lead));
             }
             self.scout(&mut skim, sure)?;
             near = index - lead / 2;
@@ -124,6 +130,9 @@ impl<'f, 'a> Part<'f, 'a> {
         if start.slice < index {
             let missed = End::Records(records.start.saturating_sub(start.records));
             start = self.catch_up(&start, missed, index)?;
+        }
+        if !is_fetched {
+            source::request(self.file, start.pace.likely(start.bookmark.file_offset(), 0));
         }
         let own = End::Records(records.end.saturating_sub(start.records));
         self.read(skim, start, own)

@@ -19,6 +19,9 @@ pub const LEAST_ROOM: usize = 64 << 10;
 
 const READ_AHEAD_BYTES: u64 = 2 << 20;
 
+/// The kernel cuts each piece of advice down to its read-ahead window, which may be this small.
+const PIECE_BYTES: u64 = 128 << 10;
+
 /// Whole records of one file.
 pub struct Source<'a> {
     pub path: PathBuf,
@@ -85,22 +88,25 @@ pub fn open(path: &Path, stamp: FileStamp) -> Result<File> {
 ///
 /// It leaves the kernel's own read-ahead off, which would fetch the start of another host's slice.
 pub fn prefetch(file: &File, bytes: Range<u64>, cx: &Context) -> io::Result<()> {
-    /// The kernel cuts each piece of advice down to its read-ahead window, which may be this small.
-    const PIECE_BYTES: u64 = 128 << 10;
     set_read_ahead(file, false);
-    let starts = bytes.clone().step_by(PIECE_BYTES as usize);
-    let pieces = starts.map(|start| (start, PIECE_BYTES.min(bytes.end - start)));
-    let (mut unrequested, mut buffer) = (pieces.clone().peekable(), vec![0; PIECE_BYTES as usize]);
-    for (start, length) in pieces {
-        while let Some((later, length)) = unrequested.next_if(|it| it.0 < start + READ_AHEAD_BYTES)
-        {
-            let _ = fadvise(file, later, NonZero::new(length), Advice::WillNeed);
-        }
-        if cx.is_cancelled() || file.read_at(&mut buffer[..length as usize], start)? == 0 {
+    let (mut requested, mut buffer) = (bytes.start, vec![0; PIECE_BYTES as usize]);
+    for start in bytes.clone().step_by(buffer.len()) {
+        let ahead = bytes.end.min(start + READ_AHEAD_BYTES);
+        request(file, std::mem::replace(&mut requested, ahead)..ahead);
+        let length = PIECE_BYTES.min(bytes.end - start) as usize;
+        if cx.is_cancelled() || file.read_at(&mut buffer[..length], start)? == 0 {
             break;
         }
     }
     Ok(())
+}
+
+/// Asks the kernel to fetch bytes, and does not wait for them. A refusal does no harm.
+pub fn request(file: &File, bytes: Range<u64>) {
+    for start in bytes.clone().step_by(PIECE_BYTES as usize) {
+        let length = NonZero::new(PIECE_BYTES.min(bytes.end - start));
+        let _ = fadvise(file, start, length, Advice::WillNeed);
+    }
 }
 
 /// Turns the kernel's read-ahead on or off. A refusal does no harm.

@@ -142,9 +142,9 @@ impl<'f, 'a> Part<'f, 'a> {
         Skim::new(self.file, self.size, self.cx.scratch_bytes() / 3, self.check_wanted)
     }
 
-    /// Nothing is inflated ahead, so one core at a time inflates each file.
-    fn scout(&self, _: &mut Skim, _: Range<u64>) -> Result<()> {
-        Ok(())
+    /// No task waits for the last, which need not skim.
+    fn scout(&self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
+        if self.slice.is_last() { Ok(()) } else { skim.scout(bytes) }
     }
 
     fn wait_for(&mut self, least: u64) -> Result<Start> {

@@ -41,6 +41,20 @@ fn threads_inflate_their_slices_of_one_file_side_by_side() {
     job.finish([job.start("--nodes 2 --threads 16 --memory 1GiB")]);
     let text_bytes = 2.0 * job.reported("counters/bases");
     assert!(job.reported("counters/text_bytes_inflated_ahead") > text_bytes / 10.0);
+
+    // A wrong checksum in the middle of the file, and a quality that is wrong but well-formed. Only
+    // the sums that are handed from slice to slice can show either.
+    job.sh("gzip -dc R2 >text; head -c 9000000 text | gzip -1 >first; tail -c +9000001 text | gzip -1 >rest");
+    for spoil in [
+        "head -c -8 first; printf 1234; tail -c 4 first",
+        "head -c 9000000 text | sed '40000s/./!/' | gzip -1 | head -c -8; tail -c 8 first",
+    ] {
+        job.reset();
+        job.sh(&format!("({spoil}; cat rest) >R2"));
+        job.run("--nodes 2 --threads 16 --memory 1GiB")
+            .assert_refused(&["R2", "checksum is wrong"]);
+        job.assert_no_output();
+    }
 }
 
 #[test]

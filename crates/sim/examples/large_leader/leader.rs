@@ -153,12 +153,14 @@ fn tick(
 /// The operations that make the output of its parts.
 fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<AssemblyOp>> {
     let (mut bodies, mut links) = (Vec::new(), Vec::new());
-    for part in manifests::saved_output(ledger, folders)?.parts {
+    let output = manifests::saved_output(ledger, folders)?;
+    for part in output.parts {
         let link = |(name, part)| AssemblyOp::Link { part, name, date: SystemTime::now() };
         bodies.extend(part.bodies);
         links.extend(part.named.into_iter().map(link));
     }
     links.extend(assembly::copies("cohort.vcf.gz", &bodies, nodes, STRIPE_BYTES));
+    links.extend(assembly::appended_files(output.appended, SystemTime::now(), nodes));
     Ok(links)
 }
 

@@ -9,6 +9,7 @@ use logstep_api::{Source, Stage};
 use logstep_collective::view::{Epoch, NodeId, Rank};
 use logstep_engine::internals::pack_name;
 use logstep_protocol::{
+    appended::Fragment,
     file_names::WriteId,
     message::{
         answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
@@ -26,7 +27,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{Extent, Sketch, StoredRun},
+    run::{Extent, KeyRange, Sketch, StoredRun},
     sum::Sum,
 };
 
@@ -36,7 +37,7 @@ use crate::{LAUNCH, Options, SUSPECT_AFTER, THREADS, TICK, host_id};
 const TASK_BYTES: u64 = 30 << 20;
 const EVIDENCE_BYTES: u64 = 10 << 30;
 
-/// How long a shuffle takes, and a reduce.
+/// How long it takes to shuffle, to reduce, and to write what was appended.
 const STEP_TIME: Duration = Duration::from_secs(3);
 
 pub struct Worker {
@@ -126,7 +127,10 @@ impl Worker {
                     self.next.save = Some(SaveAnswers { id, nodes: 1, saved });
                 }
                 Command::Step(step) => {
-                    let is_slow = matches!(step, Step::Shuffle { .. } | Step::Reduce { .. });
+                    let is_slow = matches!(
+                        step,
+                        Step::Shuffle { .. } | Step::Reduce { .. } | Step::Write { .. }
+                    );
                     self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
                 }
                 _ => {}
@@ -182,15 +186,22 @@ impl Worker {
             Step::Shuffle { splitters, .. } => {
                 let Some(scope) = &self.scope else { return Answer::Mismatched };
                 let group = |key: &[u8]| key.first_chunk().map_or(0, |it| u32::from_be_bytes(*it));
+                let groups = |(_, keys): (_, KeyRange)| {
+                    let first = group(&keys.from);
+                    // The last range ends where the group after the wave's last begins.
+                    let last = keys.to.filter(|to| to.len() > 4).map_or(first, |to| group(&to));
+                    first.into()..u64::from(last) + 1
+                };
                 let ranges = splitters.ranges_of(self.me, &scope.keys).into_iter();
-                let groups = ranges.map(|(_, keys)| u64::from(group(&keys.from)));
-                self.received = groups.map(|group| group..group + 1).collect();
+                self.received = ranges.map(groups).collect();
                 Answer::Shuffled(Shuffled { loads: vec![EVIDENCE_BYTES], ..Shuffled::default() })
             }
             Step::Reduce { write_id, .. } => match self.scope.take().map(|scope| scope.stage) {
                 Some(Stage::FIRST) => {
                     let saved_runs = self.save(self.received.clone(), write_id);
-                    Answer::Reduced { fragments: Vec::new(), saved_runs, parts: Vec::new() }
+                    let fragments =
+                        self.received.iter().map(|group| self.fragment(group)).collect();
+                    Answer::Reduced { fragments, saved_runs, parts: Vec::new() }
                 }
                 _ => Answer::Reduced {
                     fragments: Vec::new(),
@@ -204,7 +215,8 @@ impl Worker {
                 });
                 Answer::Assembled(done.collect())
             }
-            Step::Write { .. } | Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
+            Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
+            Step::Publish(_) | Step::Verify(_) => Answer::Mismatched,
         }
     }
 
@@ -234,12 +246,19 @@ impl Worker {
         SavedRuns { pieces, large: Vec::new() }
     }
 
+    /// Its stretch of a sample's CRAM file.
+    fn fragment(&self, group: u64) -> Fragment {
+        let (place, holder) = (self.me.0, NodeId { host: host_id(self.me.0), serial: 0 });
+        let (name, sum) = (format!("samples/HBG-{group:08}.cram"), Sum::of(&place.to_le_bytes()));
+        Fragment { of: (group, name), holder, place, sum: Sum { bytes: 3_000_000_000, ..sum } }
+    }
+
     /// A stretch of the VCF, and the files of its share of the samples.
     fn part(&self, write_id: WriteId) -> SavedPart {
         let (place, host) = (self.me.0, host_id(self.me.0));
         let table = InPack { pack: pack_name(self.epoch, write_id, host), extent: extent() };
         let samples = (place..self.options.samples()).step_by(self.options.hosts as usize);
-        let kinds = ["cram", "cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "evidence"];
+        let kinds = ["cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "evidence"];
         let names = samples.flat_map(|it| kinds.map(|kind| format!("samples/HBG-{it:08}.{kind}")));
         let file = |serial| content(format!("{}-{host}.0-{serial}.part", self.epoch));
         let named = names.zip((1000..).map(file)).collect();

@@ -21,8 +21,10 @@ mod tee;
 mod value;
 mod whole;
 
+use std::io::Write;
+
 use anyhow::{Context as _, Result, ensure};
-use flate2::{Compression, write::GzEncoder};
+use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Setting, Values};
 use logstep_cram::Frame;
@@ -120,9 +122,16 @@ impl<'a> Cram<'a> {
     /// Writes the index, from what each section has said of itself.
     pub fn index(&self, summaries: &mut Values) -> Result<Checksums> {
         let [_, name] = files::names(&self.header.sample.name);
-        let mut index = GzEncoder::new(SummedFile::create(&name, self.cx)?, Compression::default());
-        let checksum = section::write_index(summaries, &mut index)?;
-        Ok([checksum, index.finish()?.finish()?])
+        let mut text = Vec::new();
+        let checksum = section::write_index(summaries, &mut text)?;
+        // A stream through flate2 would do too. But glibc before 2.38 seldom reuses a freed block for
+        // an aligned request such as its encoder makes, so a reducer would grow with each sample.
+        let mut compressor = Compressor::new(CompressionLvl::default());
+        let mut packed = vec![0; compressor.gzip_compress_bound(text.len())];
+        let size = compressor.gzip_compress(&text, &mut packed)?;
+        let mut index = SummedFile::create(&name, self.cx)?;
+        index.write_all(&packed[..size])?;
+        Ok([checksum, index.finish()?])
     }
 
     fn section(&self) -> Section<'a> {

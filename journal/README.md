@@ -21,6 +21,7 @@ a MooseFS file server on one machine.
 - [Manifests and snapshots](manifests.md): a ledger that does not grow with nodes times phases.
 - [The last check of the output](last-check.md): damage between the seal and the rename.
 - [The output at the campaign's size](output-at-size.md): one checksum a file, and notes that are merged.
+- [The real campaign's counts](real-counts.md): how every message, record, folder and serial step grows, and a rehearsal of ten million lanes.
 - [Membership](membership.md): who takes part, with no master and no full mesh.
 - [Bad tasks, failing hosts and stalls](blame.md): telling the work's fault from the host's.
 - [One judge of hosts](sick-hosts.md): evidence from real work, what a slow host costs, and how it returns.

@@ -35,7 +35,7 @@ impl Sum {
             (_, 0) => self,
             _ => Self {
                 bytes: self.bytes.saturating_add(next.bytes),
-                crc: crc_fast::checksum_combine(Crc64Nvme, self.crc, next.crc, next.bytes),
+                crc: shifted(self.crc, next.bytes) ^ next.crc,
             },
         }
     }
@@ -59,9 +59,56 @@ impl Default for Summer {
     }
 }
 
+/// The CRC's polynomial. Here the highest bit stands for the lowest power of x.
+const POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
+
+/// `SHIFTS[place][digit]` is x to the power of the bits in `digit * 256^place` bytes.
+static SHIFTS: [[u64; 256]; 8] = {
+    let (mut table, mut step, mut at) = ([[1 << 63; 256]; 8], 1 << (63 - 8), 0);
+    while at < 8 * 256 {
+        let (place, digit) = (at / 256, at % 256);
+        let next = multiply(table[place][digit], step);
+        if digit < 255 {
+            table[place][digit + 1] = next
+        } else {
+            step = next
+        }
+        at += 1;
+    }
+    table
+};
+
+/// What a CRC adds to that of a text with so many `bytes` after its own. The crate's way of combining
+/// squares a matrix for each bit of the length, and the leader joins thousands of sums in one tick.
+fn shifted(crc: u64, bytes: u64) -> u64 {
+    let digits = bytes.to_le_bytes().into_iter().zip(&SHIFTS).filter(|(digit, _)| *digit > 0);
+    digits.fold(crc, |crc, (digit, shifts)| multiply(crc, shifts[usize::from(digit)]))
+}
+
+/// The product of two polynomials, modulo the CRC's.
+const fn multiply(mut a: u64, mut b: u64) -> u64 {
+    let mut product = 0;
+    while a != 0 {
+        product ^= b & (a >> 63).wrapping_neg();
+        b = (b >> 1) ^ (POLYNOMIAL & (b & 1).wrapping_neg());
+        a <<= 1;
+    }
+    product
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sums_of_any_length_combine_as_the_crate_has_it() {
+        let first = Sum::of(b"123456789");
+        for bytes in (0..63).map(|shift| 0x7e3f_ff01_9ac4_80d7 >> shift) {
+            let next = Sum { bytes, ..Sum::of(&bytes.to_le_bytes()) };
+            let expected = crc_fast::checksum_combine(Crc64Nvme, first.crc, next.crc, bytes);
+            assert_eq!(first.followed_by(next).crc, expected);
+        }
+    }
 
     #[test]
     fn it_is_the_standard_crc_wherever_the_bytes_are_cut() {

@@ -173,17 +173,6 @@ fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
 }
 
 #[test]
-fn homozygotes_of_the_usual_depth_keep_two_regions_apart() {
-    let (mut lab, own) = (Lab::of_one_contig(), snps(21_900..23_100, 100));
-    lab.copy("a", 0..GENOME, 40, &own);
-    for span in [20_000..22_000, 23_000..25_000] {
-        lab.copy("a", span.clone(), 40, &snps(span, 50));
-    }
-    let Calls { passing, bed, .. } = lab.call(Builtin, "");
-    assert_eq!((passing, bed.lines().count()), (own, 2));
-}
-
-#[test]
 fn depth_alone_condemns_nothing() {
     for (times, apart) in [(2, 1300), (3, 1300), (50, 1300), (50, 40)] {
         let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(apart));

@@ -19,8 +19,6 @@ pub struct Witness {
     /// What `histogram` comes to. There is none where depth is too uneven to tell anything.
     baselines: BTreeMap<Inheritance, Baseline>,
     hets: Vec<Het>,
-    /// The homozygous SNPs of no more than its usual depth, where no other copy's reads lie.
-    clean: Vec<u64>,
     stretches: Vec<Stretch>,
 }
 
@@ -90,9 +88,6 @@ impl Witness {
     ) {
         if let Some(baseline) = self.baselines.get(&inheritance) {
             self.hets.extend(Het::new(position, site, *baseline, ploidy));
-            if is_clean(site, *baseline) {
-                self.clean.push(position);
-            }
         }
     }
 
@@ -110,10 +105,7 @@ impl Witness {
             // Here depth can only acquit, which keeps a stretch from growing past its end.
             density + het.balance_score + by_depth(het, gap).min(0.0)
         };
-        // No stretch runs across two SNPs that show the reads of no other copy.
-        let clean_before = |het: &Het| self.clean.partition_point(|&it| it < het.position);
-        let pieces = self.hets.chunk_by(|a, b| clean_before(b) - clean_before(a) < 2);
-        for deep in pieces.flat_map(|hets| runs(hets, by_depth, SURELY_DEEP)) {
+        for deep in runs(&self.hets, by_depth, SURELY_DEEP) {
             self.stretches
                 .extend(runs(deep, by_alleles, SURELY_SUSPECT).into_iter().map(Stretch::of));
         }
@@ -212,16 +204,6 @@ impl Het {
             is_piled_up: major + minor > (3.0 * baseline.usual).min(THINNED),
         })
     }
-}
-
-/// Whether `site` is a SNP that all reads show, and they are too few for more copies than usual.
-fn is_clean(site: &Site, baseline: Baseline) -> bool {
-    let reads = site.alleles.iter().map(|(_, support)| support.reads);
-    let (all, most) = (reads.clone().sum::<u32>(), reads.skip(1).max().unwrap_or(0));
-    site.kind == Kind::Snp
-        && most >= 6
-        && all - most < 2
-        && doubled(all.into(), baseline.lenient) < 0.0
 }
 
 /// The score of so many `reads`, if they come at random at twice the `usual` rate.

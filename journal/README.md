@@ -53,6 +53,9 @@ a MooseFS file server on one machine.
 - [Huge pages for the index](huge-pages.md): a quarter of the aligner's time went on finding pages.
 - [The built-in caller](caller.md): haplotypes without dynamic programming, and error rates that are learnt.
 - [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
+- [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
+- [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
+- [Split reads](split-reads.md): supplementary records, so that delly can use our CRAM.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples share a file.

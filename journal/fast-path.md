@@ -64,6 +64,7 @@ losing them loses calls. We kept 1,000.
 Of 8,000 such reads, 1,087 were sure and 52 of those wrong, against minibwa's 913 and 26. So we are bolder there, and wrong more often.
 
 **Hopeless pairs** are dismissed if 27 seeds or more lead nowhere. With 16, 6% of 100-base reads with 8% errors were lost. Pairs that short now go to minibwa.
+That still lost the reads of [divergent haplotypes](divergent-haplotypes.md), for which other seeds are now guessed first.
 
 ## Gaps
 

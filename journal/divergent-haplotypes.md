@@ -60,7 +60,7 @@ So it became optional. It is still the default, since it serves reads under 50 a
 | With `--no-minibwa` | 24 | 638 | 313 | 1,500 | 9,122 | 32 |
 | The better rival | 6 | 1,815 | 909 | 3,155 | 10,750 | 17 |
 
-On the six ordinary sets of seed 561204, 40ce9da makes 123 errors and this version 124.
+On the six ordinary sets of seed 561204, 40ce9da makes 123 errors and this version 124. The calibration of its qualities is the same.
 
 A campaign of 50 copies of HG002's real reads takes 1.16 times 40ce9da's CPU time (4.23 s against 3.65), and one of NA12878's
 0.96 times (6.30 against 6.53), or 1.05 times its user time. Those are medians of five alternating runs on a busy machine, where
@@ -69,7 +69,7 @@ single runs took 3.3 to 5.0 s and 5.2 to 7.4 s. They include all other changes s
 ## Two goals are missed
 
 - **At 5%, freebayes is better:** 6 errors against our 24, in 27,984 variants. Fourteen of ours lie in 200 bases of one seed, where
-  the depth falls to half. Three are SNPs that 14 well-placed reads show, and we have not found why they are lost.
+  the depth falls to half. Three are SNPs in a run of 29 As. An insertion is taken for the likelier spelling, and is then not called either.
   Some errors are the scorer's: in a long cluster of heterozygotes it does not see that two spellings are one haplotype.
 - **Beside structural variants,** we make 32 errors against 17. The seeds give 15 against 1, 8 against 7, and 9 against 9. Twelve
   of the 15 are one cluster, which is spelt like a divergent stretch and has a `QUAL` of 85. The rivals may choose

@@ -148,7 +148,9 @@ fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
             paused.iter().for_each(|host| host.signal_all(Signal::CONT));
             paused.take().map(Host::wait)
         };
+        let meanwhile = word(job);
         is_woken_early.then(&mut wake);
+        assert!(meanwhile.is_some() && word(job) == meanwhile, "step {step}");
         job.sh("rm fail-5 ran");
         job.finish([job.start(AGAIN)]);
         assert_eq!(job.attempts(), [5], "step {step}");

@@ -12,6 +12,8 @@ static void count(void) {
     if (write(file, ".", 1) == 1 && lseek(file, 0, SEEK_CUR) == atoi(getenv("TRIP_AT"))) {
         close(creat(getenv("TRIP_SIGN"), 0644));
         kill(0, atoi(getenv("TRIP_SIGNAL")));
+        // Another thread may take the signal, and stop this one only after its call.
+        usleep(100000);
     }
     close(file);
 }

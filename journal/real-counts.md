@@ -101,7 +101,8 @@ and 1.3 and 3.4 ms. The third has not been repeated, and nor has the fourth sinc
 | 1,000 pairs of 500 GB files | 0.54 MiB | 37 and 42 ms | 36 MiB | 0.23 MB |
 
 Those runs had no fragments of CRAM files. With them, one tick took **2.65 s**, and with pairs the leader held 116 MiB and the largest message was 1.5 MiB.
-The leader joins a checksum for each fragment, and the crate did that by squaring matrices. `store::sum` now uses a table. The full runs have not been repeated since.
+The leader joins a checksum for each fragment, and the crate did that by squaring matrices. `store::sum` now uses a table. With 60 pairs on 8,000 hosts the slowest tick
+then took **109** and **89** ms, on a machine with ten runnable threads for each core. So the limit of 50 ms is not shown, and the full runs have not been repeated.
 
 With lanes of real size, tasks finished 0.96 times as fast in a sheet of 1,000 patients as in one of two. That is one round of
 `bench/rehearsal --only rate`, on six cores.

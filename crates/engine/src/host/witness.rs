@@ -74,7 +74,7 @@ impl Witness {
         chore: Chore,
         peers: Vec<SocketAddr>,
     ) -> Option<String> {
-        self.try_chore(chore.clone()).await?.err()?;
+        let mut error = self.try_chore(chore.clone()).await?.err()?;
         let ask = |peer| {
             let (witness, request) = (Arc::clone(&self), Request::Try(chore.clone()));
             timeout(SECOND_OPINION, async move {
@@ -82,10 +82,12 @@ impl Witness {
                 postcard::from_bytes::<bool>(&receiver.recv().await.ok()?).ok()
             })
         };
-        let mut answers: JoinSet<_> = peers.into_iter().map(ask).collect();
-        while !matches!(answers.join_next().await?, Ok(Ok(Some(true)))) {}
-        // The witness came later, and a full disk may have been emptied meanwhile.
-        let error = self.try_chore(chore).await?.err()?;
+        // A disk that is nearly full has room at one moment and none at the next, so take turns.
+        for _ in 0..2 {
+            let mut answers: JoinSet<_> = peers.iter().copied().map(&ask).collect();
+            while !matches!(answers.join_next().await?, Ok(Ok(Some(true)))) {}
+            error = self.try_chore(chore.clone()).await?.err()?;
+        }
         Some(format!("{error}, unlike other hosts"))
     }
 

@@ -43,7 +43,10 @@ use std::{
 };
 
 use blocking::blocking;
-use logstep_io::task;
+use logstep_io::{
+    fs::{MountId, Place},
+    task,
+};
 use logstep_store::log::Log;
 use node_state::NodeState;
 use runtime::{JobRuntime, RuntimeSlot};
@@ -60,6 +63,9 @@ use crate::{
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     let Bootstrap { node_config, endpoint, mut from_host, to_host } = bootstrap;
     let node_state = Arc::new(NodeState::new(spec, &node_config, &endpoint, to_host));
+    if let Some((mount, inode)) = node_config.state_place {
+        node_state.files.anchor.inherit(Place { mount: MountId(mount), inode });
+    }
     let runtime = RuntimeSlot::default();
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     let mut silence = pin!(node_state.mapper.watch_for_silence());

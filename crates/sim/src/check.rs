@@ -263,11 +263,12 @@ impl Checker {
     }
 }
 
-/// Whether a failure's cause holds though its faults have passed: a task has gone wrong too often.
+/// Whether a failure's cause holds though its faults have passed: a call has gone wrong too often.
 fn is_true_anyway(cause: &str) -> bool {
     let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
-    let is_unlucky = attempts::unlucky_tasks().iter().any(is_named);
-    excuses::needed("a task that went wrong four times was called bad", is_unlucky)
+    let is_unlucky = attempts::unlucky_tasks().iter().any(is_named)
+        || attempts::has_unlucky_reducer() && cause.contains("the reducer of the keys");
+    excuses::needed("a call that went wrong four times was given up", is_unlucky)
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

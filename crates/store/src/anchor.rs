@@ -39,6 +39,8 @@ pub struct Anchor(Arc<Inner>);
 struct Inner {
     home: PathBuf,
     witness: OnceLock<PathBuf>,
+    /// Where another process of this machine has found the shared folder.
+    inherited: OnceLock<Place>,
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
     held: Mutex<Option<(Place, File)>>,
     alarm: Alarm,
@@ -82,17 +84,29 @@ impl Anchor {
         let _ = self.0.witness.set(witness);
     }
 
+    /// Takes the [`place`](Self::place) of an anchor that another process of this machine holds.
+    /// A witness alone does not tell the shared folder from a copy that was made after it.
+    pub fn inherit(&self, place: Place) {
+        let _ = self.0.inherited.set(place);
+    }
+
+    /// Where the shared folder lies, once it has been found.
+    pub fn place(&self) -> Option<Place> {
+        self.0.held.lock().as_ref().map(|(place, _)| *place)
+    }
+
     /// Finds the shared folder now, before a mount can change. If that fails, the next use tries
     /// again and reports it.
     pub fn settle(&self) {
-        if self.held().is_none() {
+        if self.place().is_none() {
             let _ = self.find_home();
         }
     }
 
     /// Fails unless what was opened at `path`, and lies on `mount`, is on the shared storage.
     pub fn admit(&self, path: &Path, mount: MountId) -> io::Result<()> {
-        if self.held().is_some_and(|held| held.mount == mount) || self.find_home()? == Some(mount) {
+        if self.place().is_some_and(|held| held.mount == mount) || self.find_home()? == Some(mount)
+        {
             return Ok(());
         }
         Err(self.refuse(path))
@@ -130,7 +144,7 @@ impl Anchor {
     /// Whether the home has been deleted from the shared storage, as opposed to hidden.
     pub fn is_deleted(&self) -> io::Result<bool> {
         let (Some(held), Some(parent), Some(name)) =
-            (self.held(), self.home().parent(), self.home().file_name())
+            (self.place(), self.home().parent(), self.home().file_name())
         else {
             return Ok(false);
         };
@@ -146,12 +160,8 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (witness, held) = Default::default();
-        Self(Arc::new(Inner { home: home.to_owned(), witness, held, alarm }))
-    }
-
-    fn held(&self) -> Option<Place> {
-        self.0.held.lock().as_ref().map(|(place, _)| *place)
+        let (witness, inherited, held) = Default::default();
+        Self(Arc::new(Inner { home: home.to_owned(), witness, inherited, held, alarm }))
     }
 
     /// Gives the mount of what is at the home now, if that is the shared folder. After the storage
@@ -159,9 +169,10 @@ impl Anchor {
     fn find_home(&self) -> io::Result<Option<MountId>> {
         let Some(home) = open_if_there(self.home())? else { return Ok(None) };
         let place = home.place()?;
-        let is_shared = match self.held() {
+        let is_another = |known: &Place| known.mount != place.mount && known.inode != place.inode;
+        let is_shared = match self.place() {
             Some(held) if held.mount == place.mount => return Ok(Some(place.mount)),
-            Some(held) if held.inode != place.inode => false,
+            known if known.as_ref().or(self.0.inherited.get()).is_some_and(is_another) => false,
             _ => self.has_witness_on(place.mount)?,
         };
         if is_shared {
@@ -193,5 +204,27 @@ fn open_if_there(path: &Path) -> io::Result<Option<File>> {
     match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         opened => opened.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_with_the_witness_is_still_refused_if_the_host_knows_another() {
+        let dir = tempfile::tempdir().unwrap();
+        let witness = dir.path().join("record");
+        std::fs::write(&witness, "").unwrap();
+        let Place { mount, inode } = File::open(dir.path()).unwrap().place().unwrap();
+        let other = Place { mount: MountId(mount.0 + 1), inode: inode + 1 };
+        for (hosts, is_shared) in
+            [(Place { mount, ..other }, true), (Place { inode, ..other }, true), (other, false)]
+        {
+            let anchor = Anchor::new(dir.path());
+            anchor.expect(witness.clone());
+            anchor.inherit(hosts);
+            assert_eq!(anchor.open(&witness).is_ok(), is_shared);
+        }
     }
 }

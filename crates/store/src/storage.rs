@@ -103,8 +103,11 @@ pub fn replace(
     fs::rename(&draft, path).or_else(|error| {
         let _ = fs::remove_file(&draft);
         // NFS sends a rename again if its reply is lost, and the second finds the draft gone.
-        let found = File::open(path).and_then(|file| file.place());
-        if found.is_ok_and(|found| found == place) { Ok(()) } else { Err(error) }
+        match File::open(path).and_then(|file| file.place()) {
+            Ok(found) if found == place => Ok(()),
+            Err(cause) if is_io_error(&cause) => Err(cause),
+            _ => Err(error),
+        }
     })
 }
 

@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub host_name: String,
     /// The job's secret.
     pub secret: Secret,
+    /// The mount and the inode at which the host has found the state folder.
+    pub state_place: Option<(u64, u64)>,
     /// Worker threads.
     pub threads: u16,
     /// Its memory budget.
@@ -213,6 +215,7 @@ mod tests {
             address: ([127, 0, 0, 1], 0).into(),
             host_name: String::new(),
             secret: Secret::new([213; 32]),
+            state_place: None,
             threads: 1,
             memory_bytes: 0,
         };

@@ -99,6 +99,7 @@ async fn take_part(
         address: placement.address(),
         host_name: placement.host_name().to_owned(),
         secret,
+        state_place: log_client.anchor.place().map(|place| (place.mount.0, place.inode)),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
     };

@@ -126,6 +126,7 @@ impl Setting {
             address: view.hosts[0].address,
             host_name: String::new(),
             secret: Secret::new([0; 32]),
+            state_place: None,
             threads: 1,
             memory_bytes: MEMORY_BYTES,
         };

@@ -61,6 +61,8 @@ struct Record {
     bad_task: Option<(u64, Mishap)>,
     /// The task of each map call that has gone wrong by chance.
     spoilt: Vec<u64>,
+    /// How many reduce calls have.
+    spoilt_reducers: usize,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -76,6 +78,11 @@ pub fn unlucky_tasks() -> Vec<TaskId> {
         let times = |task| spoilt.iter().filter(|&it| it == task).count();
         attempts.iter().filter(|it| times(&it.task) >= BAD_AFTER).map(|it| it.id).collect()
     })
+}
+
+/// Whether chance has made reducers go wrong as often as one that is given up must.
+pub fn has_unlucky_reducer() -> bool {
+    RECORD.with_borrow(|record| record.spoilt_reducers >= BAD_AFTER)
 }
 
 /// Whether some task goes wrong wherever it runs.
@@ -137,7 +144,7 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),
         (Call::Map(task), _) => record.next_map.take().inspect(|_| record.spoilt.push(task)),
-        (Call::Reduce, _) => record.next_reduce.take(),
+        (Call::Reduce, _) => record.next_reduce.take().inspect(|_| record.spoilt_reducers += 1),
     });
     let Some(mishap) = mishap else { return Ok(()) };
     note!(Events, "machine {machine}: {call:?} {mishap:?}");

@@ -1,6 +1,6 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{net::SocketAddr, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::ControlFlow, sync::Arc};
 
 use anyhow::{Result, anyhow};
 use logstep_collective::{
@@ -65,8 +65,8 @@ pub(super) struct EventLoop {
     membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<LoggedEpoch>,
-    /// Since when this host has been planning a launch that others could plan too.
-    launching: Option<Duration>,
+    /// Whether this host has proposed a launch that others could plan too.
+    is_launching: bool,
     address: SocketAddr,
     /// What the nodes were last told.
     is_storage_stalled: bool,
@@ -117,7 +117,7 @@ impl EventLoop {
             events,
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
-            launching: None,
+            is_launching: false,
             address,
             is_storage_stalled: false,
             stopping: false,
@@ -245,8 +245,7 @@ impl EventLoop {
             }
             Event::Link(..) => {}
             Event::Reply(reply) => {
-                self.launching
-                    .take_if(|_| !matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. }));
+                self.is_launching &= matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. });
                 self.membership.handle_reply(now, reply);
             }
             Event::Node(serial, event) => {
@@ -274,8 +273,8 @@ impl EventLoop {
 
     /// Has the next host plan too, if this one takes long. The log takes whichever plan comes first.
     fn share_slow_planning(&mut self) {
-        let now = self.started.elapsed();
-        if self.launching.take_if(|since| now > *since + OVERDUE).is_some() {
+        if self.storage_threads.planning_time() > OVERDUE && std::mem::take(&mut self.is_launching)
+        {
             let reason =
                 "its link is slow, or its storage: another host planned the job far sooner";
             let (address, trial) = (self.address, Trial::Send { within: ROUND });
@@ -422,8 +421,7 @@ impl EventLoop {
                     view.excluded.retain(|it| !matches!(it.trial, Trial::Send { .. }));
                 }
                 tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
-                let is_launch = !self.membership.is_member() && view.hosts.len() > 1;
-                self.launching = is_launch.then(|| self.started.elapsed());
+                self.is_launching = !self.membership.is_member() && view.hosts.len() > 1;
                 self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,
@@ -486,7 +484,7 @@ impl EventLoop {
     }
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
-        self.launching = None;
+        self.is_launching = false;
         self.workload.check_settings(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();

@@ -1,13 +1,17 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, Trial, View},
 };
-use logstep_io::{fs, sync::mpsc, time::Instant};
+use logstep_io::{
+    fs,
+    sync::{Mutex, mpsc},
+    time::Instant,
+};
 use logstep_launcher::Placement;
 use logstep_net::Secret;
 use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
@@ -51,6 +55,7 @@ pub(super) struct StorageThreads {
     log_requests: mpsc::Sender<LogRequest>,
     probes: mpsc::Sender<()>,
     signs: mpsc::SyncSender<Sign>,
+    planning_since: Arc<Mutex<Option<Instant>>>,
 }
 
 /// A sign of life, for the state folder.
@@ -70,6 +75,7 @@ pub(super) struct LogClient {
     placement: Option<Placement>,
     /// The state folder's secret, once this host has read it.
     pub secret: Option<Secret>,
+    planning_since: Arc<Mutex<Option<Instant>>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Option<u64>,
@@ -106,6 +112,7 @@ impl StorageThreads {
                 tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
+        let planning_since = Arc::clone(&log_client.planning_since);
         serve("log", request_queue, move |request| {
             let _ = events.send(match log_client.run(request) {
                 Ok(None) => return,
@@ -117,11 +124,16 @@ impl StorageThreads {
                 Err(error) => Event::Fatal(error),
             });
         })?;
-        Ok(Self { log_requests, probes, signs })
+        Ok(Self { log_requests, probes, signs, planning_since })
     }
 
     pub fn ask(&self, request: LogRequest) {
         let _ = self.log_requests.send(request);
+    }
+
+    /// How long the planning that is under way has taken. The log's calls before and after do not count.
+    pub fn planning_time(&self) -> Duration {
+        self.planning_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub fn probe(&self) {
@@ -148,6 +160,7 @@ impl LogClient {
             reap_lock,
             placement: None,
             secret: None,
+            planning_since: Arc::default(),
             overwritable: None,
         }
     }
@@ -275,7 +288,10 @@ impl LogClient {
             let present = view.hosts.iter().map(|host| host.id).collect();
             Voters { me: self.me, present, roster: placement.roster.len() }
         });
-        self.call(|workload| workload.prepare(&self.anchor, voters.as_ref()))
+        *self.planning_since.lock() = Some(Instant::now());
+        let launch = self.call(|workload| workload.prepare(&self.anchor, voters.as_ref()));
+        *self.planning_since.lock() = None;
+        launch
     }
 
     /// Whether this machine still takes the log for absent, though another has begun it.

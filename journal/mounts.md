@@ -22,7 +22,10 @@ file lies on without asking the server. So the check is on the very handle that 
 no request. It also tells a deleted `runs` from a hidden one, with no second host.
 
 - **Which mount is the shared one?** A node takes the state folder's, once it has found the record of its first
-  epoch there. No earlier copy has that record. This costs two opens for each node's life.
+  epoch there. No earlier copy has that record. This costs two opens for each node's life. A later copy has it, so the
+  folder must also be the one that the node's host found when it started.
+- **A link goes by two paths, and gives no handle.** So a part that has been linked into the staging folder is opened
+  there, before the leader deletes its saved name.
 - **A file is missing** only if an open handle on its folder, on the shared mount, lacks the name. The folder's
   marker must be in sight too, for a client that lists folders and finds no files.
 - **Storage may be mounted afresh.** A new mount is accepted if the state folder has its old inode number.
@@ -40,6 +43,10 @@ The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "
 - That a host knew its state folder from its first look at the log. A new job has no folder yet, so the host
   took a copy for the shared one later on, wrote an epoch's record into it, and left a gap in the real log. The
   planner had the same flaw. The simulator found both, each once in 15,000 seeds.
+- That the epoch's record was witness enough. A node with a wrong `log` could not find it, and so settled later, on a
+  copy of the whole state. A phase was announced whose pack lay in that copy: once in 200,000 seeds.
+- That reads of the log needed no check, since its last record is synced and that is checked. A copy that was made
+  while a record was being written had it cut short, and the host advised removing the state folder.
 
 ## Limits
 - A host that *starts* alone, on a private folder in the place of the whole state, cannot know it. It runs a job

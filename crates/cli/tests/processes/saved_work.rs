@@ -57,7 +57,7 @@ fn an_output_that_shows_late_is_waited_for_and_no_deletion_is_advised() {
     job.finish([job.start("")]);
     job.sh("mv out hidden");
     let exit = job.run("");
-    exit.assert_refused(&["out", "--state"]);
+    exit.assert_refused(&["out", "--overwrite"]);
     assert!(!exit.stderr.contains("remove "), "{}", exit.stderr);
 
     let mut host = job.start("");

@@ -240,7 +240,7 @@ impl Speeds {
 
     fn mark_loading(&mut self, loading: &RangeSet, members: &Members) {
         let (began, most_loaded) = &mut self.loading;
-        if 2 * loading.plus(&self.silent).len() <= members.nodes().into() {
+        if loading.plus(&self.silent).len() <= u64::from(members.nodes() / 2) {
             most_loaded.get_or_insert(self.now);
         }
         let Some(usual) = most_loaded.map(|then| then - *began) else { return };
@@ -267,7 +267,7 @@ impl Speeds {
         let before = mem::replace(&mut self.silent, silent.clone());
         // Reports pass through the tree, so a silent node hides the ranks after it. If most are
         // hidden, the leader's own host is the one that is cut off.
-        let is_most = |ranks: &RangeSet| 2 * ranks.len() > members.nodes().into();
+        let is_most = |ranks: &RangeSet| ranks.len() > u64::from(members.nodes() / 2);
         self.fell_silent.retain(|&rank, _| match rank {
             Rank::LEADER => is_most(silent),
             Rank(rank) => silent.contains(rank.into()) && !is_most(silent),

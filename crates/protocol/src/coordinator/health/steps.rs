@@ -166,7 +166,7 @@ impl FailedSteps {
 fn are_few(ranks: &RangeSet, members: &Members) -> bool {
     !ranks.is_empty()
         && match members.hosts().len() {
-            1 => 2 * ranks.len() <= u64::from(members.nodes()),
+            1 => ranks.len() <= u64::from(members.nodes() / 2),
             hosts => members.hosts_of(ranks).count() <= (hosts / 4).max(1),
         }
 }

@@ -244,7 +244,7 @@ impl Coordinator {
 
         let mut assignment =
             self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
-        assignment.pace.relief_due = self.is_relief_due();
+        assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
         let sequence = self.next.sequence;
         self.next.sequence += 1;
         Orders { sequence, assignment, commands: mem::take(&mut self.next.commands) }
@@ -325,6 +325,13 @@ impl Coordinator {
     /// Whether a wave will soon free memory. One that has a silent member will not.
     fn is_relief_due(&self) -> bool {
         self.levels.silent == 0 && matches!(&self.activity, Activity::Wave(it) if it.frees_memory())
+    }
+
+    /// Whether a wave is reducing whole groups that had to be saved, because the map ran ahead. Later
+    /// waves will free memory. If full nodes mapped on instead, all that follows would be spilled.
+    fn is_catching_up(&self) -> bool {
+        self.levels.silent == 0
+            && matches!(&self.activity, Activity::Wave(it) if it.takes_whole_groups_of_tasks())
     }
 
     /// Takes up the next effect. A record that saves tasks also has what the job counted in them, so

@@ -139,6 +139,10 @@ impl Wave {
         !self.unsaved.is_empty()
     }
 
+    pub fn takes_whole_groups_of_tasks(&self) -> bool {
+        self.scope.stage == Stage::FIRST && !self.partial
+    }
+
     /// Whether every node waits for the slowest, with nothing else to do for the wave.
     pub fn needs_everyone(&self) -> bool {
         !matches!(self.step, Kind::Reduce(_) | Kind::Write(_))

@@ -249,6 +249,20 @@ fn time_spent_unsaved_in_earlier_epochs_counts_towards_a_save() {
 }
 
 #[test]
+fn full_nodes_wait_for_a_wave_even_if_all_its_groups_are_saved() {
+    let mut bench = Bench::new(2);
+    let (tasks, saved_runs) = (RangeSet::from(0..10), saved_runs("pack", 0..10));
+    let saved =
+        Change::Mapped { write_id: WriteId(9), tasks, saved_runs, left_out: <_>::default() };
+    bench.coordinator.commits.push(saved);
+    bench.commit();
+    bench.now += SAVE_EVERY;
+    let orders = bench.tick(Report::default());
+    assert!(orders.commands.iter().any(|it| matches!(it, Command::Step(_))));
+    assert!(orders.assignment.pace.relief_due && !bench.coordinator.is_relief_due());
+}
+
+#[test]
 fn a_save_of_other_tasks_than_were_accepted_halts_the_job() {
     let mut bench = Bench::new(1);
     bench.finish(0..5);

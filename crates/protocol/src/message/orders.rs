@@ -77,8 +77,8 @@ pub struct Pace {
     pub task_time: Option<Duration>,
     /// How many tasks are left.
     pub supply: Supply,
-    /// Whether a wave is under way that will free memory, so that a full node had better wait for
-    /// it than spill.
+    /// Whether waves are under way that will free memory, so that a full node had better wait for
+    /// them than spill.
     pub relief_due: bool,
     /// Whether threads are kept idle to spare storage.
     pub throttled: bool,

@@ -32,6 +32,7 @@ a MooseFS file server on one machine.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
+- [What `--dry-run` foretells](dry-run.md): storage's traffic, from the first reads of a few lanes.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
 - [Planning on the nodes](listing.md): millions of files, and no process that holds them all.
 - [Who writes a node's share of a phase](write-coalescing.md): fewer requests to the file server.

@@ -1,6 +1,7 @@
 # A CRAM for each sample, written by many nodes
 
-Code: `crates/jobs/cram`, `crates/jobs/genomics/src/cram`, and `Context::create_output` in `crates/api`.
+Code: `crates/jobs/cram`, `crates/jobs/genomics/src/cram`, and `Context::append_output` in `crates/api`.
+In the engine: `crates/protocol/src/appended.rs` and `crates/engine/src/node/fragments.rs`.
 
 ## The problem
 A sample's reads are sorted by thousands of reducers, and must end up as one indexed file whose bytes
@@ -9,15 +10,49 @@ do not depend on the cluster. A node may have only 32 MiB.
 ## Who writes the file
 | Option | Outcome |
 | --- | --- |
-| Any reducer appends to a named file, and the engine joins the pieces | Our first plan, not built. The leader would hold a record of every piece: 8 million for the real campaign, each with its lines of the index. It also needs new rules for which pieces to make again after damage. |
-| Reducers write straight into the final file | Not built. It writes each byte once, which no other option does. But offsets are known only when every reducer has compressed its share, and a node that wakes from a pause could write over its successor's bytes. |
-| **Containers are ordinary values, under one key a sample** | Chosen. The first stage encodes them, and the last stage streams one key's values into a file. The engine needed one new call, and saving, damage and retries work as for any pair. |
+| Any reducer appends to a named file, and the engine joins the pieces | Our first plan, not built. The leader would hold a record of every piece: 8 million for the real campaign. |
+| Containers are ordinary values, under one key a sample | Up to 40ce9da. The engine needed one new call. But a container was written as a large pair, read back, written into the file by one thread, and read by the last check: four crossings of storage. |
+| **The reducers of a wave write the file together** | Chosen (e3361ef). Two crossings: one write, and the last check. |
 
-The price is traffic. A container is written as a large pair, read back, written into the file, and
-read once more by the check before the commit. See the figures below.
+We first rejected the third option, for two reasons that both had answers.
 
-Large pairs travel as references, so the planner sees a sample's key as weighing almost nothing. The
-keys of all files would have gone to one reducer. They are therefore spread among the VCF's keys.
+- *Offsets are known only when every reducer has compressed its share.* So a node keeps its *fragment* in memory, and reports its size and
+  checksum. The leader lays the fragments end to end, and one more step of the wave writes them. Two hosts must not write near each other, so the file is
+  cut into stripes of 64 MiB, and bytes that fall in a neighbour's stripe go to that neighbour through the router.
+- *A node that wakes from a pause could write over its successor's bytes.* The file's name has the epoch and the phase, like any other.
+
+A node's keys are consecutive, so a wave has at most nodes + samples fragments, and its manifest one entry a file. Only each region's lines of the
+index go on to the last stage. A damaged file costs its own sample's tasks, and the last stage. One seed in three of the simulator's
+jobs of several stages appends, and the file shows which attempts made it.
+
+A sample whose pairs need several waves gets a *section* from each, and those are joined at the end. That is four crossings again, and `--dry-run` says so.
+Fragments that do not fit the node's unused memory are spilled.
+
+A gVCF is a few percent of the input, and is still written by one reducer of the last stage. But it is cut into segments, at places that depend on the
+evidence alone, and the node's idle threads compress them. We have not timed that on a quiet machine.
+
+## Whole reads in the shuffle
+In 40ce9da a read crossed the shuffle twice: packed for the caller, and as text for the file. The pairs were 7.3 times the gzip input.
+Since 5cc13d9 a read is coded bit by bit against the reference, and the reducer makes the caller's value from it. The pairs are 0.72 of the input with
+binned qualities, and 0.81 and 0.90 on [real reads](dry-run.md) with forty values.
+
+We had meant to compress each task's batch of reads instead. That was not built: a task has only a few reads in any one region, so there is little to learn from.
+
+## A hot region
+In the benchmark a hundredth of the genome has 50 times the depth, so a quarter of a patient's pairs have one key. The leader cut a range for
+each thread, and the hot key's node was also given a full share for each of its other threads, and spilled. Now a wave with such a key is cut into a
+range for each node (aae0a46). One patient of 394 MB on four nodes of 400 MiB and eight threads, three runs each, alternately:
+
+| Ranges for | Spilled | Traffic over input + output, with an index of 50 MB |
+| --- | --- | --- |
+| Each thread | 106 to 107 MB | 1.91x to 1.92x |
+| Each node | 0 | 1.46x |
+
+A key heavier than a node's share of a wave is still [parked](skew.md), which costs one write and one read of that key alone.
+
+The hot key is still reduced by one thread, so its waves are slow. If one lasts longer than `--save-every`, the pairs that wait behind it are saved. The next wave then
+read only saved pairs, so it promised full nodes no memory, and they mapped on and spilled. We saw the whole cohort mapped while the eleventh patient of 24 was being
+reduced. Now full nodes wait for such a wave too. That follows from the code, and its effect was not measured apart.
 
 ## The reference
 htslib's encoder reads a whole chromosome into each process: 250 MB, where a node may have 32 MiB.
@@ -39,19 +74,16 @@ pair's score. The two bins then see the same rivals, and agree without talking. 
 count equals that of `samtools markdup`.
 
 ## Measured
-`bench/cohort cram`: 16 samples at 30x over 2 Mb of chromosome 20, on 32 nodes. The input is 483 MB and the
-index 205 MB. This is one run on a busy machine, so trust the bytes more than the times.
+`bench/gzip-cohort --cram`: 24 patients of one gzip pair each, with the hot region, on the rig. Traffic is counted on the server's link, over input + output. Every
+CRAM and VCF equalled the serial run's. All hosts shared five cores.
 
-| | Output | Storage traffic over input + index + output | CPU time | Time |
-| --- | --- | --- | --- | --- |
-| Without `--cram` | 12 MB | 1.05x | 18 s | 1.7 s |
-| With it | 114 MB | 1.30x (the goal is 1.4x) | 97 s | 9.8 s |
-| With it, on nodes of 32 MiB | the same CRAM files | **10.5x** | 113 s | 14.9 s |
+@TABLE@
 
-The index flatters that ratio: on a campaign so large that the index does not count, it would be about 1.4x.
+40ce9da stores seven times its input, so we could compare only at the small size. There a task is 512 KiB, and the engine reads 1.2 to 1.3 times
+what it should, which we put down to the tasks' overlap.
 
-Whole reads take 3.1 GB in the shuffle, 6.5x their size in gzip. Nodes that cannot hold their share spill it, which
-explains the last row. Compressing each batch of reads before the shuffle is the next thing to try.
+The runs marked *starved* had about 64 threads on the five cores. Waves then took about a minute, and saves wrote most of the pairs. That is
+what `--save-every` promises, and it would happen on a real cluster whose waves are that slow.
 
-The seal lists a checksum for each MiB of each file. That is too much for a thousand CRAM files of 20 GB, and
-should move into manifests as the parts' checksums did.
+With `--cram`, four patients of 197 MB took 98 CPU seconds and 23.6 s, against 24 and 6.3 s without. That is one run each on five busy cores. The profile is flat: deflate has 17%,
+decoding and coding whole reads 14%, and rANS 9%.

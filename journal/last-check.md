@@ -96,6 +96,30 @@ changed a byte in the staging folder and put the date back, within 30 ms of the 
 
 For a large output such a flip goes unseen from the time that a node has read the file back, until somebody runs `verify`.
 
+## Reading back across epochs
+The real campaign's CRAM files are 200 TB, or 35 minutes of reading, and every new epoch began that again.
+
+| Option | Outcome |
+| --- | --- |
+| Remember which files were read | Not built. A thousand files are read side by side, and all end in the last minute. |
+| Keep the staging folder, or record progress in the log | Not built. Either needs new records, and the leader would hold a place in every file. |
+| Give every staging folder one date, and trust it | Not built. A node that wakes late would set that date again, and hide a write. |
+| **A bookmark for each large file, every 256 MiB** | Chosen (4d44830). |
+
+A bookmark is a small file in `scratch/` that says: after the file was given this date, its first bytes had this sum. The next reader goes on from there if the file
+still bears that date, and leaves the date alone. Otherwise it sets a new date, and starts from the first byte. The last check accepts a file whose date is that of a
+complete bookmark. So every byte is still read after the date that the last look finds, and nothing was added to a message or a record. A new launch ignores
+old bookmarks, since it may come weeks later. A bit that flips on a disk now goes unseen from the reading in any epoch of the launch, not only the last.
+
+`bench/read-back`: a file that takes 20 s to read, and another host killed every 8 s. Three runs each, alternately:
+
+| | Ended | Seconds | Bytes read, over the file's |
+| --- | --- | --- | --- |
+| 40ce9da | Never, in 80 s | | 3.7 to 3.8 |
+| Now | Each time, with the right output | 31, 42, 25 | 1.12, 1.42, 1.04 |
+
+A file that is joined at the end, such as the VCF, is still joined again in each epoch.
+
 ## A third: that a deleted folder can be told from a removed output
 A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was
 still there. The next check then had the output committed twice, in 11 of 69 tries: a user may take it

@@ -57,14 +57,13 @@ These are estimates for 1,000 samples, with storage at 100 GB/s and 1 GB/s for o
 | --- | --- | --- |
 | `Job::finish`: the index, and comparing each pair of samples | The leader | 500,000 pairs of 256 numbers, well under a second. The loop alone took 4 CPU seconds for 10,000 samples |
 | Joining the VCF of 242 GB | 3,600 nodes, 64 MiB each | Read, written, and read back: 7 s. All write one file, so on Lustre its folder must be striped widely |
-| Reading each CRAM back before it is linked | The node that wrote it, one thread a file | 200 TB, or 35 minutes: a fifth of the time that the input takes |
+| Reading each CRAM back before it is linked | A node that wrote it, one thread a file | 200 TB, or 35 minutes: a fifth of the time that the input takes |
 | [The last check](last-check.md) | The leader | About four requests for each of 5,000 files |
 | The same, if the leader dies after the seal | Any host | It also reads the VCF, on 16 threads. Before, it read every CRAM too |
 | `logstep verify` | One process, 16 threads | Every byte: hours for the CRAM files |
 
 Reading back is the one cost here that matters. We keep it, because a part lies on storage for hours before the seal, and the
-first promise covers that time. A new epoch starts the reading afresh, so with a failure an hour the 35 minutes come to about 47. With ten times
-the CRAM files it would hardly ever finish. That is not mended: nodes once remembered what they had read, which let a write go unseen (78ff85e).
+first promise covers that time. A new epoch [goes on from a bookmark](last-check.md#reading-back-across-epochs).
 
 ## A bug on the way
 Python's `index.json` listed the size of each part, but past 10,000 parts the engine joins them into fewer files, so the

@@ -77,12 +77,18 @@ count equals that of `samtools markdup`.
 `bench/gzip-cohort --cram`: 24 patients of one gzip pair each, with the hot region, on the rig. Traffic is counted on the server's link, over input + output. Every
 CRAM and VCF equalled the serial run's. All hosts shared five cores.
 
-@TABLE@
+| Input | Hosts | Program | Traffic (the goal is 1.5x) | Pairs over input |
+| --- | --- | --- | --- | --- |
+| 5.4 GB | 4 of 2 threads and 896 MiB | Now | **1.21x** | 0.71 |
+| | 8 of 4 threads and 448 MiB | Now, starved | 1.89x | 0.72 |
+| 0.68 GB | 8 of 4 threads and 64 MiB | 40ce9da | 20.2x, 19.9x, 20.3x | 7.28 |
+| | | Now; the second run was starved | 1.67x, 2.34x, 1.67x | 0.76 |
+| | | The same, a host killed | 1.69x, 2.76x, 1.67x | |
 
-40ce9da stores seven times its input, so we could compare only at the small size. There a task is 512 KiB, and the engine reads 1.2 to 1.3 times
+40ce9da stores seven times its input, so we could compare only at the small size. There a task is 512 KiB, and the engine reads 1.2 times
 what it should, which we put down to the tasks' overlap.
 
-The runs marked *starved* had about 64 threads on the five cores. Waves then took about a minute, and saves wrote most of the pairs. That is
+The runs marked *starved* shared the five cores with 60 threads or more. In the large one waves took about a minute, and saves wrote most of the pairs. That is
 what `--save-every` promises, and it would happen on a real cluster whose waves are that slow.
 
 With `--cram`, four patients of 197 MB took 98 CPU seconds and 23.6 s, against 24 and 6.3 s without. That is one run each on five busy cores. The profile is flat: deflate has 17%,

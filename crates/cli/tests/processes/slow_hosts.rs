@@ -107,7 +107,8 @@ fn a_host_whose_link_is_too_slow_to_plan_leaves_that_to_another() {
     // To cut by lines, the planner reads all of the input, which would take it two minutes.
     let mut job = Job::grouping(&data::skewed(32 * MIB)).args(["--task-lines", "20000"]);
     let input = rig.shared().join("in0");
-    std::fs::copy(job.path("in0"), &input).unwrap();
+    // A busy MooseFS sets a new file's date some seconds after it is closed, unless it is synced.
+    job.sh(&format!("cp in0 {0} && sync {0} && touch -d yesterday {0}", input.display()));
     job.set("--input", input.to_str().unwrap());
     job.store_in(&rig.shared());
     rig.act("throttle 2 0");

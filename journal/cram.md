@@ -79,7 +79,8 @@ CRAM and VCF equalled the serial run's. All hosts shared five cores.
 
 | Input | Hosts | Program | Traffic (the goal is 1.5x) | Pairs over input |
 | --- | --- | --- | --- | --- |
-| 5.4 GB | 4 of 2 threads and 896 MiB | Now | **1.21x** | 0.71 |
+| 5.4 GB | 4 of 2 threads and 896 MiB | Now | **1.212x, 1.497x** | 0.71 |
+| | | The same, a host killed | 1.807x | |
 | | 8 of 4 threads and 448 MiB | Now, starved | 1.89x | 0.72 |
 | 0.68 GB | 8 of 4 threads and 64 MiB | 40ce9da | 20.2x, 19.9x, 20.3x | 7.28 |
 | | | Now; the second run was starved | 1.67x, 2.34x, 1.67x | 0.76 |
@@ -88,6 +89,7 @@ CRAM and VCF equalled the serial run's. All hosts shared five cores.
 40ce9da stores seven times its input, so we could compare only at the small size. There a task is 512 KiB, and the engine reads 1.2 times
 what it should, which we put down to the tasks' overlap.
 
+The first large run had the cores to itself. The second ran beside another such job, and its saves wrote nearly half of the pairs.
 The runs marked *starved* shared the five cores with 60 threads or more. In the large one waves took about a minute, and saves wrote most of the pairs. That is
 what `--save-every` promises, and it would happen on a real cluster whose waves are that slow.
 

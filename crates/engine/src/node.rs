@@ -66,7 +66,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     if let Some((mount, inode)) = node_config.state_place {
         node_state.files.anchor.inherit(Place { mount: MountId(mount), inode });
     }
-    let runtime = RuntimeSlot::default();
+    let (runtime, mut starting) = (RuntimeSlot::default(), None);
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
     let mut silence = pin!(node_state.mapper.watch_for_silence());
     let monitor = node_state.monitor.clone();
@@ -98,7 +98,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             }
             Some(ToNode::Loaded(loaded)) => {
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());
-                drop(blocking(move || {
+                starting = Some(blocking(move || {
                     start_work(&node_state, &runtime, loaded)
                         .map_err(|error| node_state.uplink.fail(&error))
                 }));
@@ -108,7 +108,13 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             }
             Some(ToNode::Trial { tasks, is_timed }) => {
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());
+                let starting = starting.take();
                 task::spawn(async move {
+                    if let Some(starting) = starting
+                        && starting.await.is_err()
+                    {
+                        return node_state.uplink.tell_host(ToHost::Tried(None));
+                    }
                     let runtime = runtime.wait().await.clone();
                     let took = blocking(move || trial::run(&runtime, tasks, is_timed)).await;
                     node_state.uplink.tell_host(ToHost::Tried(took.ok()));

@@ -235,6 +235,9 @@ impl Nodes {
         if let ToNode::Epoch { opening, .. } = epoch {
             self.epoch = opening.view.epoch;
         }
+        // A trial may have begun since this host applied. Its nodes hold what may be an earlier
+        // launch's plan, so they must never work as members.
+        self.end_trial(None);
         // Send past failures before the epoch, so that they go in the epoch's first report.
         let failures = self.history.replay(self.now);
         let is_alive =

@@ -54,63 +54,90 @@ They see what a user could: the file server, what the commands print, their exit
 **An excuse covers only the machines, the files and the time that its fault touched** (`excuses.rs`, `saved_work.rs`). At
 40ce9da they were flags for the whole run: any damage switched the fourth promise off, in 17% of the seeds, and any pause
 excused every stall, in 48%. Now every seed is held to both. The batch prints the share of seeds that *needed* each
-excuse. These are of seeds 0 to 19,999 at 52d3974.
+excuse. These are of seeds 0 to 99,999 at 48db886.
 
 | Excused | Only if | Seeds |
 | --- | --- | --- |
-| A command fails | Its cause names a fault that ended at most a minute ago. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
-| A file is given up | That file was damaged, or is a spill that a crash cut short. | 6.2% |
+| A command fails | Its cause names a fault that ended at most a minute ago, not counting the command's own pause. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
+| A file is given up | That file was damaged. | 6.3% |
+| | Or it is a spill that a crash cut short. | 0.13% |
 | A host is excluded | A fault struck it, or a cut had it at one end, at most a minute ago. | 5.5% |
-| A command stops | One was told to, in that launch. | 4.4% |
-| Saved tasks run again | A record gave them up, and they lay in the phase that wrote the damaged file. The rest are still checked. | 3.8% |
-| Work stalls | Its host, or the file server, was held up during the silence. A shuffle may wait for any host. A hung call excuses one stall. Storage errors and a taken output excuse only a commit. | 2.8% |
-| Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 2.6% |
-| A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.14% |
-| The user has to kill a node | Its only thread hangs, and there is no `--task-timeout`. | 0.04% |
-| A task is called bad | It went wrong four times by chance. | none |
+| A command stops | One was told to, in that launch. | 4.5% |
+| Saved tasks run again | A record gave them up, and they lay in the phase that wrote the damaged file. The rest are still checked. | 3.7% |
+| Work stalls | Its host was held up during the silence. A shuffle may wait for any host. A hung call excuses one stall. Storage errors and a taken output excuse only a commit. A stall of the file server excuses nothing. | 2.7% |
+| Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 2.5% |
+| A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.17% |
+| The user has to kill a node | Its host's only thread hangs, there is no `--task-timeout`, and the job needs that thread: no other can run a task, or a bad task has yet to fail on this one of at most three hosts. | 0.05% |
+| A task or a reducer is given up | It went wrong four times by chance. | under 0.01% |
 
 A spill's name does not tell its phase, so its damage excuses the tasks of any phase that has spills. The two excuses
-for [wrong mounts](mounts.md) are gone.
+for [wrong mounts](mounts.md) are gone, and so is the one for a stall of the file server.
 
-Seven of those seeds failed. Three were the simulator's own mistakes, and three were bugs that are mended: two in the
-new check of mounts, and a host that waited for an output whose seal had been withdrawn meanwhile. In 18983, a full disk
-failed a reducer three times, its fourth try panicked, and the job ended with only that panic as its cause. Narrowing also showed that a
-node's map tasks pass for the progress of its hung reducer, which is noticed only 20 s after the last of them.
+Three excuses are wider than they were, each because the engine was right and the check was not:
 
-Seeds 20,000 to 28,999, with the new judge of hosts, had about the same shares and eight failures. Four are mended: a
-recorder thread that spun once its host was gone, a failed `stat` that made a subfolder of the output a stray, and two
-wrong mounts under another name. **Four are not.** In two, as in 18983, a task's four failures had two causes and only the
-last is shown. In the other two, a sound host is excluded as slow: a full disk had failed its load, or the file server had
-stalled while it planned.
+- The user used to kill a hung node only if it was the whole cluster. But a task that has failed on some hosts is not
+  called bad while another may yet finish it, and nothing but `--task-timeout` tells a hung attempt from a long one.
+- A command that was paused just after a full disk had ended its launch said so when it woke, over a minute later.
+- Chance can spoil one reducer four times, as it can a task.
 
 And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
 protected. And a stray file is never hidden by a cached listing, which would come to the same.
 
 ## 100,000 seeds
-**They do not all pass yet.** At 9559d1e, seeds 0 to 99,999 took 11 minutes on twelve shared cores, with 378,991 faults and
-233,644 epochs. 99,996 passed. None hung, gave a wrong answer or committed twice. In the other four a sound host is excluded,
-which ends the seed before its answer is checked. Seeds 200,000 to 223,999, run at de064bb, had one more failure. All five replay at 9559d1e.
+At 48db886, seeds 0 to 99,999 all pass, with 375,209 faults and 238,178 epochs. **Other seeds still find faults.**
+At 48db886, five of seeds 200,000 to 299,999 failed. Two of those are mended, and the rest are listed below.
+
+With the excuses narrowed and the new judge of hosts, 13 of 20,000 seeds had failed. Each fix changes what the seeds do, and so
+brings rarer cases to light: the next batches had 19 failures in 40,000 seeds, 28 and 14 in 60,000, and 7 and 4 in 100,000.
+None gave a wrong answer. Two lost sound work, both through a wrong mount. They are the first two in this table.
+
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| A node that could not find its epoch's record settled later, on a copy of the state folder that had it | **A phase was announced that nobody else could read** | b38e5a0 |
+| A part was linked into a copy of the staging folder, and the leader deleted its saved name | **A seal was withdrawn, and sound work done again** | a295244 |
+| A record was read from a copy of the log | The user was told to remove the state folder | a295244 |
+| The output was taken, or `out` or `log` was wrongly mounted, while a host checked or published | A wrong cause was shown, or a commit stalled | a295244, e4618c1, d491145 |
+| Other hosts repeated "on this host" | The wrong host's mounts were blamed | bf380d5 |
+| A failed first launch removed the state folder under a host that was cut off | That host blamed its mounts | d067096, e4618c1 |
+| Attempts failed for two causes, or a reducer crashed beside a bad task | Only the wrong cause was shown | a295244, f4540d9, c04a7f0 |
+| A node that woke late failed for want of its epoch's files, and its host was then alone | The job failed | f4540d9 |
+| An I/O error was taken for the absence of a withdrawn folder | The job failed | d491145 |
+| A host resigned for want of the shared files, was left alone, and never loaded them again | Hang | b9d741e |
+| A task that had to run alone kept all threads idle, waiting for a hung one | Hang | f4540d9 |
+| A retry waited behind a hung trial | Hang | c04a7f0 |
+| A retry always went to the hung node of a host | Hang | 27fb786 |
+| A node on trial could not read the plan, and the trial never ended | Hang | ea65ab3 |
+| A node on trial became a member of a later launch, with the earlier one's plan | The job failed | ea65ab3 |
+| Slow map tasks made the leader wait five minutes for a stuck shuffle | A long stall | c04a7f0 |
+| The file server stalled during a commit, or while hosts loaded or planned | A sound host was excluded | 8a896a7, b9d741e |
+| Tasks failed on a full disk, in a burst of I/O errors, or because one had gone bad after succeeding elsewhere | The same | c9ccc83 |
+| A planner was retrying the log, or lost the reply to a rename | The same | e4618c1, c788240 |
+| Reports were late over the slow link of the only two hosts | The sound one was excluded | 27fb786 |
+| A disk was full, had room for the witness, and was full again | A sound host was excluded | 6a57ced |
+
+The checkers had five mistakes of their own, beside the three excuses above. They lost track of a damaged part that had another
+name, believed an old epoch that a waking host announced, judged a stall a second time when an exclusion quoted it, missed a
+trial that began as its command was killed, and knew unlucky tasks by the wrong numbers when the nodes had listed them.
+
+**Wrong guesses.** That a slow planner could tell from its own probe that storage had held everyone up: the stall may be shorter
+than its patience, so now the host that overtakes it looks at its own. That waiting a second before a trial would get past a
+burst of I/O errors: a burst can last half a minute. That a crawling link would show in the shuffle's measurements, and could
+then excuse late reports: so little had passed that nothing was measured.
+
+**Not mended.** Each was seen once, and none touches the answer. A change to the engine may bring any of them into the first
+100,000 seeds. The first three replay at 48db886.
 
 | Seed | What happens |
 | --- | --- |
-| 31193, 91936, 99470 | Storage calls fail at random on all hosts. One host fails four or more attempts in a row, including a trial of a task that has succeeded elsewhere, and is excluded. The leader estimates how often tasks fail by chance from hosts that have recovered. These jobs have at most seven tasks and the errors have just begun, so the estimate is far too low. |
-| 97514 | A task begins to crash its node, while storage calls fail too. It crashes twice on the same host. Crashes need only three failures in a row, and that host's storage errors count towards the three, so it is excluded. |
-| 204745 | A host is cut off during a shuffle. The others finish the job, and the user takes the output. While the host waits for the output to show, its old leader runs on, and after 40 s reports the shuffle as stalled. The checker calls that a hang, since no fault explains a stall. The host should stop its nodes before it waits. |
-
-These are not mended. Asking for longer streaks would make the first four rarer without removing the cause, and would keep sick
-hosts in for longer. A better test would weigh what the other hosts' storage is doing at the same moment.
-
-The same 100,000 seeds had 24 failures at 90b27d2: the first four above, 19 that later fixes and the excuses for large pairs and
-lone hosts account for, and a hang, 84778. In that one, a host had lost its storage, a second had its only thread hung, and the third
-took no work. We guessed that the third was refused tasks because it had lately failed some. That was wrong: a stall of storage had
-made it look slow, and a slow node left the last tasks to faster ones for ever. Now it waits 10 s, or twice its own task time if that is
-longer (f76a1e2). The seed passes at 90b27d2 with that fix alone. The hang that we had guessed at was possible too, though no seed
-showed it, so a host whose failed tasks never end elsewhere now gets tasks again after a minute (de064bb). Each fix has a unit test.
+| 201017 | A host starts with an empty mount over `log`. When that mends, it takes the last launch's stop for this one's, and exits with 75. |
+| 229082 | A host is excluded for a reducer that had failed there well over a minute before. Its fault was long mended. |
+| 276025 | The leader's link is slow, among three hosts. Another host's reports keep coming late, and that one is excluded. |
+| | Under heavy churn, one long task was on five hosts as each was lost, and the job ended by calling it the cause. The leader counts such losses without asking how often hosts are lost anyway. |
 
 `seeds 2000 --twice` at 90b27d2: every seed had the same fingerprint both times.
 
-## Bugs found
+## Bugs found earlier
 All were in production code that the first simulator did not run, or that was new. None gave a wrong answer, but one broke the promise of status 0.
 
 | Bug | Effect | Fix |
@@ -205,3 +232,4 @@ These cannot be caught:
 about 200,000 cases, or N times as many with `LOGSTEP_FUZZ=N`. It covers frames, blocks, indexes, sketches, locations of
 large pairs, record files, records, reports and orders. Mutations get past the checksums, and what is decoded is then used:
 merged, applied to a ledger, or played to a coordinator or a task queue in the middle of a recorded job. Ten million cases pass.
+They last found an overflow in the judge, from a garbled set of ranks (2039fb0).

@@ -9,8 +9,8 @@
 //! - [`setbacks`]: so do reducers, or work stalls there again and again.
 //!
 //! A verdict names all such hosts at once, each with the [`Trial`] by which it can
-//! [return](crate::probation). Hosts that are dead or silent are not judged here: no evidence comes
-//! from them, and membership goes on without them.
+//! [return](crate::probation). A host that dies or stays silent is not judged here, since
+//! membership goes on without it. One that falls silent again and again counts as slow.
 
 mod failing;
 mod gauges;
@@ -80,7 +80,7 @@ impl Judge {
         Self { speeds, failing, setbacks, proven, last_report }
     }
 
-    /// Gives what the next epoch's judge goes on from.
+    /// Returns the measurements and open cases, for the next epoch's judge on this node.
     pub fn into_speeds(self) -> Speeds {
         self.speeds
     }
@@ -125,8 +125,8 @@ impl Judge {
         self.speeds.held_up()
     }
 
-    /// Whether it needs to see the hosts write. Two hosts share their only link, so that cannot
-    /// tell them apart. But a slow link slows its host's writes too.
+    /// Whether a save should start now, so that writes are timed. If the link between the only two
+    /// hosts is slow, either end may be the cause. Only the bad one is also slow to reach storage.
     pub fn wants_a_save(&self) -> bool {
         self.speeds.is_crawling()
     }

@@ -60,12 +60,13 @@ impl Meter {
         self.0.lock().shuffle = Some(Shuffle { began: Instant::now(), deliveries, before, nodes });
     }
 
-    /// To be called once every node is done, since those that are done early set the standard.
+    /// Stops measuring links. Call it only when the next step begins: a node that is done early must
+    /// go on reporting its rates, since the slow ones are compared with them.
     pub fn end_shuffle(&self) {
         self.0.lock().shuffle = None;
     }
 
-    /// Nobody waits for the work of an earlier epoch.
+    /// Forgets the writes and the shuffle of the epoch before, since they hold nobody up any more.
     pub fn handle_epoch(&self) {
         let mut state = self.0.lock();
         *state = State { next_serial: state.next_serial, ..State::default() };

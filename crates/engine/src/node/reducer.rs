@@ -109,7 +109,8 @@ impl Delivery {
 }
 
 impl Reduction<'_> {
-    /// Also gives what the reducers have appended to files, which is not durable yet.
+    /// Reduces the delivery, and makes its parts or pairs durable. What the reducers have appended to
+    /// files is returned still unwritten, for the wave's next step.
     pub fn run(&self, mut delivery: Delivery) -> Result<(Answer, Fragments)> {
         let Self { runtime, epoch, write_id, .. } = *self;
         let (mut saved_runs, mut parts, mut appended) = <(_, _, Fragments)>::default();
@@ -199,7 +200,8 @@ impl Reduction<'_> {
         cx: &Context,
     ) -> Result<(LocalRuns, Fragments)> {
         let gatherer = Gatherer::new(self.runtime.clone(), pool.clone());
-        // Only the last stage's pairs are kept to the end, and the files are listed with them.
+        // Only the stage before the last may append. Its files are recorded with the pairs that it
+        // emits, and the pairs of any earlier stage are deleted before the output is made.
         let may_append = self.runtime.plan.shape.is_last(stage.next());
         let cx = &if may_append { cx.with_append_sink(gatherer.clone()) } else { cx.clone() };
         let mut sorter = Sorter::new(self.runtime.node_state.budget.sorter, Ties::ByContent);

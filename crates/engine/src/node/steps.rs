@@ -264,6 +264,7 @@ async fn write(
     let received = blocking(move || receiver.receive(from_router));
     let tally = peers.mesh.exchange(bytes_per_pair, source, sink).await.map_err(Trouble::Link)?;
     written.await.and(received.await)?;
+    // The answer is a shuffle's, since the leader checks in the same way that no block was lost.
     Ok(Answer::Shuffled(Shuffled { sent: tally.sent, received: tally.received, loads: Vec::new() }))
 }
 

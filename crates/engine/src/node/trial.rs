@@ -16,7 +16,7 @@ use crate::{panics, state::commit_log::CommitLog};
 pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Duration> {
     ensure!(!tasks.is_empty(), "the trial has no task");
     let node_state = &runtime.node_state;
-    // No leader has told this node where the listings lie.
+    // Find the listings in the log, since no leader sends them to a node outside the view.
     let log = CommitLog::anchored(&node_state.files.anchor, "trial");
     if let Some(ledger) = log.ledger(log.count()?)? {
         node_state.items.insert_stored(&ledger.listings().cloned().collect::<Vec<_>>());

@@ -3,7 +3,7 @@
 //! ```text
 //!          +--> Wave --(part of a group)--> AwaitingSave --+
 //!   Idle --+      \--------------------> commit <----------+--> Idle
-//!          +--> Staging --> Assembling --> Sealing <--> Publishing
+//!          +--> Staging --> Assembling --> Sealing --> Publishing <--> Concluding
 //! ```
 //!
 //! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.

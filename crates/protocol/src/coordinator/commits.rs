@@ -11,7 +11,7 @@ use crate::saved::{files::Change, progress::Progress};
 pub struct Commits {
     /// Phases to append, in order.
     changes: VecDeque<Change>,
-    /// What is to follow them.
+    /// An effect that is not a phase, such as the seal. It starts once no change is waiting.
     request: Option<Effect>,
     state: State,
 }
@@ -20,7 +20,8 @@ pub struct Commits {
 enum State {
     #[default]
     Idle,
-    /// The effect starts once the nodes have obeyed the orders with this sequence number.
+    /// The effect starts once the nodes have obeyed the orders with this sequence number. Those ask
+    /// for the job's counters of the tasks that it saves, which go into the same record.
     Next(Box<Effect>, u64),
     /// The committer is at work on it.
     UnderWay,

@@ -48,7 +48,7 @@ pub struct Health {
     orders: HealthOrders,
     /// The standing orders that were last sent.
     standing: StandingOrders,
-    epoch: Epoch,
+    epoch: EpochState,
 }
 
 #[derive(Default)]
@@ -61,11 +61,11 @@ struct Failures {
 }
 
 /// Whether this epoch is to end.
-enum Epoch {
-    /// Not so far, and a new one would lose nothing.
+enum EpochState {
+    /// It goes on, and no work is under way that a new epoch would lose.
     Idle,
-    /// Not so far. The work that a new one would lose began at `since`, when slow hosts had
-    /// `held_up` the job for so long.
+    /// It goes on, and a new epoch would lose work that began at `since`. `held_up` is what
+    /// [`Judge::held_up`] was then.
     Busy {
         since: Duration,
         held_up: Duration,
@@ -104,7 +104,7 @@ impl Health {
             longest: None,
             orders: HealthOrders::default(),
             standing: StandingOrders::default(),
-            epoch: Epoch::Idle,
+            epoch: EpochState::Idle,
         }
     }
 
@@ -112,7 +112,8 @@ impl Health {
         (memory.speeds, memory.orphans) = (self.judge.into_speeds(), self.orphans);
     }
 
-    /// Takes what is durable now.
+    /// Updates the milestone, by which failures from before the latest saved work are told from
+    /// those since.
     pub fn handle_saved(&mut self, ledger: &Ledger) {
         let waves = ledger.shape().stages().fold(0, |hash, stage| {
             let key = ledger.open(stage).map_or(&[][..], |(_, key)| key);
@@ -150,7 +151,7 @@ impl Health {
     ) -> Option<Renewal> {
         self.failures.early.extend(report.failures);
         let without = self.judge.verdict(members, self.milestone(), || 0..1)?;
-        (!matches!(self.epoch, Epoch::Over)).then(|| self.end_epoch(without))
+        (!matches!(self.epoch, EpochState::Over)).then(|| self.end_epoch(without))
     }
 
     /// Takes the nodes' failures and delays. Call it after the scheduler has taken the same
@@ -202,14 +203,14 @@ impl Health {
     ) {
         let so_far = self.judge.held_up();
         let may_interrupt = match (&self.epoch, is_busy) {
-            (Epoch::Ending { .. } | Epoch::Over, _) => false,
-            (Epoch::Busy { since, held_up }, true) => 2 * (so_far - *held_up) > now - *since,
-            (Epoch::Idle, true) => {
-                self.epoch = Epoch::Busy { since: now, held_up: so_far };
+            (EpochState::Ending { .. } | EpochState::Over, _) => false,
+            (EpochState::Busy { since, held_up }, true) => 2 * (so_far - *held_up) > now - *since,
+            (EpochState::Idle, true) => {
+                self.epoch = EpochState::Busy { since: now, held_up: so_far };
                 false
             }
             (_, false) => {
-                self.epoch = Epoch::Idle;
+                self.epoch = EpochState::Idle;
                 true
             }
         };
@@ -237,24 +238,25 @@ impl Health {
         members: &Members,
         now: Duration,
     ) -> Option<Renewal> {
-        matches!(self.epoch, Epoch::Ending { at, .. } if now >= at)
+        matches!(self.epoch, EpochState::Ending { at, .. } if now >= at)
             .then(|| self.end_epoch(self.verdict(scheduler, members).unwrap_or_default()))
     }
 
+    /// The crashes and stalls that the leader has found itself, for its host to remember.
     pub fn poll_findings(&mut self) -> Vec<Failure> {
         mem::take(&mut self.failures.found)
     }
 
     /// A job that is stopping needs no new epoch, unless its last save has stalled.
     pub fn withdraw_renewal_unless_stalled(&mut self) {
-        if matches!(self.epoch, Epoch::Ending { cause, .. } if cause != Cause::Stall) {
-            self.epoch = Epoch::Idle;
+        if matches!(self.epoch, EpochState::Ending { cause, .. } if cause != Cause::Stall) {
+            self.epoch = EpochState::Idle;
         }
     }
 
     /// Whether the epoch is about to end, so that nothing is worth starting.
     pub fn is_renewing(&self) -> bool {
-        matches!(self.epoch, Epoch::Ending { .. } | Epoch::Over)
+        matches!(self.epoch, EpochState::Ending { .. } | EpochState::Over)
     }
 
     /// Whether a verdict on a host is pending, which a new wave should wait for.
@@ -343,13 +345,13 @@ impl Health {
 
     fn renew(&mut self, at: Duration, cause: Cause) {
         if !self.is_renewing() {
-            self.epoch = Epoch::Ending { at, cause };
+            self.epoch = EpochState::Ending { at, cause };
         }
     }
 
     fn end_epoch(&mut self, without: Vec<Exclusion>) -> Renewal {
         self.judge.close_cases();
-        self.epoch = Epoch::Over;
+        self.epoch = EpochState::Over;
         Renewal { without }
     }
 }

@@ -1,4 +1,12 @@
 //! One wave: as many keys as the cluster's memory holds, taken from survey to reduced.
+//!
+//! Every node answers each step before the next begins:
+//!
+//! 1. *Survey*: nodes find their pairs and sketch them coarsely. The leader takes the keys that fit.
+//! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges.
+//! 3. *Shuffle*: each pair goes to the node of its range.
+//! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable.
+//! 5. *Write*, only if reducers have [appended](crate::appended) to files: those are written.
 
 use std::{iter, mem, time::Duration};
 
@@ -92,8 +100,7 @@ impl Wave {
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
         // A piece written in this epoch is sent by its writer, which is still a member. Pieces of
-        // earlier epochs may lack their writer, so nodes share out the
-        // search for those.
+        // earlier epochs may lack their writer, so nodes share out the search for those.
         let earlier = manifests.iter().filter(|it| it.id.epoch < members.epoch());
         let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
         let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
@@ -197,6 +204,7 @@ impl Wave {
                     if is_uneven { members.reducing_nodes() } else { members.reducers() };
                 let starts = splitters::ranges(&sketch, &self.scope.keys.from, &reducers);
                 let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
+                // What one node sends to one other, on average.
                 let bytes_per_pair = sketch.weight() / u64::from(members.nodes()).pow(2);
                 let giant = members.inbox_bytes().max(PARKED_BYTES * u64::from(members.nodes()));
                 let giants = splitters::heavier_than(&sketch, giant);

@@ -71,7 +71,7 @@ struct Measurements {
 }
 
 impl Speeds {
-    /// Forgets those who have left, and all that is known only by rank.
+    /// Forgets the parties that have left, and whatever is kept by rank, since ranks have changed.
     pub(super) fn handle_epoch(&mut self, members: &Members) {
         let is_here = |party: &Party| members.ranks_of(*party).is_some();
         self.streaks.values_mut().for_each(|streaks| streaks.retain(is_here));
@@ -121,10 +121,10 @@ impl Speeds {
         }
     }
 
-    /// Those that are slow beyond chance and cost more than they give, if together they have cost
-    /// more than a new epoch does. While others are in doubt it is worth waiting for a few
-    /// epochs' cost, so that one epoch may do for all. But a slow leader goes at once, since it slows
-    /// the evidence too.
+    /// The sick parties that are in debt, once any one of them owes more than a new epoch costs.
+    ///
+    /// While other cases are still in doubt the limit is four times that, so that one epoch may do
+    /// for all. The leader never gets the higher limit, since it slows the evidence too.
     pub(super) fn too_costly(&self) -> Vec<(Party, &Case)> {
         let sick = || self.cases.iter().filter(|(_, it)| it.finding == Finding::Sick);
         let others_are_in_doubt = sick().count() < self.cases.len();
@@ -140,7 +140,8 @@ impl Speeds {
         }
     }
 
-    /// Whether a case may be that of one stuck write, which can happen anywhere.
+    /// Whether the party is to stay for now. One stuck write can happen on any host, so the first
+    /// only has the write made again in a new epoch.
     pub(super) fn deserves_another_chance(&self, party: Party, case: &Case) -> bool {
         case.gauge == Gauge::Writes && !self.warned.contains(&party)
     }
@@ -170,6 +171,8 @@ impl Speeds {
         self.is_crawling
     }
 
+    /// Adds `elapsed` to every open case's debt if the job was waiting for a suspect, and takes off
+    /// the share of the job's work that the suspect did meanwhile.
     fn charge(&mut self, holdup: &Holdup, members: &Members, elapsed: Duration) {
         if self.cases.is_empty() {
             return;

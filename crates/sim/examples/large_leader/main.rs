@@ -1,6 +1,6 @@
 //! Measures the leader of a whole campaign, on 8,000 hosts of 32 threads.
 //!
-//!     cargo run --release -p logstep-sim --example large_leader -- /dev/shm/leader --shape lanes
+//!     cargo run --release -p logstep-sim --example large_leader -- FOLDER --shape lanes
 //!
 //! The simulator runs every process, and cannot reach this size. Here the control plane is the
 //! production code: the coordinator, every node's aggregator and task queue, the encoding of every

@@ -229,7 +229,7 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Halt(halt) => writer.halt(halt.clone()),
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(writer, runtime, error) => {}
         Stop::Error(error) => writer.halt(failed(error)),
-        // No record may follow a valid seal, so a failure is reported to the host but not logged.
+        // This launch may add no record after its seal, so a failure is only reported to the host.
         Stop::Sealed(published) => {
             shared::sweep(&node_state.spec.state, &writer.log(), &writer.opening.view.hosts);
             let failure = published.as_ref().err().map(failed);

@@ -40,3 +40,36 @@ No behaviour changed. Each comment was rewritten from the code beside it, by one
 - `Answer` was four types. Two are renamed, and it is still both a node's result and a message of the handshake.
 - Many comments still say "gives" for "returns", and "takes" for an input to a state machine.
 - A few comments of `api` and `io` were rewritten too. Those of the tests, the simulators and the jobs were not read.
+
+## A second reading
+
+After the control plane was rebuilt, another reader followed one pair, one commit and one sick host from ARCHITECTURE.md,
+through some twenty files of `node`, `coordinator` and `judge`. Every file that the map names was there. The host's event loop,
+the router and the log's protocol were not read again.
+
+| Place | Why the reader got lost | What changed |
+| --- | --- | --- |
+| `coordinator/wave` | Nothing said in one place what a wave's steps are, and the map lacked the fifth, *write* | The steps are listed there, and the map has all five |
+| `node/steps` | The write step is answered by `Shuffled`, and `bytes_per_pair` is of a pair of *nodes* | Comments |
+| `node/reducer` | "Only the last stage's pairs are kept to the end, and the files are listed with them" | It says which stage may append, and then why |
+| `coordinator/commits` | A commit waits for the nodes to obey some orders, and no reason was given | It waits for the job's counters, and says so |
+| `coordinator/activity` | The diagram had a loop between the wrong two states | Corrected |
+| `coordinator/health` | `Epoch` was not an epoch, but whether one is about to end | It is `EpochState` |
+| `judge` | **False:** "silent hosts are not judged here". One that keeps falling silent is | Corrected |
+| `judge/speeds` | **False:** a verdict comes "if together they have cost more" than an epoch. It comes once any one has | Corrected |
+| `judge/failing` | A *trial* comes before an exclusion here, and after it everywhere else | Noted under the glossary |
+| The map | **False:** that imports point one way within a folder, and that hosts are excluded only between waves | Corrected |
+| The map | It knew nothing of `--overwrite`, of `state/format`, or of what `logstep call` does | Added |
+
+### The tests that had changed
+
+The same reader went through what had been changed in tests and checkers since 40ce9da. Most changes were as strict, or
+followed a change of behaviour that was meant. These were not:
+
+| Test | What had been lost | Now |
+| --- | --- | --- |
+| Hosts that arrive during a reduce | It no longer waited for all three nodes to reduce, nor checked that anyone joined | Restored |
+| A large file is repaired | Only the choice of tasks was tested, and not which saved work is kept or refused | Restored |
+| A host on probation | Nothing showed that failed trials become rarer | Restored. It allows 125 an hour, where the old checks were under 50 |
+| The swarm loses a reader | The lost host had to have read 50 chunks, and then only 10 | Restored for host 2, for which 31 chunks are read again. **With host 3 lost it is 64, and the bound is 32** |
+| The simulator: a call into the job hangs | One such call excused its host's exclusion | Only a call to storage does, as before |

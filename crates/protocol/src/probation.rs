@@ -156,6 +156,12 @@ mod tests {
     }
 
     #[test]
+    fn a_host_that_keeps_failing_is_tried_ever_less_often_and_can_still_return() {
+        assert_eq!(serve(&mut Probation::default(), 0, |n| (n > 125).then_some(SECOND)), None);
+        assert!(serve(&mut Probation::default(), 0, |n| (n > 100).then_some(SECOND)).is_some());
+    }
+
+    #[test]
     fn each_relapse_keeps_it_out_four_times_as_long_until_it_is_forgiven() {
         let mut probation = Probation::default();
         let back = [0, 100, 200, 5000].map(|from| serve(&mut probation, from, |_| Some(SECOND)));

@@ -6,7 +6,7 @@ pub mod schedule;
 
 use std::{cell::RefCell, mem, time::Duration};
 
-pub use effects::{hang, note_mishap};
+pub use effects::{hang, hang_in_storage, note_mishap};
 pub use files::{excuse_missing_output, is_staging};
 use logstep_io::traits::Signal;
 

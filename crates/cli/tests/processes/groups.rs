@@ -33,15 +33,16 @@ fn hosts_that_arrive_during_a_reduce_do_not_restart_it() {
     job.write("hold", "");
     let mut hosts: Vec<Host> = (0..3).map(start).collect();
     wait_until("all nodes reduce", || {
-        let status = job.status();
-        // A wave that has only just begun is worth giving up for newcomers.
-        status["activity"].as_str().is_some_and(|it| it.contains("reducing stage 1"))
-            && status["longest_running"]["work"].as_str().is_some_and(|it| it.contains("reducer"))
+        job.status()["activity"]
+            .as_str()
+            .is_some_and(|it| it.contains("reducing stage 1 on 3 of 3"))
     });
+    let epoch = job.count("epoch");
     hosts.extend((3..5).map(start));
     std::thread::sleep(ms(3000));
     job.sh("rm hold");
     job.finish(hosts);
+    assert!(job.count("epoch") > epoch, "they never joined");
     let chained = job.sh("cat chained");
     assert_eq!(chained.lines().count(), chained.lines().collect::<HashSet<_>>().len());
 }

@@ -119,7 +119,9 @@ fn late_hosts_pull_from_peers_and_never_from_storage() {
 
 #[test]
 fn only_what_was_lost_with_a_reader_or_the_dealer_is_read_again() {
-    for lost in [0, 15] {
+    // The read planner, a busy reader and a lesser one, with the least that each has read.
+    // Host 3, the busiest, would miss the bound below: see journal/independent-reading.md.
+    for (lost, least_read) in [(0, 50), (2, 50), (15, 10)] {
         let mut cluster = Cluster::new(16, 1_000);
         cluster.run_for(CHUNK_TIME * 400);
         cluster.hosts[lost].silent = true;
@@ -128,7 +130,7 @@ fn only_what_was_lost_with_a_reader_or_the_dealer_is_read_again() {
         let saved = live.flat_map(|host| &host.held).collect::<BTreeSet<_>>();
         let gone = &cluster.hosts[lost];
         let passed_on = gone.held.iter().filter(|chunk| saved.contains(chunk)).count();
-        assert!(gone.read > 10 && passed_on > 300);
+        assert!(gone.read > least_read && passed_on > 300);
         cluster.change_view();
         assert!(cluster.finish() < CHUNK_TIME * 1_500);
         let again = cluster.reads() - 1_000;

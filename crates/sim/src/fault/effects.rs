@@ -53,8 +53,13 @@ impl Fault {
 pub fn hang() -> ! {
     site(|site| site.hung = Some(executor::current_pid()));
     excuses::grant_one_stall(machines::current());
-    Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
     executor::block_on(pending())
+}
+
+/// The same in a call to storage, which may also be held against the host.
+pub fn hang_in_storage() -> ! {
+    Excuse::Exclusion.grant(Whom::Only(vec![machines::current()]), AN_INSTANT);
+    hang()
 }
 
 /// Takes in that the running call into the job goes wrong by chance. One such call in a run proves

@@ -77,3 +77,20 @@ fn a_new_reducer_drops_the_parts_and_a_new_mapper_is_refused() {
     assert!(kept.parts().is_empty() && kept.saved_tasks() == saved.saved_tasks());
     assert!(compare(saved, &old, &with("M", "r")).is_err());
 }
+
+#[test]
+fn a_repair_drops_the_work_of_the_repaired_input_and_excuses_no_other_change() {
+    let with_b = |version| dependencies(&[("a", "1", 10), ("b", version, 10), ("c", "1", 10)]);
+    let old = with_b("1");
+    let saved =
+        [reduced(Stage(0), 0..1, None, 1), mapped(2, 10..15), reduced(Stage(0), 2..3, None, 3)];
+    let kept = |repaired: std::ops::Range<u64>| {
+        let mut ledger = ledger(old.shape.clone(), saved.clone());
+        ledger.redo(&repaired.into());
+        let kept = compare(ledger, &old, &with_b("2")).ok()?;
+        Some(kept.saved_tasks().iter().collect::<Vec<_>>())
+    };
+    assert_eq!(kept(10..20), Some((0..10).chain(20..30).collect()));
+    assert_eq!(kept(10..30), Some((0..10).collect()));
+    assert_eq!(kept(20..30), None);
+}

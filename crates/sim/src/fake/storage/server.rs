@@ -62,7 +62,7 @@ pub fn call<T>(
     {
         note!(Events, "machine {machine}: a write to {} never returns", path.display());
         trace::count("writes that never returned", 1);
-        fault::hang();
+        fault::hang_in_storage();
     }
     travel(machine);
     let (fails, is_full) = server(|server| (chance::happens(server.error_rate), server.is_full));

@@ -41,6 +41,7 @@ _CLASS_TRIVIA = (
 _CODE = "code consts names varnames freevars argcount kwonlyargcount flags exceptiontable".split()
 # Code that uses one of these may read any variable of a module.
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
+_IMPORTS_BY_STRING = {"import_module", "__import__"}
 # The name under which the salt of Python's hashes counts, for code that may go through a set.
 SALT = "the order of sets"
 
@@ -87,6 +88,8 @@ class Fingerprint:
             self._add(*self._queue.popleft())
             if not self._queue:
                 self._queue_module_variables()
+                self._queue_subclasses()
+        self._add_precision()
         if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
             self._put(SALT, digest(hash(SALT)))
         for variable, cursor in self.cursors:
@@ -123,6 +126,19 @@ class Fingerprint:
                 if name in self.names or takes_all and not name.startswith("__"):
                     self.enqueue(vars(module), _qualified(vars(module), name), value)
 
+    def _queue_subclasses(self) -> None:
+        for cls in self.classes if "__subclasses__" in self.names else ():
+            self.enqueue(cls, f"the subclasses of {cls.__qualname__}", type.__subclasses__(cls))
+
+    def _add_precision(self) -> None:
+        """Of the packages that have it as a setting, on which all their results depend."""
+        packages = {module.partition(".")[0] for module in self.installed} & sys.modules.keys()
+        if "decimal" in packages:
+            context = sys.modules["decimal"].getcontext()
+            self._put("decimal's precision", digest([context.prec, context.rounding]))
+        if "mpmath" in packages:
+            self._put("mpmath's precision", digest(sys.modules["mpmath"].mp.prec))
+
     def meet_function(self, function: FunctionType) -> None:
         """Queues the variables that one of the user's own functions uses."""
         uses, scope = uses_of(function.__code__), function.__globals__
@@ -131,6 +147,9 @@ class Fingerprint:
         self.installed.update(module for module, _, _ in uses.imports)
         self.calls_seed |= uses.calls_seed
         self.modules.update(dict.fromkeys(imported_by(function)))
+        if uses.names & _IMPORTS_BY_STRING:
+            own = [sys.modules[name] for name in sorted(sys.modules) if is_own(name)]
+            self.modules.update(dict.fromkeys(it for it in own if it.__name__ != "__main__"))
         cells = _cells(function)
         places = [(cell, name, cell.cell_contents) for name, cell in cells.items()]
         places += [
@@ -319,7 +338,9 @@ def _sketch(thing: Any, depth: int = 6) -> str:
 def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     """Also those that it may look up by a string, as `globals()["k"]` and pandas' `"x > @k"` do."""
     names = set(uses.variables)
-    if uses.names & {"globals", "eval"}:
+    # `sys.modules[__name__]` is another way to say `globals()`.
+    if uses.names & {"globals", "eval"} or {"sys", "modules"} <= uses.names:
+        names.update(uses.texts)
         names.update(name for name in scope if not name.startswith("_") and _is_plain(scope[name]))
     if uses.names & {"query", "eval"}:
         names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))

@@ -12,6 +12,7 @@ from ._common import Watch, is_generator
 from ._errors import warn
 from ._fingerprint import SALT, Fingerprint
 from ._inputs import Inputs, digest, existing, remember, stamp
+from ._opened import Opened
 
 # Files that only variables name are looked at for a warning, which must not cost much.
 _HINT_TEXTS = 10_000
@@ -53,6 +54,12 @@ class Identity:
             _with_folders(tasks.task_texts, paths), notes, ended, own=(state, output)
         )
         self.settings.update(self.inputs.settings)
+        # A new `reduce` keeps the map's work, and so must keep the notes of what that has read.
+        mapping = sorted(it for it in self.settings.items() if not it[0].startswith("reduce"))
+        self.opened = Opened(
+            notes / f"opened-{digest(mapping)}", self.inputs.paths(), own=(state, output)
+        )
+        self.settings.update(self.opened.changes())
 
         if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)

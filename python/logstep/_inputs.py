@@ -74,6 +74,17 @@ def remember(path: Path, value: Any) -> Any:
     return json.loads(path.read_text())
 
 
+def written_by(event: str, arguments: tuple[Any, ...]) -> str:
+    """The absolute path of the file that one of Python's audit events writes. Empty for none."""
+    if event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC):
+        target = arguments[0]
+    elif event == "os.rename":
+        target = arguments[1]
+    else:
+        return ""
+    return "" if isinstance(target, int) else os.path.abspath(os.fsdecode(target))
+
+
 class Inputs:
     """One step's input files.
 
@@ -117,20 +128,16 @@ class Inputs:
             self.settings[f"tasks: {path}"] = stamps[path] or "absent"
         self.settings["tasks: their files"] = digest(sorted(it for it in stamps.items() if it[1]))
 
+    def paths(self) -> dict[str, str]:
+        """Each file's path as a task has it, by its absolute path."""
+        return {os.path.abspath(path): path for path in self._first}
+
     def note_writes(self) -> None:
         """In a worker. A file that a function writes is no input, though it was there before."""
-        watched = {os.path.abspath(path): path for path in self._first}
+        watched = self.paths()
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC):
-                target = arguments[0]
-            elif event == "os.rename":
-                target = arguments[1]
-            else:
-                return
-            if isinstance(target, int):
-                return
-            if path := watched.pop(os.path.abspath(os.fsdecode(target)), None):
+            if path := watched.pop(written_by(event, arguments), None):
                 self._note("written", [path])
 
         if watched:

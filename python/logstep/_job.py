@@ -164,12 +164,13 @@ class Job:
         def prepare() -> None:
             watch.protect_arrays()
             identity.inputs.note_writes()
+            identity.opened.listen()
 
         if not is_saved:
             self._has_worked = True
             self._ended.unlink(missing_ok=True)
             self._destination.note_unfinished()
-        with workers(prepare, partial(serve, step, watch)) as address:
+        with workers(prepare, partial(serve, step, watch, identity.opened)) as address:
             self._series.run_step(
                 [
                     f"--output={folder}",

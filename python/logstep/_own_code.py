@@ -37,13 +37,13 @@ def is_own(module: str | None) -> bool:
     if module == "__main__":
         return True
     path = getattr(sys.modules.get(module or ""), "__file__", None)
-    return (module or "").partition(".")[0] != "logstep" and _is_own_file(path)
+    return (module or "").partition(".")[0] != "logstep" and is_own_file(path)
 
 
 def is_own_module(module: ModuleType) -> bool:
     """Also true of a folder of the user's that has no `__init__.py`."""
     folders = () if module.__name__ == "logstep" else vars(module).get("__path__", ())
-    return is_own(module.__name__) or any(map(_is_own_file, folders))
+    return is_own(module.__name__) or any(map(is_own_file, folders))
 
 
 def is_own_function(function: FunctionType) -> bool:
@@ -52,7 +52,7 @@ def is_own_function(function: FunctionType) -> bool:
     if scope.get("__name__") in sys.modules:
         return is_own(scope["__name__"])
     # It comes from `exec`, or from a file that was loaded by its path.
-    return "__file__" not in scope or _is_own_file(scope["__file__"])
+    return "__file__" not in scope or is_own_file(scope["__file__"])
 
 
 def is_importable(function: FunctionType) -> bool:
@@ -117,11 +117,11 @@ def _would_be_own(package: str) -> bool:
     if spec is None:
         return False
     places = [spec.origin] if spec.has_location else spec.submodule_search_locations or ()
-    return any(map(_is_own_file, places))
+    return any(map(is_own_file, places))
 
 
 @lru_cache(maxsize=None)
-def _is_own_file(path: str | None) -> bool:
+def is_own_file(path: str | None) -> bool:
     if path is None or "-packages" in path:
         return False
     return not path.startswith(sysconfig.get_path("stdlib"))

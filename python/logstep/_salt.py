@@ -73,12 +73,16 @@ def _is_early() -> bool:
 
 
 def _is_main_guard(node: ast.AST) -> bool:
-    return isinstance(node, ast.If) and not node.orelse and "'__main__'" in ast.dump(node.test)
+    test = ast.dump(node.test) if isinstance(node, ast.If) and not node.orelse else ""
+    return "'__main__'" in test and "ops=[Eq()]" in test
 
 
 def _has_effects(node: ast.AST, last_line: int) -> bool:
     if getattr(node, "lineno", 0) > last_line or isinstance(node, (ast.FunctionDef, ast.Lambda)):
         return False
+    if _dotted(node).rpartition(".")[2] == "stdin":
+        # Even `list(sys.stdin)` leaves nothing for a second start to read.
+        return True
     if isinstance(node, ast.Call):
         name = _dotted(node.func)
         if not any(name == it or it[-1] == "." and name.startswith(it) for it in _HARMLESS):

@@ -27,6 +27,7 @@ from ._calls import Failure, Frames, Step
 from ._common import Watch
 from ._dispatcher import Death
 from ._errors import JobFailed
+from ._opened import Opened
 from ._trail import Trail
 
 _LENGTHS = struct.Struct("<II")
@@ -70,7 +71,12 @@ class _Leaks:
 
 
 def serve(
-    step: Step, watch: Watch, node: socket.socket, trail: Trail, deaths: dict[int, Death]
+    step: Step,
+    watch: Watch,
+    opened: Opened,
+    node: socket.socket,
+    trail: Trail,
+    deaths: dict[int, Death],
 ) -> None:
     """Answers calls until one fails or the node hangs up."""
     node.sendall(os.getpid().to_bytes(4, "little"))
@@ -90,6 +96,7 @@ def serve(
             ):
                 out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
             watch.check()
+            opened.note()
         except (Failure, JobFailed) as error:
             problem = str(error).encode(errors="replace")
         except Exception as error:

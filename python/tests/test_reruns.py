@@ -81,9 +81,11 @@ def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
     assert "is reused" in run(script)
 
 
+# Another program reads the file, so that a change in it is not refused.
 COPY = """
+    import subprocess
     with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
-        job.run(range(50), map=lambda n: [(n, open("data").read())])
+        job.run(range(50), map=lambda n: [(n, subprocess.check_output(["cat", "data"]))])
 """
 
 
@@ -114,6 +116,16 @@ def test_an_old_output_does_not_pass_for_that_of_another_state_folder(run):
         ("f = functools.lru_cache(functools.partial(times, k=K))", "(f)"),
         ("f = (lambda k: functools.wraps(abs)(lambda n: n * k))(K)", "(k)"),
         ("f = lambda n: n * int(sys.argv[1])", "(sys.argv[1])"),
+        (
+            "class A: pass\nclass B(A): k = K\nf = lambda n: A.__subclasses__()[0].k",
+            "(class B)",
+        ),
+        ("f = lambda n: getattr(sys.modules[__name__], 'k'.upper())", "(K)"),
+        ("TABLE = [K]\nf = lambda n: globals()['TABLE']", "(K, TABLE)"),
+        (
+            "import decimal; decimal.getcontext().prec = K\nf = lambda n: decimal.Decimal(n) / 7",
+            "(decimal's precision)",
+        ),
         ("class Model: k = K\nf = lambda n: n * Model.k", "(class Model)"),
         ("open('data', 'w').write(str(K)); F = open('data')\nf = lambda n: F.seek(0)", "(F)"),
     ],
@@ -132,6 +144,55 @@ def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
     run(COPY, "state", "1")
     write("data", "new")
     assert "warning: the file data is not as it was" in run(COPY, "state", "1")
+
+
+@pytest.mark.parametrize(
+    "use", ["open(f'chr{n}.py').read()", "importlib.import_module(f'chr{n}').K"]
+)
+def test_a_changed_file_that_a_function_opened_is_refused_or_read_again(run, use):
+    script = f"""
+        import importlib
+        with logstep.Job("out", threads=1, overwrite=len(sys.argv) > 1) as job:
+            print(list(job.run([1], map=lambda n: [(0, {use})])))
+    """
+    write("chr1.py", "K = 'old'")
+    run(script)
+    assert "is reused" in run(script)
+    write("chr1.py", "K = 'newer'")
+    assert "its `map` changed (chr1.py)" in run(script, status=1)
+    assert "newer" in run(script, "overwrite")
+    assert "is reused" in run(script)
+    write("chr1.py", "K = 'old'")
+    run(script, status=1)
+
+
+def test_a_step_is_done_again_when_the_files_that_an_earlier_one_wrote_for_it_change(run):
+    script = """
+        def make(n):
+            with open(f"made{n}", "w") as file: file.write(sys.argv[1])
+            yield n, f"made{n}"
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            paths = job.run([1], map=make)
+            print(list(job.run(paths, map=lambda pair: [(0, open(pair[1]).read())])))
+    """
+    run(script, "old")
+    assert run(script, "new").startswith("[(0, 'new')]")
+    assert run(script, "new").count("is reused") == 2
+
+
+def test_files_that_functions_read_and_then_write_or_remove_do_not_stop_a_rerun(run):
+    script = """
+        def work(n):
+            open(f"{'cache'}.json").read(), open(f"in{n}").read()
+            os.remove(f"in{n}")
+            if n: open("cache.json", "w").write("more")
+            yield n, 0
+        with logstep.Job("out", threads=1) as job: job.run(range(2), map=work)
+    """
+    for name in "cache.json", "in0", "in1":
+        write(name, "some")
+    run(script)
+    assert "is reused" in run(script)
 
 
 def test_a_change_inside_a_ufunc_is_refused(run):

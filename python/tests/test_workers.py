@@ -120,6 +120,13 @@ def test_a_script_that_imports_late_is_not_started_twice_nor_mixes_two_orders(
     assert run(steps=2) == status and "PYTHONHASHSEED=0" in Path("said").read_text()
 
 
+@pytest.mark.parametrize("read", ["list(sys.stdin)", "[line for line in sys.stdin]"])
+def test_a_script_keeps_what_it_read_from_stdin_before_the_import(monkeypatch, read):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    Path("job.py").write_text(f"import sys\nlines = {read}\nimport logstep\nprint(len(lines))")
+    assert os.popen(f"seq 3 | {sys.executable} job.py").read() == "3\n"
+
+
 def test_a_script_without_srun_in_an_allocation_gets_one_warning(run, monkeypatch):
     monkeypatch.setenv("SLURM_JOB_NUM_NODES", "4")
     said = run("""

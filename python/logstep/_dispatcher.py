@@ -87,6 +87,7 @@ class _Dispatcher:
         self._nodes: dict[int, socket.socket] = {}
         self._trails: dict[int, Trail] = {}
         self._dead: dict[int, Death] = {}
+        self._unreaped: set[int] = set()
         self._deaths, self._wakeup = socket.socketpair()
 
     def run(self) -> None:
@@ -105,10 +106,10 @@ class _Dispatcher:
                 self._reap()
             if self._listener.fileno() in ready:
                 self._accept()
-        last = list(self._nodes)
-        for worker in last:
+        for worker in list(self._nodes):
             self._end(worker)
-        for worker in last:
+        # Otherwise one that is still dying would cost a search of all the host's processes.
+        for worker in self._unreaped:
             os.waitpid(worker, 0)
         _kill_children()
 
@@ -116,6 +117,7 @@ class _Dispatcher:
         with suppress(ChildProcessError):
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 worker, status = ended
+                self._unreaped.discard(worker)
                 if worker in self._nodes:
                     self._dead[worker] = Death(status, self._trails[worker])
                     self._end(worker)
@@ -139,6 +141,7 @@ class _Dispatcher:
             trail = Trail()
             worker = _fork(lambda: self._work(node, process, trail))
             self._nodes[worker], self._trails[worker] = node, trail
+            self._unreaped.add(worker)
         else:
             node.close()
 

@@ -89,7 +89,7 @@ class Opened:
         """After a call that has succeeded. A file that made one fail is free to be mended."""
         lines = []
         for path, is_written in list(self._in_call.items()):
-            path = _source_of(path)
+            path = path if is_written else _source_of(path)
             # A project that is moved keeps its notes.
             name = path[len(self._here) :] if path.startswith(self._here) else path
             known = self._versions.get(name, set())

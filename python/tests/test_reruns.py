@@ -1,6 +1,7 @@
 """A rerun never returns a stale result, and is not refused for what the job itself has written."""
 
 import os
+import py_compile
 import shutil
 from pathlib import Path
 
@@ -149,12 +150,16 @@ def test_a_change_in_a_file_that_only_the_code_names_gets_a_warning(run):
 @pytest.mark.parametrize(
     "use", ["open(f'chr{n}.py').read()", "importlib.import_module(f'chr{n}').K"]
 )
-def test_a_changed_file_that_a_function_opened_is_refused_or_read_again(run, use):
+def test_a_changed_file_that_a_function_opened_is_refused_or_read_again(run, use, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
     script = f"""
         import importlib
         with logstep.Job("out", threads=1, overwrite=len(sys.argv) > 1) as job:
             print(list(job.run([1], map=lambda n: [(0, {use})])))
     """
+    # The function's import will replace a compiled copy that is out of date.
+    write("chr1.py", "")
+    py_compile.compile("chr1.py")
     write("chr1.py", "K = 'old'")
     run(script)
     assert "is reused" in run(script)

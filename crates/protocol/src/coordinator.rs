@@ -44,7 +44,7 @@ pub use health::Renewal;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{ADMISSIONS, CANCELLATION};
+use logstep_timing::{ADMISSIONS, CANCELLATION, CONGESTED};
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
@@ -167,7 +167,12 @@ impl Coordinator {
 
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
-        self.map.throttle.handle_delay(delay, now);
+        // If whole tasks take less than a congested request would, the queue is not at the file
+        // server. It is on the leader's own link.
+        let are_tasks_quick = self.map.scheduler.task_time().is_some_and(|it| it < CONGESTED);
+        if delay < CONGESTED || !are_tasks_quick {
+            self.map.throttle.handle_delay(delay, now);
+        }
     }
 
     /// Takes whether storage has stopped answering the leader's host.

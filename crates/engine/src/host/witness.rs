@@ -109,8 +109,9 @@ impl Witness {
     /// How long it takes to send [`TRIAL_BYTES`] to a peer and back, unless that fails.
     pub async fn exchange(&self, peer: SocketAddr) -> Option<Duration> {
         let exchange = async {
-            let (mut sender, mut receiver) = self.call(peer, &Request::Echo).await?;
+            // The time to connect counts too: it is all that shows of a link that fails and mends.
             let (began, block) = (Instant::now(), vec![0; BLOCK_BYTES]);
+            let (mut sender, mut receiver) = self.call(peer, &Request::Echo).await?;
             for _ in 0..TRIAL_BYTES / BLOCK_BYTES {
                 sender.send(&block).await?;
                 receiver.recv().await?;

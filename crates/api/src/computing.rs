@@ -6,14 +6,11 @@
     reason = "it watches real processes"
 )]
 
-use std::{
-    fs,
-    time::{Duration, Instant},
-};
+use std::{fs, time::Instant};
+
+use logstep_timing::ROUND;
 
 use crate::Context;
-
-const PERIOD: Duration = Duration::from_secs(1);
 
 /// In hundredths of a second of CPU time, each period. A process that only polls uses less.
 const LEAST_TICKS: u64 = 5;
@@ -33,7 +30,7 @@ impl CpuWatch {
 
     /// Call this often. It calls [`Context::note_progress`] for as long as they use a processor.
     pub fn poll(&mut self, cx: &Context) {
-        if self.looked.elapsed() >= PERIOD {
+        if self.looked.elapsed() >= ROUND {
             let before = std::mem::replace(&mut self.ticks, ticks_of_tree(self.pid));
             self.looked = Instant::now();
             if self.ticks.abs_diff(before) >= LEAST_TICKS {

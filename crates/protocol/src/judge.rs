@@ -4,9 +4,9 @@
 //! the others, so a cause that is everywhere is blamed on nobody. There are three ways to be found
 //! at fault:
 //!
-//! - [`speeds`]: its tasks, writes or links are slow, and it costs the job more than it gives.
-//! - [`failing`]: map tasks fail there that succeed elsewhere.
-//! - [`setbacks`]: so do reducers, or work stalls there again and again.
+//! - `speeds`: its tasks, writes or links are slow, and it costs the job more than it gives.
+//! - `failing`: map tasks fail there that succeed elsewhere.
+//! - `setbacks`: so do reducers, or work stalls there again and again.
 //!
 //! A verdict names all such hosts at once, each with the [`Trial`] by which it can
 //! [return](crate::probation). A host that dies or stays silent is not judged here, since

@@ -77,6 +77,9 @@ pub const DATE_LAG: Duration = seconds(2);
 /// How long an NFS client may keep what it knows of a file or a folder.
 pub const CACHE_LIFE: Duration = seconds(60);
 
+/// The least time between two commits of listings, so that many share one record of the log.
+pub const LISTING_COMMITS: Duration = milliseconds(500);
+
 /// The least time between two cuts in the number of tasks that may read, since a cut takes effect
 /// only once the server's queue has drained.
 pub const THROTTLE_CUT: Duration = milliseconds(500);

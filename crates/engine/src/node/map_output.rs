@@ -12,12 +12,13 @@ use logstep_store::{
     ranges::RangeSet,
     run::{Error, OwnedFile, Piece, Pool, Reservation, Run, StoredRun},
 };
+use logstep_timing::STUCK_WRITE;
 
 /// Pairs of one stage, in memory or in this node's own spills.
 pub type LocalRuns = RunSet<Piece, Arc<OwnedFile>>;
 
 /// How long others wait for a spill to make room. Its write may never return.
-const SPILL_WAIT: Duration = Duration::from_secs(10);
+const SPILL_WAIT: Duration = STUCK_WRITE.first;
 
 /// At this share of the pool, in percent, a spill starts while the mappers fill the rest.
 const NEARLY_FULL: usize = 80;

@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 use logstep_api::Source;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
+use logstep_timing::{LISTING_COMMITS, OVERDUE};
 
 use crate::{
     members::Members,
@@ -31,13 +32,6 @@ const MOST_SOURCES_A_BATCH: u64 = 256;
 
 /// A source is tried on this many hosts before the job fails for it, in case one has a bad mount.
 const TRIES: u8 = 3;
-
-/// The least time before a batch is overdue. It is four times as long until the first batch has
-/// been timed.
-const PATIENCE: Duration = Duration::from_secs(5);
-
-/// The least time between commits of listings, so that many share one record of the log.
-const COMMIT_EVERY: Duration = Duration::from_millis(500);
 
 /// Has the sources of one epoch listed. In a job without sources it has nothing to do.
 pub struct Planner {
@@ -167,7 +161,7 @@ impl Planner {
     /// Gives listings to commit, if it is time.
     pub fn poll_commit(&mut self, now: Duration) -> Option<Vec<Listing>> {
         let is_due = self.unfound.is_empty()
-            || self.last_commit.is_none_or(|last| now >= last + COMMIT_EVERY);
+            || self.last_commit.is_none_or(|last| now >= last + LISTING_COMMITS);
         (is_due && !self.found.is_empty()).then(|| {
             self.last_commit = Some(now);
             mem::take(&mut self.found)
@@ -199,7 +193,7 @@ impl Planner {
 
     /// A source may simply be large, so each further attempt is given four times as long.
     fn retry_the_overdue(&mut self, now: Duration) {
-        let patience = PATIENCE.max(4 * self.experience.longest.unwrap_or(PATIENCE));
+        let patience = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
             if now - attempt.since > patience.saturating_mul(1 << (2 * attempt.stalls.min(8))) {
                 self.retries.push(Attempt { stalls: attempt.stalls + 1, ..attempt.clone() });

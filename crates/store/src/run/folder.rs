@@ -8,13 +8,14 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use logstep_io::{
     fs::{self, Advice, File, MountId, OpenOptions},
     thread, time,
 };
+use logstep_timing::OVERDUE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -433,8 +434,7 @@ impl Reader {
     /// storage. It does nothing for a new file on a local disk, since every write to that goes
     /// through the same cache.
     pub fn distrust_cache(&self) {
-        const NEW: Duration = Duration::from_secs(5);
-        let is_new = |(_, date): (u64, SystemTime)| time::age(date) < NEW;
+        let is_new = |(_, date): (u64, SystemTime)| time::age(date) < OVERDUE;
         if !(self.size_and_date().is_ok_and(is_new) && is_local(self.folder.path())) {
             self.file.advise(None, Advice::DontNeed);
         }

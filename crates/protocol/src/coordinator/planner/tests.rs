@@ -54,7 +54,7 @@ impl Bench {
             sequences: Default::default(),
         };
         let listings = Ok(batch.sources.iter().map(listing).collect());
-        self.now += COMMIT_EVERY;
+        self.now += LISTING_COMMITS;
         self.planner.handle_result(BatchResult { id: batch.id, listings }, self.now).unwrap();
         if let Some(listings) = self.planner.poll_commit(self.now) {
             self.ledger.apply(Entry::Listed(listings));
@@ -103,7 +103,7 @@ fn a_batch_that_stalls_is_listed_elsewhere_and_counts_once() {
     batches.iter().for_each(|(_, batch)| bench.succeed(batch));
     bench.batches().iter().for_each(|(_, batch)| bench.succeed(batch));
     assert!(bench.batches().is_empty());
-    bench.now += 10 * PATIENCE;
+    bench.now += 10 * OVERDUE;
     let (rank, again) = bench.batches().remove(0);
     assert!(rank != stalled_rank && again.sources[0].0 == 0);
     bench.succeed(&again);

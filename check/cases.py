@@ -33,10 +33,13 @@ class Trial:
         self.output, self.state = folder / "out", folder / "out.state"
         self.faults, self.launches = 0, 0
 
-    def launch(self, arguments, faults=2, until=lambda: False):
-        """Returns the hosts' exit statuses and stderr. When `until` holds, all are killed."""
+    def launch(self, arguments, faults=2, until=lambda: False, builds=None):
+        """Returns the hosts' exit statuses and stderr. When `until` holds, all are killed.
+
+        `builds` has the program of each host that runs another than the trial's.
+        """
         rng, count = self.rng, self.rng.choice([3, 4])
-        line = [self.binary, *arguments, "--output", self.output, "--port", self.port]
+        line = [*arguments, "--output", self.output, "--port", self.port]
         line += ["--hosts", ",".join(f"127.0.0.{i + 1}" for i in range(count)), "--threads", 1]
         line += ["--nodes", rng.choice([1, 2]), "--memory", "32MiB", "--save-every", "200ms"]
         line += ["--suspect-after", "2s", "--start-wait", "5s"]
@@ -45,7 +48,8 @@ class Trial:
 
         def start(host):
             with open(log, "a") as stderr:
-                words = list(map(str, [*line, "--host-index", host]))
+                binary = (builds or {}).get(host, self.binary)
+                words = list(map(str, [binary, *line, "--host-index", host]))
                 env = {**os.environ, "HOST": str(host)}
                 return subprocess.Popen(words, cwd=self.folder, env=env, stderr=stderr)
 
@@ -115,6 +119,16 @@ class Trial:
     def check_stream(self):
         found = "".join(part.read_text() for part in sorted(self.output.glob("part-*")))
         assert found == "".join(sorted(self.lines, key=lambda line: line[:3])), "a wrong answer"
+
+    def other_build(self, part):
+        """A copy of the program in which one part's digest differs, and that digest."""
+        said = subprocess.check_output([self.binary, "--version"])
+        old = re.search(part.encode() + rb" digest (\w+)", said)[1]
+        path = self.folder / part / "logstep"
+        path.parent.mkdir()
+        path.write_bytes(self.binary.read_bytes().replace(old, old[::-1]))
+        path.chmod(0o755)
+        return path, old[::-1].decode()
 
     def take_starts(self):
         starts = self.folder / "starts"
@@ -268,7 +282,48 @@ def many_files(trial):
     assert Call.read(trial.output) == Call.read(trial.folder / "serial"), "a wrong answer"
 
 
+def upgraded_stream(trial):
+    """Another build is refused saved work, even with --overwrite. A stale host maps nothing."""
+    job = trial.stream("echo $HOST >>hosts") + trial.rng.choice([[], ["--overwrite"]])
+    other, digest = trial.other_build("stream")
+    trial.launch(job, until=lambda: trial.status()["saved_tasks"] > 5)
+    saved = trial.status()["saved_tasks"]
+    if not trial.output.exists():
+        assert digest in trial.fail(job, builds=dict.fromkeys(range(4), other))
+    assert trial.status()["saved_tasks"] == saved
+    (trial.folder / "hosts").write_text("")
+    stale = trial.rng.randrange(3)
+    statuses, said = trial.launch(job, builds={stale: other})
+    assert not any(statuses[:stale] + statuses[stale + 1 :]), (statuses, said[-600:])
+    assert str(stale) not in (trial.folder / "hosts").read_text().split(), "builds were mixed"
+    trial.check_stream()
+
+
+def upgraded_campaign(trial):
+    """New code for the evidence is refused. New code for the last stage keeps the evidence."""
+    job, old_answer, _ = campaign(trial)
+    part = trial.rng.choice(["joint", "joint", "evidence", "cram"])
+    other, digest = trial.other_build(part)
+    run(other, *job, "--serial", "--output", trial.folder / "upgraded")
+    everywhere, goal = dict.fromkeys(range(4), other), trial.rng.choice([1, 30, 55])
+    trial.launch(job, until=lambda: trial.status()["saved_tasks"] > goal)
+    before = trial.status()
+    if trial.output.exists():
+        assert Call.read(trial.output) == old_answer, "a wrong answer"
+    elif part == "evidence" or (part == "cram" and "--cram" in job):
+        assert digest in trial.fail(job + trial.rng.choice([[], ["--overwrite"]]), builds=everywhere)
+        assert trial.status()["saved_tasks"] == before["saved_tasks"]
+        trial.succeed(job)
+        assert Call.read(trial.output) == old_answer, "a wrong answer"
+    else:
+        said = trial.succeed(job, builds=everywhere)
+        assert Call.read(trial.output) == Call.read(trial.folder / "upgraded"), "a wrong answer"
+        counts = map(int, re.findall(r"phase \d+: (\d+) of", said))
+        assert all(count >= before["saved_tasks"] for count in counts), before
+
+
 CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip, many_files]
+CASES += [upgraded_stream, upgraded_campaign]
 
 
 def main():
@@ -278,11 +333,13 @@ def main():
     parser.add_argument("--binary", type=Path, default=Path("target/release/logstep"))
     parser.add_argument("--work", type=Path, help="where failed trials are kept")
     parser.add_argument("--port", type=int, default=27000, help="the first of three ports")
+    parser.add_argument("--case", choices=[case.__name__ for case in CASES], help="only this one")
     options = parser.parse_args()
+    cases = [case for case in CASES if options.case in (None, case.__name__)]
     work = (options.work or Path(tempfile.mkdtemp(prefix="logstep-cases-"))).resolve()
     clean = True
     for seed in range(options.seed, options.seed + options.count):
-        case, folder, began = CASES[seed % len(CASES)], work / str(seed), time.monotonic()
+        case, folder, began = cases[seed % len(cases)], work / str(seed), time.monotonic()
         folder.mkdir(parents=True)
         trial, problem = Trial(seed, options.binary.resolve(), folder, options.port), ""
         try:

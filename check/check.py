@@ -12,12 +12,12 @@ import sys
 import tempfile
 from pathlib import Path
 
+import faults
 import forgeries
 import promises
 import record
 import schedule
 import sites
-import workloads
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -46,8 +46,8 @@ def main():
     parser.add_argument("--binary", type=Path, default=ROOT / "target/release/logstep")
     parser.add_argument("--work", type=Path, help="the folder for records; default: a new one")
     parser.add_argument("--port", type=int, default=27000, help="the first of ten ports")
-    parser.add_argument("--short-cuts", action="store_true", help="no faults but brief cuts")
-    parser.add_argument("--workload", choices=workloads.BY_NAME, help="default: Stream or Call")
+    parser.add_argument("--faults", choices=faults.SPECIAL, help="default: all the usual ones")
+    parser.add_argument("--workload", choices=schedule.WORKLOADS, help="default: Stream or Call")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="run nothing")
     options = parser.parse_args()
     if options.judge:
@@ -64,9 +64,7 @@ def main():
         folder.mkdir(parents=True)
         # A copy, so that a rebuild cannot change the program in the middle of a schedule.
         binary = Path(shutil.copy(options.binary, folder / "logstep"))
-        schedule.run(
-            seed, binary, folder, options.port, version, options.short_cuts, options.workload
-        )
+        schedule.run(seed, binary, folder, options.port, version, options.faults, options.workload)
         binary.unlink()
         clean &= verdict(folder / "record.jsonl")
     return clean

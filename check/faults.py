@@ -5,10 +5,13 @@ import glob
 import os
 import signal
 import socket
+import subprocess
+import threading
 import time
 from pathlib import Path
 
 import processes
+import sites
 from job import PATIENCE_SECONDS, wait_until
 
 
@@ -27,7 +30,7 @@ def outlast(job, lost):
     """Waits for the output, which the hosts other than `lost` must make by themselves."""
 
     def over():
-        return job.output.exists() or all(command.host == lost.host for command in job.running())
+        return job.is_done() or all(command.host == lost.host for command in job.running())
 
     if not wait_until(over, PATIENCE_SECONDS):
         job.record.add("stuck", lost=lost.number, seconds=PATIENCE_SECONDS)
@@ -179,7 +182,7 @@ def fill_disk(job):
     job.site.heal()
 
 
-def power_cut(job):
+def power_cut(job, patience=5):
     """Just after an announcement or the output, everything dies and unsynced writes are lost."""
     seen = len(job.record.events)
 
@@ -187,7 +190,7 @@ def power_cut(job):
         fresh = job.record.events[seen:]
         return any("saved phase" in e.get("text", "") or e["kind"] == "exit" for e in fresh)
 
-    wait_until(news, 5)
+    wait_until(news, patience)
     for command in job.running():
         send(job, command, [command.pid], "KILL")
         processes.send([-command.pid], signal.SIGKILL)
@@ -259,9 +262,101 @@ def stall_server(job):
     sever(job, "stall")
 
 
+def await_rename(job):
+    """Until an old output has gone or a new one has come. Renames are slow in such jobs."""
+    before = job.output_identity()
+    wait_until(lambda: job.output_identity() != before or not job.running(), 60)
+
+
+def strike_at_rename(job):
+    await_rename(job)
+    job.rng.choice([restart, kill_host, pause_host, pause_for_good, terminate_every_process])(job)
+
+
+def power_cut_at_rename(job):
+    await_rename(job)
+    time.sleep(job.rng.choice([0, 0.4, 0.7]))
+    power_cut(job, patience=0)
+
+
+def crawl(command, healed):
+    """Lets a host run for a tenth of the time."""
+    while not healed.is_set():
+        family = processes.family(command.pid)
+        processes.send(family, signal.SIGSTOP)
+        time.sleep(0.18)
+        processes.send(family, signal.SIGCONT)
+        time.sleep(0.02)
+
+
+def sicken_several(job):
+    """Two or three hosts each get an ailment, for a while or until the job is done."""
+    rng, healed, since = job.rng, threading.Event(), time.time()
+    running = job.running()
+    sick = rng.sample(running, min(rng.choice([2, 3]), len(running) // 2))
+    for command in sick:
+        ailment = rng.choice(["throttle 1", "lose 10", "lose 30", "choke 0", "choke 50", "crawl"])
+        job.record.add("ailment", host=command.host, what=ailment)
+        if ailment == "crawl":
+            threading.Thread(target=crawl, args=[command, healed]).start()
+        else:
+            job.site.order(*ailment.split(), command.host)
+    if rng.random() < 0.5:
+        time.sleep(rng.choice([3, 10, 25]))
+    else:
+        lost = {command.host for command in sick}
+
+        def over():
+            return job.is_done() or {command.host for command in job.running()} <= lost
+
+        if not wait_until(over, 2 * PATIENCE_SECONDS):
+            job.record.add("stuck", lost=[c.number for c in sick], seconds=2 * PATIENCE_SECONDS)
+    healed.set()
+    job.site.heal()
+    for command in sick:
+        job.site.order("throttle", 10000, command.host)
+    job.record.add("absence", since=since, commands=[command.number for command in sick])
+
+
+def drop_mount(job):
+    """A host's mount goes, or something hides all or part of it, for a while or to the end."""
+    rng, command, since = job.rng, victim(job), time.time()
+    shared, state = job.site.shared, job.state
+    copy = job.folder / f"copy-{len(job.record.events)}"
+    part = rng.choice([state, state, *(state / name for name in ("runs", "log", "out"))])
+    fresh = f"{sites.FILESERVER} mount {sites.SERVER} {shared}"
+    hide = "mount -t tmpfs none"
+    harm, cure = rng.choice(
+        [
+            (f"umount -l {shared} && {hide} {shared}", f"umount -l {shared}; setsid {fresh}"),
+            (f"umount -l {shared} && setsid {fresh}", "true"),
+            (f"{hide} {shared}", f"umount -l {shared}"),
+            (f"{hide} {part}", f"umount -l {part}"),
+            (f"cp -a {part} {copy}; mount --bind {copy} {part}", f"umount -l {part}"),
+        ]
+    )
+
+    def on_host(script):
+        line = [*job.site.prefix(command.host), "sh", "-c", script]
+        subprocess.run(list(map(str, line)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    job.unmounted.add(command.host)
+    job.record.add("mount", host=command.host, script=harm)
+    on_host(harm)
+    rng.choice([linger, linger, lambda job: outlast(job, command)])(job)
+    on_host(cure)
+    job.record.add("absence", since=since, commands=[command.number])
+
+
 ANYWHERE = [kill_node, kill_host, kill_parent_only, restart, start_twice, damage, damage]
 ANYWHERE += [terminate_host, terminate_all, terminate_every_process]
 ANYWHERE += [pause_node, pause_host, pause_all, pause_for_good]
 CUTS = [partition, cut_one_way, cut_one_link, cut_from_storage, isolate, cut_for_good]
 ON_DISK = ANYWHERE + [stranger] + 3 * [fill_disk, power_cut]
 ON_RIG = ANYWHERE + 2 * [*CUTS, stall_server]
+# Other menus for the rig, by the name that `--faults` takes.
+SPECIAL = {
+    "short-cuts": [cut_briefly],
+    "sickness": 6 * [sicken_several] + [kill_node, kill_host, pause_host, restart],
+    "mounts": 8 * [drop_mount] + [kill_node, kill_host, pause_host, restart, stall_server],
+}

@@ -16,6 +16,8 @@ def forgeries(events):
 
     yield "right_answer", "other bytes", {**output, "digest": "0" * 64}
     yield "right_answer", "a part that came late", {**output, "files": {}}
+    yield "verifies", "a bad checksum", {"t": end, "kind": "verify", "status": 1, "said": ""}
+    yield "old_output_stays_whole", "half of it", {"t": 0, "kind": "old output", "digest": "0"}
     yield "honest_exits", "0 with no output", {**exit_, "output": False}
     yield "honest_exits", "75 unasked", {**exit_, "status": 75}
     yield "honest_exits", "failure with no cause", {**exit_, "status": 1}
@@ -24,10 +26,12 @@ def forgeries(events):
     yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
     yield "goes_on_without", "a wait", {"t": end, "kind": "stuck", "lost": 0, "seconds": 120}
     yield "finished_is_finished", "running after complete", poll(state="running")
-    yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": 113}
+    excess = select(events, "job")[0]["memory_mib"] + 49
+    yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": excess}
     yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
     yield "tidy", "a run left behind", {**files, "state": ["runs/1"]}
-    if select(events, "mapper start") and not select(events, "damage"):
+    is_new = not select(events, "job")[0].get("earlier_answers")
+    if is_new and select(events, "mapper start") and not select(events, "damage"):
         again = {**select(events, "mapper start")[0], "t": end + 5}
         yield "saved_tasks_rest", "one saved task run again", again
     if select(events, "mapper start"):

@@ -1,6 +1,7 @@
 """One job as its user runs it: commands started on hosts, and all that they print and return."""
 
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -8,7 +9,7 @@ import time
 
 import processes
 
-MOST_HOSTS = 4
+HOST_COUNTS = [1, 2, 3, 3, 4, 4]
 PORTS_A_LAUNCH = 5
 PATIENCE_SECONDS = 120
 
@@ -20,6 +21,20 @@ def wait_until(condition, seconds):
             return False
         time.sleep(0.005)
     return True
+
+
+def identity(folder):
+    """What tells one output from another under any name, or None if the folder is not there."""
+    try:
+        handle = os.open(folder, os.O_DIRECTORY)
+    except OSError:
+        return None
+    try:
+        return os.fstat(handle).st_ino, processes.read(f"/proc/self/fd/{handle}/checksums.tsv")
+    except OSError:
+        return None
+    finally:
+        os.close(handle)
 
 
 class Command:
@@ -67,27 +82,34 @@ class Command:
         ended = time.time()
         # Only success is followed up, on the host's own mount: others may be cut off from it.
         test = [*job.site.prefix(self.host), "test", "-d", job.output]
-        there = status == 0 and subprocess.call(list(map(str, test))) == 0
+        if job.old_outputs or self.host in job.unmounted:
+            there = status == 0 and job.is_done()
+        else:
+            there = status == 0 and subprocess.call(list(map(str, test))) == 0
         self._record.add("exit", t=ended, command=self.number, status=status, output=there)
         self.running = False
 
 
 class Job:
-    def __init__(self, rng, binary, folder, site, workload, record, port):
+    def __init__(self, rng, binary, folder, site, workload, record, port, host_counts):
         self.rng, self.binary, self.folder, self.port = rng, binary, folder, port
         self.site, self.workload, self.record = site, workload, record
         self.output, self.state = site.shared / "out", site.shared / "out.state"
         self.home = folder / "home"
-        self.home.mkdir()
+        self.home.mkdir(exist_ok=True)
         self.commands = []
-        self.hosts = {}
+        self.hosts, self.host_counts = {}, host_counts
+        self.unmounted = set()  # The hosts whose own view of storage has ever been spoilt.
+        # A sealed output that a kill left in the state folder is published before it is replaced.
+        lists = site.shared.rglob("checksums.tsv")
+        self.old_outputs = {identity(path.parent) for path in lists}
         self.suspect_seconds = None
         self.storage_lock = threading.Lock()
 
     def launch(self, beside=False):
         """Starts the job on a new shape of cluster; `beside` a running one, on other ports."""
         rng = self.rng
-        count = rng.choice([1, 2, 3, 3, 4, 4])
+        count = rng.choice(self.host_counts)
         common = [*self.workload.arguments, "--output", self.output]
         common += ["--hosts", ",".join(self.site.addresses[:count])]
         common += ["--port", self.port + beside * PORTS_A_LAUNCH]
@@ -106,6 +128,16 @@ class Job:
     def start(self, host, arguments):
         self.commands.append(Command(self, host, arguments))
         return self.commands[-1]
+
+    def output_identity(self):
+        return identity(self.output)
+
+    def is_done(self):
+        """Whether there is an output, other than one that the job is to replace."""
+        return self.output_identity() not in (None, *self.old_outputs)
+
+    def has_said(self, pattern, since):
+        return any(re.search(pattern, e.get("text", "")) for e in self.record.events[since:])
 
     def running(self):
         return [command for command in self.commands if command.running]

@@ -11,7 +11,8 @@ AT_ONCE_SECONDS = 10
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
 KEPT_FILES = re.compile(
-    r"[^/]+|(log|plans)/.+|listings/.+\.listing|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)"
+    r"[^/]+|(log|plans)/.+|listings/.+\.listing|(listings|out)/\.logstep"
+    r"|logs/\w+\.jsonl|reruns/\w+/\d+/(host-\d+|verdict.*)|reruns/overwrite-\w+/\w+"
 )
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases
     epochs storage_read_bytes storage_written_bytes spilled_bytes max_peers
@@ -43,6 +44,25 @@ def right_answer(events):
         yield "the output's files changed"
 
 
+def verifies(events):
+    """`verify` accepts the output. That covers the evidence, and the whole list of checksums."""
+    for verdict in select(events, "verify"):
+        if verdict["status"]:
+            yield f"verify ended with {verdict['status']}, saying {verdict['said']}"
+
+
+def old_output_stays_whole(events):
+    """Under `--overwrite` the old output is whole while it is there, and never comes back."""
+    answers = select(events, "job")[0].get("earlier_answers", [])
+    for look in select(events, "old output"):
+        if look["digest"] not in answers:
+            yield f"the old output was {look['digest']}, which no earlier job should give"
+            return
+        if look["t"] > first_time(events, "output"):
+            yield "the old output came back"
+            return
+
+
 def honest_exits(events):
     """0 means output, 75 follows a request, and only a fault that must stop a host stops it."""
     calm = first_time(events, "calm")
@@ -62,6 +82,10 @@ def honest_exits(events):
             excused = {-9: "KILL", -15: "TERM", -2: "INT"}.get(status) in sent
         else:
             excused = select(past, "full") and any("No space left" in line for line in said)
+            # The last host fails if its mount is wrong. Whether it was the last is not checked.
+            host = select(events, "command", command=number)[0]["host"]
+            shared = select(events, "job")[0]["shared"]
+            excused = excused or (select(past, "mount", host=host) and shared in "".join(said[-3:]))
         if not excused:
             yield f"command {number} ended with {status}, saying {said[-2:]}"
 
@@ -84,7 +108,7 @@ def saved_tasks_rest(events):
 
     A host that was paused or cut off may start what it had been dealt, until it hears the news.
     """
-    if select(events, "job")[0]["workload"] not in ("Stream", "Files"):
+    if select(events, "job")[0]["workload"] not in ("Stream", "Long", "Files"):
         return
     damaged = first_time(events, "damage")
     starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
@@ -174,6 +198,8 @@ def tidy(events):
     """Only the output and the state folder are written. In the end: a report, and no data."""
     shared = Path(select(events, "job")[0]["shared"])
     allowed = [shared / name for name in ("out", "out.state", "inputs", "lost+found")]
+    if select(events, "mount"):
+        allowed.append(Path("/out.state"))  # What /proc calls it once its mount is detached.
     for files in select(events, "files"):
         for path in files["written"]:
             if not any(Path(path).is_relative_to(folder) for folder in allowed):
@@ -186,16 +212,27 @@ def tidy(events):
 
 PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
 PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
+PROMISES += [verifies, old_output_stays_whole]
 
 
 # A script's status and state folder are those of one step after another.
 OF_PYTHON = [right_answer, honest_exits, finished_steps_rest, finishes, goes_on_without]
-OF_PYTHON += [within_memory]
+OF_PYTHON += [within_memory, verifies, old_output_stays_whole]
 
 
 def binding(events):
-    return OF_PYTHON if select(events, "job")[0]["workload"] == "Python" else PROMISES
+    return OF_PYTHON if select(events, "job")[0]["workload"].endswith("Python") else PROMISES
+
+
+def of_this_version(events):
+    """Until a job with `--overwrite` has saved something, `status` may describe an earlier one."""
+    if not select(events, "job")[0].get("earlier_answers"):
+        return events
+    saved = [line["t"] for line in select(events, "stderr") if "saved phase" in line["text"]]
+    since = min([*saved, first_time(events, "output")])
+    return [event for event in events if event["kind"] != "status" or event["asked"] > since]
 
 
 def judge(events):
+    events = of_this_version(events)
     return [(promise.__name__, breach) for promise in binding(events) for breach in promise(events)]

@@ -67,6 +67,7 @@ def main(folder, log, *words):
     import logstep
 
     options = {flag[2:].replace("-", "_"): value for flag, value in zip(words[::2], words[1::2])}
+    options["overwrite"] = "overwrite" in options
     tasks = sorted(map(str, Path(folder).iterdir()))
     with logstep.Job(**options) as job:
         for number, step in enumerate(STEPS, 1):

@@ -2,15 +2,19 @@
 
 import os
 import random
-import re
 import time
 
 import faults
+import overwrites
 import sites
 import workloads
-from job import MOST_HOSTS, PATIENCE_SECONDS, Job, wait_until
+from job import HOST_COUNTS, PATIENCE_SECONDS, Job, wait_until
 from record import Record
 from watch import Watch
+
+KINDS = [workloads.Stream, workloads.Files, workloads.Call, workloads.Formats, workloads.Gzip]
+KINDS += [workloads.Long, workloads.Python, *overwrites.Changing.__subclasses__()]
+WORKLOADS = {kind.__name__: kind for kind in KINDS}
 
 
 def await_moment(job):
@@ -18,11 +22,7 @@ def await_moment(job):
     seen = len(job.record.events)
     pattern = job.rng.choice([None, None, None, "saved phase", "epoch", r"(\b\d+) of \1 tasks"])
     if pattern:
-
-        def heard():
-            return any(re.search(pattern, e.get("text", "")) for e in job.record.events[seen:])
-
-        wait_until(lambda: heard() or not job.running(), 4)
+        wait_until(lambda: job.has_said(pattern, since=seen) or not job.running(), 4)
     time.sleep(job.rng.uniform(0, 0.1 if pattern else 1.5))
 
 
@@ -30,7 +30,7 @@ def torment(job, menu):
     job.launch()
     for fault in job.rng.choices(menu, k=job.rng.randint(2, 7)):
         await_moment(job)
-        if job.output.exists():
+        if job.is_done():
             break
         if not job.running():
             job.launch()
@@ -40,7 +40,7 @@ def torment(job, menu):
     job.await_end(PATIENCE_SECONDS)
     # Once to finish whatever was stopped, and once on the finished job.
     for _ in range(2):
-        job.record.add("calm", finished=job.output.exists())
+        job.record.add("calm", finished=job.is_done())
         job.launch()
         job.await_end(PATIENCE_SECONDS)
 
@@ -51,23 +51,33 @@ def copy_mapper_log(path, record):
         record.add("mapper " + what, t=float(moment), task=int(task), command=int(command))
 
 
-def run(seed, binary, folder, port, version, short_cuts=False, workload=None):
+def run(seed, binary, folder, port, version, special=None, workload=None):
     rng = random.Random(seed)
     record = Record(folder / "record.jsonl")
     place, menu = rng.choice([(sites.Disk, faults.ON_DISK), (sites.Rig, faults.ON_RIG)])
-    if short_cuts:
-        place, menu = sites.Rig, [faults.cut_briefly]
+    if special:
+        place, menu = sites.Rig, faults.SPECIAL[special]
+    host_counts = [5, 6, 7] if special == "sickness" else HOST_COUNTS
     kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
-    kind = workloads.BY_NAME.get(workload, kind)
+    kind = WORKLOADS.get(workload, kind)
+    if changing := issubclass(kind, overwrites.Changing):
+        menu = menu + 6 * [faults.strike_at_rename]
+        menu += 3 * [faults.power_cut_at_rename] * (place is sites.Disk)
     mapper_log = folder / "mappers.log"
     mapper_log.touch()
-    site = place(folder, MOST_HOSTS)
+    site = place(folder, max(host_counts))
     job = None
     try:
         inputs = site.shared / "inputs"
         inputs.mkdir()
         workload = kind(rng, binary, inputs, mapper_log)
         sites.run("sync", "--file-system", inputs)
+        if changing:
+            earlier = Record(folder / "earlier.jsonl")
+            job = Job(rng, binary, folder, site, workload, earlier, port, host_counts)
+            workload.prepare(job)
+            mapper_log.write_text("")
+        job = Job(rng, binary, folder, site, workload, record, port, host_counts)
         record.add(
             "job",
             seed=seed,
@@ -76,10 +86,10 @@ def run(seed, binary, folder, port, version, short_cuts=False, workload=None):
             workload=kind.__name__,
             shared=str(site.shared),
             answer=workload.answer,
+            earlier_answers=workload.earlier_answers,
             memory_mib=workload.memory_mib,
             load=os.getloadavg()[0],
         )
-        job = Job(rng, binary, folder, site, workload, record, port)
         watch = Watch(job)
         torment(job, menu)
         watch.finish()

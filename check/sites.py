@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 RIG = Path(__file__).resolve().parent.parent / "rig" / "rig.sh"
+FILESERVER, SERVER = RIG.with_name("fileserver.sh"), "10.213.0.254"
 CLONE_NEWNS = 0x20000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2

@@ -39,15 +39,20 @@ class Watch:
     def output(self):
         job = self._job
         with job.storage_lock:
-            if not job.output.exists():
+            identity = job.output_identity()
+            if identity is None:
                 if any(event["kind"] == "output" for event in job.record.events):
                     job.record.add("output", digest="gone", files={})
                 return None
             try:
                 files = {path.name: path.stat().st_size for path in job.output.iterdir()}
-                job.record.add("output", files=files, digest=job.workload.read(job.output))
+                digest = job.workload.read(job.output)
             except (OSError, EOFError, zlib.error) as error:
-                job.record.add("output", files={}, digest=f"unreadable: {error}")
+                files, digest = {}, f"unreadable: {error}"
+            if identity not in job.old_outputs:
+                job.record.add("output", files=files, digest=digest)
+            elif identity == job.output_identity():  # Or else it was renamed aside during the look.
+                job.record.add("old output", digest=digest)
             return "seen"
 
     def _processes(self):
@@ -68,6 +73,8 @@ class Watch:
         self.status()
         self.output()
         job = self._job
+        verify = subprocess.run([job.binary, "verify", job.output], capture_output=True, text=True)
+        job.record.add("verify", status=verify.returncode, said=verify.stdout + verify.stderr)
         written = self._written | set(map(str, [*job.home.iterdir(), *job.site.shared.iterdir()]))
         state = [str(p.relative_to(job.state)) for p in job.state.rglob("*") if p.is_file()]
         report = json.loads(processes.read(job.state / "report.json") or "{}")

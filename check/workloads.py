@@ -42,6 +42,8 @@ def logged(mapper, delay, log):
 
 
 class Workload:
+    earlier_answers = ()
+
     @staticmethod
     def program(binary):
         return [binary]
@@ -49,6 +51,8 @@ class Workload:
 
 class Stream(Workload):
     """A `stream` job whose mapper logs its starts and ends. The answer is the Unix pipeline's."""
+
+    task_seconds = [0.3, 0.8]
 
     def __init__(self, rng, binary, folder, mapper_log):
         self.memory_mib = rng.choice([32, 32, 64])
@@ -72,7 +76,7 @@ class Stream(Workload):
                 (mapper + " | cut -f1", "uniq", "uniq"),
             ]
         )
-        command = logged(mapper, rng.choice([0.3, 0.8]), mapper_log)
+        command = logged(mapper, rng.choice(self.task_seconds), mapper_log)
         self.arguments = ["stream", "--input", *inputs, "--share", folder / "letters"]
         self.arguments += ["--task-size", size // rng.choice([40, 80, 120]), "--map", command]
         for option, command in ("--combine", combiner), ("--reduce", reducer):
@@ -87,6 +91,12 @@ class Stream(Workload):
     @staticmethod
     def read(output):
         return digest(b"".join(part.read_bytes() for part in sorted(output.glob("part-*"))))
+
+
+class Long(Stream):
+    """One that lasts long enough for hosts to be judged, excluded and tried again."""
+
+    task_seconds = [3, 5]
 
 
 class Files(Stream):
@@ -163,6 +173,12 @@ class Call(Workload):
         self.answer = self.read(folder / "serial")
 
     @staticmethod
+    def program(binary):
+        """All hosts share one core, so that the job lasts long enough to meet its faults."""
+        cores = sorted(os.sched_getaffinity(0))
+        return ["taskset", "-c", cores[os.getpid() % len(cores)], binary]
+
+    @staticmethod
     def read(output):
         """Every file but the evidence, whose bytes may depend on the cluster."""
         files = sorted(p for p in output.rglob("*") if p.is_file() and p.parent.name != "evidence")
@@ -170,7 +186,8 @@ class Call(Workload):
         def content(path):
             if path != output / "checksums.tsv":
                 return path.read_bytes()
-            # It lists the evidence too, and ends with a checksum of that list.
+            # It lists the evidence too, and ends with a checksum of that list. What is skipped here
+            # is left to `verify`, which the watch runs.
             lines = path.read_bytes().splitlines(keepends=True)
             return b"".join(it for it in lines if b"\tevidence/" not in it and it[:4] != b"#end")
 
@@ -208,12 +225,6 @@ class Formats(Call):
             self.arguments += ["--reuse", folder / "old"]
 
     @staticmethod
-    def program(binary):
-        """All hosts share one core, so that the job lasts long enough to meet its faults."""
-        cores = sorted(os.sched_getaffinity(0))
-        return ["taskset", "-c", cores[os.getpid() % len(cores)], binary]
-
-    @staticmethod
     def convert(rng, cohort, *patterns):
         """Rewrites one sample's reads in some format, and returns its four columns of files."""
         form, name = (
@@ -231,6 +242,27 @@ class Formats(Call):
             columns = [f"{name}_0", f"{name}_1", "", ""]
         subprocess.run(["bash", "-eo", "pipefail", "-c", script], cwd=cohort, check=True)
         return columns
+
+
+class Gzip(Call):
+    """One to three patients, each a pair of gzip files in many slices, with CRAMs and gVCFs."""
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib = rng.choice([32, 64, 256])
+        cohort, patients = folder / "cohort", rng.choice([1, 1, 2, 3])
+        shape = ["--patients", patients, "--genome-size", 3000000 // patients, "--depth", 20]
+        shape += ["--skew", rng.choice([1, 50]), "--task-pairs", 10**7]
+        run(binary, "simulate", "--output", cohort, "--seed", rng.randrange(1000), *shape)
+        run(binary, "index", cohort / "ref.fa")
+        packers = ["gzip -1", "pigz -4", "pigz -1 -i", "split -b3M --filter 'gzip -1'"]
+        for path in sorted(cohort.glob("*/**/*q.gz")):
+            script = f"zcat {path} | {rng.choice(packers)} >{path}.new; mv {path}.new {path}"
+            run("bash", "-eo", "pipefail", "-c", script)
+        self.arguments = ["call", "--reference", cohort / "ref.fa", "--cram", "--gvcf"]
+        self.arguments += ["--samples", cohort / "samples.csv"]
+        self.arguments += ["--task-size", rng.choice(["256KiB", "1MiB", "4MiB"])]
+        run(binary, *self.arguments, "--serial", "--output", mapper_log.with_name("serial"))
+        self.answer = self.read(mapper_log.with_name("serial"))
 
 
 class Python(Workload):
@@ -259,6 +291,3 @@ class Python(Workload):
         script = "import logstep, sys; print(list(logstep.read(sys.argv[1])), end='')"
         line = ["env", f"PYTHONPATH={PYTHON_MODULE}", "/usr/bin/python3", "-Bc", script, output]
         return digest(subprocess.run(line, capture_output=True).stdout)
-
-
-BY_NAME = {kind.__name__: kind for kind in (Stream, Files, Call, Formats, Python)}

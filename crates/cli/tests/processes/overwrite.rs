@@ -131,6 +131,20 @@ fn a_kill_at_any_step_leaves_the_old_output_or_none_or_the_new() {
     });
 }
 
+#[test]
+fn no_old_output_is_left_when_a_killed_run_is_itself_replaced() {
+    at_every_step(|job, step| {
+        job.finish([job.start(ONE)]);
+        change(job, "killed");
+        let (host, has_tripped) = trip(job, step, Signal::KILL, AGAIN);
+        let _ = host.wait();
+        change(job, "new");
+        job.finish([job.start("--threads 1 --overwrite --suspect-after 200ms")]);
+        assert_eq!(job.sh("find out.state -name 'part-*'"), "", "step {step}");
+        has_tripped
+    });
+}
+
 /// The paused run is itself replacing an output, so it has every means to do harm.
 #[test]
 fn a_run_that_is_paused_at_any_step_harms_no_later_one() {

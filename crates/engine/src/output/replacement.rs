@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_store::{
@@ -25,8 +26,9 @@ use super::{
     inspection, named,
     publish::parent,
 };
-use crate::state::files;
+use crate::state::{cleanup, files};
 
+const GRAVE_SUFFIX: &str = ".replaced";
 const MARKER: &str = ".replaced";
 
 /// Whether `output` is a folder whose list of checksums has this sum.
@@ -72,13 +74,19 @@ pub(super) fn make_room(sealed: &Sealed) -> Result<()> {
         .with_context(|| format!("cannot write in {}", grave.display()))
 }
 
-/// Once the new output is in place, deletes those files of the old one that its list names.
+/// Once the new output is in place, deletes the older ones. There may be several, since a run can
+/// be killed before it gets here and then be replaced itself.
 pub(super) fn remove_old(sealed: &Sealed) {
-    let Some(old) = sealed.replaces else { return };
-    let grave = grave(sealed, old);
-    let Ok(list) = List::read_sealed(&Folder::new(&grave, Arc::default()), old.list) else {
-        return;
+    let is_older = |name: &str| {
+        let epoch = name.strip_suffix(GRAVE_SUFFIX).and_then(|it| it.parse().ok());
+        epoch.is_some_and(|epoch| Epoch(epoch) < cleanup::epoch_of_seal(sealed))
     };
+    files::list(parent(&sealed.staging), is_older).iter().for_each(|grave| empty(grave));
+}
+
+/// Deletes those files of an old output that its list names.
+fn empty(grave: &Path) {
+    let Ok((list, _)) = List::read(&Folder::new(grave, Arc::default())) else { return };
     files::delete_all(&list.0.keys().map(|name| grave.join(name)).collect::<Vec<_>>());
     for folder in named::subfolders(list.0.keys().map(String::as_str)).into_iter().rev() {
         let _ = fs::remove_dir(grave.join(folder));
@@ -87,5 +95,5 @@ pub(super) fn remove_old(sealed: &Sealed) {
 }
 
 fn grave(sealed: &Sealed, old: OldOutput) -> PathBuf {
-    sealed.staging.with_file_name(format!("{}.replaced", old.epoch))
+    sealed.staging.with_file_name(format!("{}{GRAVE_SUFFIX}", old.epoch))
 }

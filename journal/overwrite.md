@@ -20,7 +20,7 @@ all. So a wrong guess costs work, and never the answer.
 
 ## Who may decide
 The planning host leaves a vote and gives way, as one does that cannot find a file. The next host plans too, and launches only if it has the
-same plan and the same differences. The two must have met, and between them have seen most of the roster. Without that, hosts of the old run that
+same plan and the same differences. The two must have met each other or a third, and between them have seen most of the roster. Without that, hosts of the old run that
 start late, one after the other, would add up to two. The price is a second planning, and an epoch for the first host to join.
 
 The option applies only to the launch that a host found when it started. Otherwise a paused run that has it, as every Snakemake rule does,

@@ -204,6 +204,19 @@ fn hosts_overwrite_together_and_never_alone() {
 }
 
 #[test]
+fn a_host_that_starts_after_the_first_vote_can_second_it() {
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    change(&mut job, "new");
+    let hosts = Job::loopback_hosts(3);
+    let start = |index| job.start(&format!("{hosts} --host-index {index} --start-wait 2s {AGAIN}"));
+    let [first, last] = [0, 2].map(start);
+    let has_voted = || !job.sh("find out.state -path '*/overwrite-*' -type f || true").is_empty();
+    wait_until("the first host has voted", has_voted);
+    job.finish([first, start(1), last]);
+}
+
+#[test]
 fn paused_hosts_of_an_unfinished_run_are_fenced() {
     let mut job =
         Job::numbered(12, "[ $LOGSTEP_TASK -lt 6 ] || until [ -e go ]; do sleep 0.1; done", "");

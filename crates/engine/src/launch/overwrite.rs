@@ -187,9 +187,9 @@ pub fn confirm(
 
     let seconds = |(other, beside): (HostId, Vec<HostId>)| {
         let together: BTreeSet<_> = present.iter().chain(&beside).collect();
-        other != *me
-            && (beside.contains(me) || present.contains(&other))
-            && 2 * together.len() > *roster
+        // A host that starts after the first has given way meets only those that were with it.
+        let have_a_host_in_common = present.iter().any(|host| beside.contains(host));
+        other != *me && have_a_host_in_common && 2 * together.len() > *roster
     };
     let patience = 2 * began.elapsed();
     loop {

@@ -324,7 +324,7 @@ def drop_mount(job):
     shared, state = job.site.shared, job.state
     copy = job.folder / f"copy-{len(job.record.events)}"
     part = rng.choice([state, state, *(state / name for name in ("runs", "log", "out"))])
-    fresh = f"{sites.FILESERVER} mount {sites.SERVER} {shared}"
+    fresh = f"{sites.FILESERVER} mount {sites.SERVER} {shared} -o nonempty"
     hide = "mount -t tmpfs none"
     harm, cure = rng.choice(
         [

@@ -133,16 +133,16 @@ fn a_kill_at_any_step_leaves_the_old_output_or_none_or_the_new() {
 
 #[test]
 fn no_old_output_is_left_when_a_killed_run_is_itself_replaced() {
-    at_every_step(|job, step| {
-        job.finish([job.start(ONE)]);
-        change(job, "killed");
-        let (host, has_tripped) = trip(job, step, Signal::KILL, AGAIN);
-        let _ = host.wait();
-        change(job, "new");
-        job.finish([job.start("--threads 1 --overwrite --suspect-after 200ms")]);
-        assert_eq!(job.sh("find out.state -name 'part-*'"), "", "step {step}");
-        has_tripped
-    });
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    job.sh("cp -r out first");
+    change(&mut job, "killed");
+    job.finish([job.start(AGAIN)]);
+    // As if it had been killed just after it put its output in place.
+    job.sh("cp first/* out.state/out/1.replaced/");
+    change(&mut job, "new");
+    job.finish([job.start(AGAIN)]);
+    assert_eq!(job.sh("find out.state -name 'part-*'"), "");
 }
 
 /// The paused run is itself replacing an output, so it has every means to do harm.

@@ -311,7 +311,8 @@ def upgraded_campaign(trial):
     if trial.output.exists():
         assert Call.read(trial.output) == old_answer, "a wrong answer"
     elif part == "evidence" or (part == "cram" and "--cram" in job):
-        assert digest in trial.fail(job + trial.rng.choice([[], ["--overwrite"]]), builds=everywhere)
+        overwrite = trial.rng.choice([[], ["--overwrite"]])
+        assert digest in trial.fail(job + overwrite, builds=everywhere)
         assert trial.status()["saved_tasks"] == before["saved_tasks"]
         trial.succeed(job)
         assert Call.read(trial.output) == old_answer, "a wrong answer"

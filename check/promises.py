@@ -63,6 +63,23 @@ def old_output_stays_whole(events):
             return
 
 
+def has_cause(events, past, end, said):
+    """Whether a command that failed has named something that happened, and that may stop it."""
+    command = select(events, "command", command=end["command"])[0]
+    last_words = "".join(said[-3:])
+    if select(past, "full") and any("No space left" in line for line in said):
+        return True
+    if "most of the hosts have started" in last_words:
+        roster = command["line"][command["line"].index("--hosts") + 1].split(",")
+        lately = end["t"] - 1
+        gone = {it["command"] for it in select(events, "exit") if it["t"] < lately}
+        up = [it for it in select(past, "command") if it["command"] not in gone]
+        return 2 * len({it["host"] for it in up}) <= len(roster)
+    # The last host fails if its mount is wrong. Whether it was the last is not checked.
+    shared = select(events, "job")[0]["shared"]
+    return select(past, "mount", host=command["host"]) and shared in last_words
+
+
 def honest_exits(events):
     """0 means output, 75 follows a request, and only a fault that must stop a host stops it."""
     calm = first_time(events, "calm")
@@ -81,11 +98,7 @@ def honest_exits(events):
         elif status < 0:
             excused = {-9: "KILL", -15: "TERM", -2: "INT"}.get(status) in sent
         else:
-            excused = select(past, "full") and any("No space left" in line for line in said)
-            # The last host fails if its mount is wrong. Whether it was the last is not checked.
-            host = select(events, "command", command=number)[0]["host"]
-            shared = select(events, "job")[0]["shared"]
-            excused = excused or (select(past, "mount", host=host) and shared in "".join(said[-3:]))
+            excused = has_cause(events, past, end, said)
         if not excused:
             yield f"command {number} ended with {status}, saying {said[-2:]}"
 

@@ -52,7 +52,7 @@ class Workload:
 class Stream(Workload):
     """A `stream` job whose mapper logs its starts and ends. The answer is the Unix pipeline's."""
 
-    task_seconds = [0.3, 0.8]
+    task_seconds = 0.3, 0.8
 
     def __init__(self, rng, binary, folder, mapper_log):
         self.memory_mib = rng.choice([32, 32, 64])
@@ -96,7 +96,7 @@ class Stream(Workload):
 class Long(Stream):
     """One that lasts long enough for hosts to be judged, excluded and tried again."""
 
-    task_seconds = [3, 5]
+    task_seconds = 3, 5
 
 
 class Files(Stream):

@@ -28,7 +28,7 @@ use crate::chance;
 /// What can be wrong with one machine's view of a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BadMount {
-    /// It finds the folders in it, and none of the files.
+    /// It finds the folders in it, and only those files that it has made itself.
     Blind,
     /// It reads and writes another folder, which is empty at first, as when a mount drops away.
     Empty,

@@ -34,7 +34,7 @@ pub struct Mount {
     listings: BTreeMap<Inode, (Vec<OsString>, Duration)>,
     /// The folders that it sees wrongly, by the paths that they had then.
     pub spoilt: Vec<(PathBuf, Inode)>,
-    /// Below these folders it finds no file, though it can make some.
+    /// Below these folders it finds no file that another machine has made.
     pub blind_below: BTreeSet<Inode>,
     /// In place of each of these folders it sees another.
     pub detours: BTreeMap<Inode, Inode>,
@@ -76,8 +76,9 @@ impl View<'_> {
     /// What this machine finds under a name in a folder, before it follows any mount.
     pub fn find_in(&mut self, folder: Inode, name: &OsStr, lookup: Lookup) -> Option<Inode> {
         let found = self.look_up(folder, name, lookup)?;
-        let is_file = self.tree.names(found).is_err();
-        let is_hidden = |&top: &Inode| is_file && self.tree.is_within(folder, top);
+        let is_anothers_file =
+            self.tree.names(found).is_err() && self.tree.node(found).creator != Some(self.machine);
+        let is_hidden = |&top: &Inode| is_anothers_file && self.tree.is_within(folder, top);
         (!self.mount.blind_below.iter().any(is_hidden)).then_some(found)
     }
 
@@ -108,6 +109,7 @@ impl View<'_> {
         let ((folder, _), _) = self.entry(path)?;
         let mount = self.tree.node(folder).mount;
         let inode = self.tree.add(content, mode, mount);
+        self.tree.node(inode).creator = Some(self.machine);
         self.add_name(path, inode).map(|()| inode)
     }
 

@@ -35,6 +35,7 @@ pub struct Node {
     pub mode: u32,
     /// [`SHARED`], unless it lies in a folder of one machine's own.
     pub mount: MountId,
+    pub creator: Option<MachineId>,
     /// How often a crash has taken some of its bytes.
     pub losses: u32,
     modified: SystemTime,
@@ -73,7 +74,16 @@ impl Tree {
     /// Makes a file or a folder that has no name yet.
     pub fn add(&mut self, content: Content, mode: u32, mount: MountId) -> Inode {
         let (modified, late_date, unsynced) = (server_date(), None, Vec::new());
-        self.nodes.push(Node { content, mode, mount, losses: 0, modified, late_date, unsynced });
+        self.nodes.push(Node {
+            content,
+            mode,
+            mount,
+            creator: None,
+            losses: 0,
+            modified,
+            late_date,
+            unsynced,
+        });
         self.nodes.len() - 1
     }
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -61,7 +62,8 @@ class Identity:
         )
         self.settings.update(self.opened.changes())
 
-        if hints := self._hints(paths):
+        built = _built_from(tasks.task_texts, texts, paths) if len(texts) <= _HINT_TEXTS else []
+        if hints := self._hints(paths + built):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
@@ -123,6 +125,34 @@ class Identity:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
         return hints
+
+
+def _built_from(names: set[Any], texts: set[Any], paths: list[str]) -> list[str]:
+    """Files whose paths the code may put together, as `f"bams/{sample}.bam"` or `f"chr{n}.h5"` does.
+
+    Workers do not see what another program or a library in C opens, so this is a guess at it.
+    """
+    pieces = {text for text in texts if type(text) is str and "\0" not in text}
+    endings = tuple(text for text in pieces if re.fullmatch(r"[\w.-]*\.[A-Za-z]\w*", text))
+    starts: dict[str, set[str]] = {folder: {""} for folder in ["", *paths]}
+    for folder, start in map(os.path.split, pieces):
+        starts.setdefault(folder, {""}).add(start)
+    found = set()
+    for folder in sorted(starts)[:_HINT_FILES] if endings else ():
+        with suppress(OSError):
+            for name in os.listdir(folder or "."):
+                if not name.endswith(endings):
+                    continue
+                stems = [name[: -len(it)] for it in endings if name.endswith(it)]
+                middles = [
+                    stem[cut:]
+                    for stem in stems
+                    for cut in range(len(stem))
+                    if stem[:cut] in starts[folder]
+                ]
+                if any(it in names or it.isdigit() for it in middles):
+                    found.add(os.path.join(folder, name))
+    return sorted(found)[:_HINT_FILES]
 
 
 def _with_folders(names: set[Any], paths: list[str]) -> set[Any]:

@@ -77,11 +77,13 @@ class Opened:
             if getattr(sys._getframe().f_back, "f_globals", None) is vars(_result):
                 # An earlier result counts by its pairs, however they are cut into parts.
                 return
-            if target := written_by(event, arguments):
-                if os.path.exists(target):
-                    self._in_call[target] = True
-            elif event == "open" and not isinstance(arguments[0], int):
-                self._in_call.setdefault(os.path.abspath(os.fsdecode(arguments[0])), False)
+            # The function may have removed the folder that it is in.
+            with suppress(OSError):
+                if target := written_by(event, arguments):
+                    if os.path.exists(target):
+                        self._in_call[target] = True
+                elif event == "open" and not isinstance(arguments[0], int):
+                    self._in_call.setdefault(os.path.abspath(os.fsdecode(arguments[0])), False)
 
         sys.addaudithook(hook)
 

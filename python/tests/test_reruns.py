@@ -200,6 +200,21 @@ def test_files_that_functions_read_and_then_write_or_remove_do_not_stop_a_rerun(
     assert "is reused" in run(script)
 
 
+@pytest.mark.parametrize("task, path", [("'s'", "in/chrs.txt"), ("1", "in/chr1.txt")])
+def test_a_change_in_a_file_whose_path_is_built_for_a_program_gets_a_warning(run, task, path):
+    script = f"""
+        import subprocess
+        def read(it): yield 0, subprocess.check_output(["cat", f"in/chr{{it}}.txt"])
+        with logstep.Job("out", threads=1) as job: job.run([{task}], map=read)
+    """
+    write(path, "old")
+    run(script)
+    write("in/other.txt", "new")
+    assert "warning" not in run(script)
+    write(path, "new")
+    assert f"warning: the file {path} is not as it was" in run(script)
+
+
 def test_a_change_inside_a_ufunc_is_refused(run):
     script = """
         import numpy

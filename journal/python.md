@@ -80,6 +80,29 @@ which files were there at first, and when the script last ended (`_inputs.py`). 
 an input folder gets only a warning. A result counts by a sum of its records' digests, which does not depend on the cluster.
 Each record also has a checksum, since an independent check once damaged a finished step unnoticed.
 
+## A sample of everyday scripts
+Someone who had read only the guide wrote 107 short scripts: classes and decorators of many kinds, SciPy, pandas, scikit-learn, Biopython,
+Numba, open files and databases, pools inside a mapper, loops of steps, and 24 ways to start a script or to import late (stdin, `-m`, `-c`, pytest,
+coverage, IPython, a notebook). Each was held against plain Python when first run, run again, edited, and edited with `overwrite=True`.
+Of them, 28 also ran on two hosts, and one was killed three times.
+
+| | Right | Refused though unchanged | Wrong after the edit |
+| --- | --- | --- | --- |
+| As found | 100 | 1 | **6** |
+| Now | 106 | 1 | 0 |
+
+No first run was wrong. All six returned the result from before the edit, with status 0. The guide had admitted to four of them.
+
+- **Four read a file that no task names:** `f"data/{sample}.txt"`, `f"chr{n}.txt"`, a module from `import_module`, and a file that step 1 had written for step 2.
+  Reading the code cannot find these. So workers now note what they open, through Python's audit hook (`_opened.py`). A file counts only once its call has
+  succeeded, so a bad one can still be mended. One that the step writes, or that is gone, does not count.
+- **One** went through `__subclasses__()`, and **one** set the precision of `decimal`.
+- **The refusal** is of `START = time.time()`, used in a message. It names the variable. We left it, since nothing tells that from a seed.
+
+Reading the code then showed a wrong first run: `list(sys.stdin)` above `import logstep` passed for harmless, and the restart found stdin empty.
+Fourteen more scripts attacked the mended code, and two are still stale after an edit. In one, h5py opens `f"s_{i}.h5"` from C, unseen by the hook. That now gets a warning, from a guess
+at the paths that the code puts together. It is no refusal, because the file may be another program's output. The other lists a folder whose name it builds, and gets no warning.
+
 ## A step is a whole job
 We expected to need nodes that stay up from step to step, which would have meant a second kind of launch in the
 host and the node. Then we timed an empty `stream` job on 32 nodes: 30 to 40 ms, on a file system in memory. What is
@@ -132,3 +155,14 @@ With forks, on three cores of a crowded machine, alternately, and with smaller i
 | | `Counter` on one core | 1.71, 1.83, 2.07 | 1.71, 1.83, 2.01 |
 
 **An empty round is slower than at 40ce9da,** by 10 to 30 ms here. An empty `stream` job is not, so that is the price of forking and ending the workers at each step.
+Around the engine, a step spends 2.4 to 3.5 ms before it and 2.6 to 3.9 ms after it, against 0.7 and 0.2 at 40ce9da. The worker's own fork, 2.3 ms, comes while a node waits.
+
+We found one needless cost: if a worker was still dying at the end of a step, the dispatcher searched all of `/proc` for orphans. That shows only where
+the worker waits for a core. Twenty rounds on three cores of a machine with a load over 200, alternately, in seconds and without Python's start:
+
+| | 40ce9da | With the search | Without |
+| --- | --- | --- | --- |
+| At normal priority | 1.36, 1.58, 1.27, 1.24, 1.42 | 2.36, 1.95, 1.47, 2.08, 1.91 | 1.65, 1.53, 1.55, 1.72, 1.69 |
+| Under `nice -n -15` | 1.60, 1.58, 1.57, 1.60, 1.64 | 1.76, 1.97, 2.05, 2.02, 1.94 | 1.98, 1.94, 2.07, 2.15, 1.93 |
+
+So **the goal of no worse is still missed,** by about a fifth. Workers that outlive a step would avoid the forks, but would not see what the script has done since.

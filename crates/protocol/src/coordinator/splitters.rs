@@ -22,9 +22,6 @@ pub fn wave_end(sketch: &Sketch, capacity: u64, heavy: u64) -> Option<Vec<u8>> {
 
 /// The keys that weigh more than `bytes`.
 pub fn heavier_than(sketch: &Sketch, bytes: u64) -> Vec<Vec<u8>> {
-    if sketch.weights().all(|weight| weight <= bytes) {
-        return Vec::new();
-    }
     let (mut samples, mut keys) = (sketch.reader(), Vec::new());
     while let Some(weight) = samples.advance() {
         keys.extend((weight > bytes).then(|| samples.key().to_vec()));

@@ -197,17 +197,23 @@ impl Wave {
             (Kind::Sample, Answer::Sampled(sketch, _)) => {
                 self.step = Kind::Shuffle;
                 self.measures.planning += took;
+                let weigh = |(most, all): (u64, u64), it| (most.max(it), all.saturating_add(it));
+                let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
                 // If a key outweighs one thread's share of memory, its node must get fewer other
                 // keys, or it would spill. So cut a range for each node, and not for each thread.
-                let is_uneven = sketch.weights().any(|it| it > members.bytes_a_reducer());
+                let is_uneven = heaviest > members.bytes_a_reducer();
                 let reducers =
                     if is_uneven { members.reducing_nodes() } else { members.reducers() };
                 let starts = splitters::ranges(&sketch, &self.scope.keys.from, &reducers);
                 let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
                 // What one node sends to one other, on average.
-                let bytes_per_pair = sketch.weight() / u64::from(members.nodes()).pow(2);
+                let bytes_per_pair = bytes / u64::from(members.nodes()).pow(2);
                 let giant = members.inbox_bytes().max(PARKED_BYTES * u64::from(members.nodes()));
-                let giants = splitters::heavier_than(&sketch, giant);
+                let giants = if heaviest > giant {
+                    splitters::heavier_than(&sketch, giant)
+                } else {
+                    Vec::new()
+                };
                 Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
             }
             (Kind::Shuffle | Kind::Write(_), Answer::Shuffled(it)) if it.sent != it.received => {

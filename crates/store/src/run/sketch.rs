@@ -1,6 +1,6 @@
 //! Weighted samples of keys, from which key ranges are cut before a byte moves.
 
-use std::mem;
+use std::{cmp::Ordering, mem};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -41,6 +41,13 @@ pub(super) struct Sampler {
     /// The latest sample, which may still gain weight.
     open: Option<(Vec<u8>, u64)>,
     closed: KeyWriter,
+}
+
+/// The next sample of a sketch that is being added to others.
+struct Head<'a> {
+    prefix: Prefix,
+    weight: u64,
+    samples: KeyReader<'a>,
 }
 
 impl Sketch {
@@ -107,22 +114,33 @@ impl Sketch {
     pub fn sum(sketches: &[&Self], resolution: Resolution, seed: u64) -> Self {
         let bytes: usize = sketches.iter().map(|sketch| sketch.bytes()).sum();
         let mut sum = Sampler::new(resolution, seed ^ bytes as u64);
-        let mut readers: Vec<_> = sketches.iter().map(|sketch| sketch.reader()).collect();
-        let advance = |reader: &mut KeyReader| match reader.advance() {
-            Some(weight) => (Prefix::of(reader.key()), weight),
-            None => (Prefix::END, 0),
-        };
-        let mut heads: Vec<_> = readers.iter_mut().map(advance).collect();
-        loop {
-            let order = |&a: &usize, &b: &usize| {
-                let (ours, theirs) = (heads[a].0, heads[b].0);
-                ours.cmp(&theirs).then_with(|| readers[a].key().cmp(readers[b].key()))
-            };
-            let first = (0..heads.len()).min_by(order).filter(|&at| heads[at].0 != Prefix::END);
-            let Some(first) = first else { return sum.finish() };
-            sum.add(readers[first].key(), heads[first].1);
-            heads[first] = advance(&mut readers[first]);
+        let mut heads: Vec<_> = sketches.iter().filter_map(|it| Head::of(it.reader())).collect();
+        while let Some(first) = (0..heads.len()).min_by(|&a, &b| heads[a].order(&heads[b])) {
+            sum.add(heads[first].samples.key(), heads[first].weight);
+            if heads[first].advance().is_none() {
+                heads.remove(first);
+            }
         }
+        sum.finish()
+    }
+}
+
+impl<'a> Head<'a> {
+    fn of(mut samples: KeyReader<'a>) -> Option<Self> {
+        let weight = samples.advance()?;
+        Some(Self { prefix: Prefix::of(samples.key()), weight, samples })
+    }
+
+    #[inline]
+    fn advance(&mut self) -> Option<()> {
+        self.weight = self.samples.advance()?;
+        self.prefix = Prefix::of(self.samples.key());
+        Some(())
+    }
+
+    #[inline]
+    fn order(&self, other: &Self) -> Ordering {
+        self.prefix.cmp(&other.prefix).then_with(|| self.samples.key().cmp(other.samples.key()))
     }
 }
 

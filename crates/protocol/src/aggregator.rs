@@ -10,6 +10,7 @@
 //! size and not with the cluster's.
 
 mod branch;
+mod failures;
 #[cfg(test)]
 mod tests;
 
@@ -91,6 +92,8 @@ impl Aggregator {
             answers.extend(report.step.take());
             sum.add(report, branch.ranks.start.into());
         }
+        failures::thin_out(&mut sum.health.failures);
+        sum.health.limit_text();
         Report { step: Answers::sum(answers, self.branches[0].ranks.start.into()), ..sum }
     }
 

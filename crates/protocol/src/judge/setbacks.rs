@@ -5,19 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use logstep_collective::view::{HostId, NodeId, Trial};
+use logstep_collective::view::{Epoch, HostId, NodeId, Trial};
 use logstep_timing::{FORGIVEN, OVERDUE};
 
 use super::Fault;
 use crate::{
     members::Members,
-    message::health::{Cause, Failure, Milestone, Work, epochs_of, hosts_of},
+    message::health::{Cause, Failure, Milestone, Work, epochs_of},
 };
 
 /// This launch's failures, other than those of map tasks.
 #[derive(Default)]
 pub struct Setbacks {
     failures: Vec<Failure>,
+    /// The hosts that they were on, in each epoch.
+    hosts: BTreeMap<Epoch, BTreeSet<HostId>>,
     /// Nodes that ran a map task when they crashed. That task may have been the cause.
     crashed_mapping: BTreeSet<NodeId>,
 }
@@ -26,6 +28,7 @@ impl Setbacks {
     pub fn handle_failure(&mut self, failure: &Failure) {
         if !failure.attempt.work.is_map() {
             self.failures.push(failure.clone());
+            self.hosts.entry(failure.epoch).or_default().insert(failure.node.host);
         } else if failure.is_crash() {
             self.crashed_mapping.insert(failure.node);
         }
@@ -57,8 +60,8 @@ impl Setbacks {
             (_, Cause::Stall) => members.rank_of(failure.node).is_some(),
             (_, Cause::Timeout) => true,
         };
-        let company = self.failures.iter().filter(|other| other.epoch == failure.epoch);
-        is_telling && failure.age < FORGIVEN && 2 * hosts_of(company).len() <= members.hosts().len()
+        let company = self.hosts.get(&failure.epoch).map_or(0, BTreeSet::len);
+        is_telling && failure.age < FORGIVEN && 2 * company <= members.hosts().len()
     }
 }
 

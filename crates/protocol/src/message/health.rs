@@ -140,7 +140,8 @@ pub struct Milestone {
 /// The failures and delays of some nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HealthReport {
-    /// New since the last report. The same failure may be reported twice.
+    /// New since the last report. The same failure may be reported twice. Of very many at once, the
+    /// tree passes on only some.
     pub failures: Vec<Failure>,
     /// A rank of each host on which a task has succeeded again, since the last report.
     pub recovered: RangeSet,
@@ -297,6 +298,13 @@ impl HealthReport {
     /// Takes in the report of other nodes.
     pub fn add(&mut self, other: Self) {
         self.failures.extend(other.failures);
+        self.limit_text();
+        self.recovered.add(&other.recovered);
+        self.delays.add(other.delays);
+    }
+
+    /// Keeps the text of the first failures only.
+    pub(crate) fn limit_text(&mut self) {
         let mut text_bytes = 0;
         for Failure { message, attempt, .. } in &mut self.failures {
             text_bytes += message.len() + attempt.input.as_ref().map_or(0, String::len);
@@ -304,8 +312,6 @@ impl HealthReport {
                 (*message, attempt.input) = Default::default();
             }
         }
-        self.recovered.add(&other.recovered);
-        self.delays.add(other.delays);
     }
 }
 

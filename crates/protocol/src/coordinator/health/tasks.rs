@@ -30,6 +30,10 @@ const HOSTS: usize = 3;
 /// During an outage, when all tasks fail, a task has this many errors or timeouts.
 const ERRORS_IN_OUTAGE: usize = 6;
 
+/// A retry goes to the best of this many hosts, which take turns. Every thread may fail at once,
+/// and the leader cannot weigh every host for each.
+const CANDIDATES: usize = 64;
+
 /// An error message gives the full error of this many bad tasks. For the rest it gives only their
 /// number and input.
 const SPELLED_OUT: usize = 20;
@@ -159,7 +163,9 @@ impl FailedTasks {
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
             let flaws = |id| (case.failures_on(id), risks_leader(id), failing.is_doubted(id));
-            let Some((host, rank)) = untried.min_by_key(|(host, _)| flaws(host.id)) else {
+            let Some((host, rank)) =
+                untried.take(CANDIDATES).min_by_key(|(host, _)| flaws(host.id))
+            else {
                 continue;
             };
             case.offered_to.insert(rank);

@@ -32,13 +32,17 @@ pub mod status;
 #[doc(hidden)]
 pub mod internals {
     pub use crate::{
+        allocator::tune as tune_allocator,
         host::{
             epoch_log::{EpochLog, LoggedEpoch, Next},
             messages,
         },
         launch::{finish, prepare},
         node::lone_leader::LoneLeader,
-        output::{assembly, checksums, read_back::Bookmarks},
+        output::{
+            assembly, checksums, notes::merge_all as merge_all_notes,
+            packs::append as append_to_pack, read_back::Bookmarks,
+        },
         state::{
             cleanup,
             commit_log::CommitLog,

@@ -12,7 +12,7 @@ use logstep_collective::{
     tree::Place,
     view::{Epoch, Rank, View},
 };
-use logstep_engine::internals::{CommitLog, Folders, assembly, cleanup, manifests};
+use logstep_engine::internals::{CommitLog, Folders, assembly, cleanup, manifests, tune_allocator};
 use logstep_io::time::thread_time;
 use logstep_protocol::{
     aggregator::Aggregator,
@@ -29,7 +29,7 @@ use logstep_protocol::{
 use logstep_store::anchor::Anchor;
 use serde::{Deserialize, Serialize};
 
-use crate::{LAUNCH, Options, SUSPECT_AFTER, receive, send};
+use crate::{LAUNCH, MEMORY_BYTES, Options, SUSPECT_AFTER, receive, send};
 
 /// Several leaders take over in the middle of the map, when the nodes have most to tell them.
 const RECORDS_AN_EPOCH: u64 = 12;
@@ -76,6 +76,7 @@ impl Cost {
 }
 
 pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
+    tune_allocator(MEMORY_BYTES);
     let view = options.view(epoch);
     let log = CommitLog::open(&options.state, &epoch.to_string())?;
     let folders =

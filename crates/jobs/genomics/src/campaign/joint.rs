@@ -1,5 +1,8 @@
 //! The last stage: from the evidence of all samples to the cohort's files.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeMap, io::Write};
 
 use anyhow::Context as _;

@@ -55,10 +55,16 @@ impl RangeSet {
 
     /// The lowest member of both.
     pub fn first_within(&self, other: &Self) -> Option<u64> {
-        if self.ranges.len() > other.ranges.len() {
-            return other.first_within(self);
+        let (mut behind, mut ahead) = (&self.ranges[..], &other.ranges[..]);
+        loop {
+            let next = ahead.first()?;
+            split_while(&mut behind, |range| range.end <= next.start);
+            let start = behind.first()?.start;
+            if start < next.end {
+                return Some(start.max(next.start));
+            }
+            mem::swap(&mut behind, &mut ahead);
         }
-        self.ranges.iter().find_map(|ours| Some(other.touching(ours).next()?.start.max(ours.start)))
     }
 
     /// Counts the numbers from `start` on that are not members, and gives the one after the first `n`.

@@ -74,10 +74,13 @@ the standard comes from the other hosts' real work, and that no other traffic is
 - **That each task is a measurement.** A host is dealt neighbouring tasks, which are alike, so a run of long ones looked
   like a streak. Tasks of one deal now count as one.
 - **That three passes in a row show a host to be mended.** A link that fails for 3 s in every 6 passed them between two
-  failures. The host came back three times in a run of 148 s, which took 1.24x. The passes must now span ten seconds.
+  failures. The host kept coming back in a run of 148 s, which took 1.24x. We made the passes span ten seconds,
+  and it still came back: a trial's clock started once it had connected, so a cut only made it start late. Connecting now counts.
 - **That a slow leader costs no more than another slow host.** The [throttle](throttle.md) took the leader's slow link for a
   congested file server, and held the whole cluster to a quarter of its rate. The judge saw nobody waiting, so the leader
-  stayed for 34 s, and the run took 1.20x. Time under the throttle now counts against a leader that is in doubt.
+  stayed for 34 s, and the run took 1.20x. We charged the time under the throttle to the leader, and that did
+  not help: most of its input was cached, so its tasks were slow too seldom to make a streak. The throttle now disregards a
+  request that takes longer than whole tasks do elsewhere.
 - **That hosts can be excluded as they are found.** In the model of 8,000 hosts with 80 sick, the first design took eight
   epochs, since the gauges convict at different speeds. Hence the wait for those in doubt.
 

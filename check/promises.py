@@ -69,7 +69,12 @@ def has_cause(events, past, end, said):
     last_words = "".join(said[-3:])
     if select(past, "full") and any("No space left" in line for line in said):
         return True
-    if "most of the hosts have started" in last_words:
+    if re.search("most of the hosts have started|only once two hosts", last_words):
+        # Hosts could not agree to overwrite: one was out of touch in this step, or most were down.
+        lines = select(events, "stderr", command=end["command"])
+        began = max([command["t"], *(it["t"] for it in lines if "has returned" in it["text"])])
+        if any(it["since"] < end["t"] and began < it["t"] for it in select(events, "absence")):
+            return True
         roster = command["line"][command["line"].index("--hosts") + 1].split(",")
         lately = end["t"] - 1
         gone = {it["command"] for it in select(events, "exit") if it["t"] < lately}
@@ -116,6 +121,13 @@ def saved_stays_saved(events):
                 return
 
 
+def is_trial(events, start):
+    """Whether an excluded host is repeating the task that it was excluded for."""
+    reason = f"this host is excluded .* task {start['task']} "
+    lines = select(events, "stderr", command=start["command"])
+    return any(line["t"] < start["t"] and re.search(reason, line["text"]) for line in lines)
+
+
 def saved_tasks_rest(events):
     """When N tasks are called saved, N tasks have ended that are never dealt again, bar damage.
 
@@ -125,6 +137,7 @@ def saved_tasks_rest(events):
         return
     damaged = first_time(events, "damage")
     starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
+    starts = [start for start in starts if not is_trial(events, start)]
     ends, absences = select(events, "mapper end"), select(events, "absence")
 
     def back_in_touch(command, away):

@@ -94,7 +94,7 @@ class Stream(Workload):
 
 
 class Long(Stream):
-    """One that lasts long enough for hosts to be judged, excluded and tried again."""
+    """For `--faults sickness`: hosts have time to be judged. Fewer hosts would take too long."""
 
     task_seconds = 3, 5
 

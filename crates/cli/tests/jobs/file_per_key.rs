@@ -1,6 +1,7 @@
-//! Writes a named output for each of twenty keys, slowly enough for a fault to strike meanwhile.
+//! Writes a named output for each of twenty keys, slowly enough for a fault to strike meanwhile. Its
+//! reducers do not return while there is a file `hold`.
 
-use std::{io::Write, path::PathBuf, process::ExitCode, thread, time::Duration};
+use std::{fs, io::Write, path::PathBuf, process::ExitCode, thread, time::Duration};
 
 use clap::Parser;
 use logstep_engine::{ClusterOptions, job::*};
@@ -50,6 +51,9 @@ impl Job for FilePerKey {
             if !self.forget_to_finish {
                 file.finish()?;
             }
+        }
+        while fs::exists("hold")? && !cx.is_cancelled() {
+            thread::sleep(Duration::from_millis(20));
         }
         Ok(())
     }

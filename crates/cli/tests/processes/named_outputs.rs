@@ -22,11 +22,12 @@ fn they_are_those_of_the_serial_run() {
 #[test]
 fn a_killed_reducers_files_do_not_count() {
     let job = Job::new().args(["file_per_key"]);
+    job.write("hold", "");
     let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1");
-    job.sh(
-        "until [ $(find out.state -name '*.part' 2>/dev/null | wc -l) -gt 6 ]; do sleep 0.01; done",
-    );
+    let files = || job.sh("find out.state -name '*.part' 2>/dev/null || true").lines().count();
+    wait_until("reducers have written files", || files() > 6);
     hosts.remove(0).kill();
+    job.sh("rm hold");
     hosts.into_iter().for_each(|host| host.wait().assert_success());
     check(&job);
 }

@@ -44,7 +44,7 @@ samples, CRAM files of 200 GB and a VCF of 2.4 TB. Its notes are a model of the 
 | A node's table | Its own bytes: 16 for each MiB | 5 KB |
 | Files in the state folder | Hosts times phases, + F, + up to 10,000 parts a wave of a `part-*` output | |
 
-The campaign's merged note has about 1 KB for each sample, and up to two entries of the index for each 16 kb of the genome: by estimate 10 MB and 5 MB.
+The campaign's merged note has about 1 KB for each sample, and up to two entries of the index for each 16 kb of the genome: 18 MB in all, [as measured](real-counts.md) with the job's own notes.
 A wave is as large as the cluster's memory, so the real last stage has a few. Each adds half a megabyte to the orders, which would
 pass 16 MiB on one branch at about 250 waves. Python's note has 16 bytes for each 4 MiB task of the next step.
 

@@ -17,6 +17,7 @@ for ever. Before that, its lanes became 130 million slices, every tick walked ev
 | Work on sets of tasks, with all their gaps | Sets are compared only where they interleave, and the rest is copied | A tree would avoid the copy too. Not built |
 | The sample of keys, with threads | Past 4,096 threads the leader cuts a range for each node, and the node cuts it among its threads | 32 samples for each of 256,000 threads are 8 million |
 | Failures' text, with threads | 16 KiB for one, and 2 MiB for a whole report | A wrong command's 2 KiB of stderr on every thread would have been 512 MB |
+| Failures, with hosts times their history | 6 MiB for a whole report, without the text | See [below](#when-everything-fails) |
 | A reducer's memory, with samples | See the last section | |
 
 ## What grows with what
@@ -34,7 +35,7 @@ index, in each file's header and in the VCF's index. A figure marked * is by est
 | Splitters, and the loads of a shuffle | H | |
 | Answers to a save or a reduce; fragments of CRAM files, and their places | H + the samples of a wave | |
 | Orders to assemble, and their answers | H W + S | [5 MB](output-at-size.md) at 10,000 samples, with real notes' sizes modelled |
-| Failures | T, if every thread fails at once | Under 16 MiB. **Not bounded:** a host repeats up to 4,096 to each new leader |
+| Failures | Fixed | At most 8 MiB |
 | A view, among hosts | H | 0.2 MB* |
 | Notes, extents and checksums of parts | In no message: they lie in packs | |
 
@@ -48,7 +49,7 @@ index, in each file's header and in the VCF's index. A figure marked * is by est
 | The scheduler's and the tree's sets of tasks | T + S | Within the leader's memory, below |
 | The plan | S. The planning host also holds a sheet that has a row for each lane | |
 | A node's table of listings | S, and eight pages | |
-| The merged note | S + the genome | [15 MB*](output-at-size.md) at 10,000 samples |
+| The merged note | S + the genome | 18 MB at 10,000 samples |
 
 | Folder | Files | Bytes |
 | --- | --- | --- |
@@ -64,7 +65,7 @@ index, in each file's header and in the VCF's index. A figure marked * is by est
 | The preview of the input | Fixed: 32,768 files | About a second |
 | A new leader reads the log | 32 records, and a snapshot | Under 0.1 s in the model |
 | The slowest tick, which adds up the sample and cuts it | Fixed | See below |
-| The leader merges the notes | H W S | 0.3 GB a wave, and 2.9 GB at 10,000 samples |
+| The leader merges the notes | H W S | 0.3 GB a wave, and 3.2 GB at 10,000 samples |
 | `Job::finish`, the last check, and reading back | S, S squared, and bytes | [Seconds, but for the CRAM files](output-at-size.md) |
 | `--dry-run`, or the rerun of a finished job | L | 33 s for [eight million files](listing.md) in tmpfs |
 
@@ -77,35 +78,65 @@ cause. An error of `merge_notes` or `finish` halts the launch at once. One test 
 timeouts and cuts never count. Nor does a panic of the engine itself, which could be one host's bad memory: a panic that
 struck every leader would go on until the hosts gave up their nodes.
 
+## When everything fails
+A host repeats up to 4,096 failures to each new leader, so 8,000 hosts could send 32 million.
+
+| Option | Outcome |
+| --- | --- |
+| Each host repeats only its share | Not built. The share would be a few dozen, and one crash of a node is 32 failures, so a single bad task would lose attempts |
+| The tree holds the excess back for later ticks | Not built. The leader would still get them all, and new failures would queue behind old ones |
+| The tree leaves some out once a sum passes 6 MiB | Chosen. Nothing changes below about 90,000 failures |
+
+A third of the room goes to the newest failures, trials first. A third is shared evenly among the hosts, for the judge. The last third goes to
+tasks chosen by a hash, which every node and epoch agree on, so that those have all their attempts counted and can be given up.
+A test sends 1.3 million crashes up the tree of 8,000 hosts. No report reaches 9 MiB, and the leader hears at least three failures of each host
+and all five attempts of over 4,000 tasks. If some 30,000 trials fail in one tick, some may go unheard, and their hosts then get no tasks until the next epoch.
+
+Two loops in the leader were quadratic in such a storm. Each retry weighed every host, and now weighs 64. Each failed reducer counted its epoch's
+failures anew. We found both by reading, and have not timed the leader in a storm.
+
 ## Measured
-These are single runs on a crowded machine. Ticks are in processor time, which crowding inflates.
+The machine was shared, with 5 to 15 runnable threads for each core. Ticks are in processor time, which crowding inflates.
+The raw results are `bench/results/rehearsal-*.json`.
 
 `bench/rehearsal --only runs` has 8 nodes of 2 threads, 3.1 Gb in 3,000 contigs, `--cram --gvcf`, and the leader killed once. Every
 read was counted once, and at a hundredth the files equalled the serial run's. Memory is the most that any node held, pairs included.
+These are single runs of 6922c98.
 
 | Patients x lanes | Largest message | Slowest tick | Memory | Log | State files | Phases | Storage requests |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1,000 x 100 | 0.04 MiB | 1.9 ms | 29 MiB | 177 KB | 41 | 2 | 32,349 |
-| 1,000 x 1,000 | 0.04 MiB | 1.4 ms | 82 MiB | 184 KB | 40 | 2 | 87,313 |
-| 1,000 x 10,000 | 0.04 MiB | 9.5 ms | 168 MiB | 196 KB | 94 | 16 | 728,207 |
-| 10,000 x 100 | 0.43 MiB | 11.3 ms | **478 MiB**, see below | 1,967 KB | 55 | 2 | 337,734 |
+| 1,000 x 100 | 0.04 MiB | 3.7 ms | 33 MiB | 198 KB | 43 | 2 | 37,576 |
+| 1,000 x 1,000 | 0.04 MiB | 4.8 ms | 90 MiB | 207 KB | 58 | 6 | 114,635 |
+| 1,000 x 10,000 | 0.04 MiB | 6.9 ms | 167 MiB | 334 KB | 244 | 34 | 826,676 |
+| 10,000 x 100 | 0.44 MiB | 10.1 ms | 124 MiB | 1,967 KB | 54 | 2 | 375,516 |
 
-The first three rows were measured before reducers [appended to CRAM files](cram.md). The first two were repeated afterwards, with 33 and 83 MiB,
-and 1.3 and 3.4 ms. The third has not been repeated, and nor has the fourth since its cause was mended.
+Files follow the phases. An earlier run of the third row took 248 s and not 588, and had 16 phases and 94 files.
 
-`large_leader` has the production coordinator, tree, encodings and log for 8,000 hosts of 32 threads. Its nodes are a model, and write no notes.
-
-| Input | Largest message | Slowest tick, two runs | Memory | Largest record |
-| --- | --- | --- | --- | --- |
-| 10,000 samples of 1,000 lanes | 0.97 MiB | **56** and 36 ms | 48 MiB | 0.49 MB |
-| 1,000 pairs of 500 GB files | 0.54 MiB | 37 and 42 ms | 36 MiB | 0.23 MB |
-
-Those runs had no fragments of CRAM files. With them, one tick took **2.65 s**, and with pairs the leader held 116 MiB and the largest message was 1.5 MiB.
-The leader joins a checksum for each fragment, and the crate did that by squaring matrices. `store::sum` now uses a table. With 60 pairs on 8,000 hosts the slowest tick
-then took **109** and **89** ms, on a machine with ten runnable threads for each core. So the limit of 50 ms is not shown, and the full runs have not been repeated.
-
-With lanes of real size, tasks finished 0.96 times as fast in a sheet of 1,000 patients as in one of two. That is one round of
+With lanes of real size, tasks finished 1.05, 0.95 and 1.05 times as fast in a sheet of 1,000 patients as in one of two. That is
 `bench/rehearsal --only rate`, on six cores.
+
+`large_leader` has the production coordinator, tree, encodings, log and allocator for 8,000 hosts of 32 threads. Its nodes are a model.
+
+| Input | Largest message | Slowest tick, three runs | Mean tick | Memory | Largest record |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 samples of 1,000 lanes | 0.93 MiB | 34, **64** and 41 ms | 6 ms | 52 MiB | 0.49 MB |
+| 1,000 pairs of 500 GB files | 1.52 MiB | 25, 27 and 32 ms | 4 ms | 110 MiB | 0.23 MB |
+
+So one run in six missed the limit of 50 ms. We did not have a profile of that run. In the next, the slowest ticks were those that add up the sample
+and cut it, and they took from 23 ms up. We suspect the crowding, but no quiet machine has confirmed that.
+
+Three ticks were slower at first.
+
+| Tick | Took | Cause | Now |
+| --- | --- | --- | --- |
+| Laying out the CRAM files | 2.65 s | The crate joined checksums by squaring matrices | `store::sum` uses a table |
+| Adding up the sample, with 60 pairs | 89 to 111 ms | We blamed `Layout::of`, but 78 ms were in `memcmp`. The merge went on comparing sketches that had ended | It drops them |
+| After a save of pairs | 44 and 65 ms were those runs' slowest | 35 ms went on a binary search for each stretch of saved tasks | `RangeSet::first_within` skips whole stretches |
+
+The model's nodes write no notes, since no note enters a message or a tick. The leader reads them from storage, and
+`cargo test -p logstep-genomics --lib real_campaign -- --ignored --nocapture` measures that apart. It has the job's own notes and `merge_notes`,
+and the leader's code, for 8,000 nodes and 10,000 samples. The counts in the notes are made up to be as large as real ones, they have no unreliable regions,
+and `finish` is not called. 3.2 GB of notes became 18 MB, and the whole test held 149 MiB. Added to the model's 52, that is within 256.
 
 ## A reducer that grew with each sample
 Our first rehearsal with 10,000 patients missed the limit: a node of 192 MiB held 478. We suspected the leader's notes, but every
@@ -113,4 +144,4 @@ reducer grew, by about 300 KB for each sample that it wrote, and only with both 
 a heap of 417, so it was fragmentation and no leak.
 The gzip encoder of the CRAM index asks for an aligned block, and we take it that glibc 2.36 did not
 reuse those. With libdeflate in its place, the same 1,200 samples take a heap of 61 MiB. The index is now held whole while it is compressed:
-by estimate 15 MB for the largest sample.
+by estimate 15 MB for the largest sample. The rehearsal's nodes now hold 124 MiB.

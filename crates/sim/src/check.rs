@@ -32,7 +32,7 @@ use crate::{
     },
     fault,
     job::{
-        Spec, attempts,
+        Spec, attempts, reducers,
         reference::{self, Output},
     },
     saved_work::SavedWork,
@@ -59,6 +59,7 @@ pub struct Checker {
     pub log_reader: Option<Pid>,
     tasks: u64,
     answer: Output,
+    keys: reducers::Keys,
     /// The output's files when it appeared.
     committed: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// The attempt whose pairs are in it, for each task that has any.
@@ -84,7 +85,12 @@ pub fn checker<T>(use_it: impl FnOnce(&mut Checker) -> T) -> T {
 impl Checker {
     /// For a job that has not started.
     pub fn new(job: &Spec) -> Self {
-        Self { tasks: job.tasks, answer: reference::answer(job), ..Self::default() }
+        Self {
+            tasks: job.tasks,
+            answer: reference::answer(job),
+            keys: reducers::Keys::of(job),
+            ..Self::default()
+        }
     }
 
     /// Whether the output has appeared.
@@ -142,6 +148,11 @@ impl Checker {
                 }
                 Some("part") => self.saved_work.note_part(path),
                 _ => {}
+            }
+        }
+        if call == Call::Sync && path.extension().is_some_and(|it| it == "manifest") {
+            for (path, bytes) in server(|server| server.read_all(path)) {
+                self.saved_work.note_manifest(&path, bytes);
             }
         }
         if call == Call::Link && path.ancestors().any(fault::is_staging) {
@@ -250,7 +261,7 @@ impl Checker {
             }
             (STOPPED, _) if excuses::allow_stop() => trace::count("commands that stopped", 1),
             (1, Some(cause))
-                if excuses::allow_failure(machine, &cause) || is_true_anyway(&cause) =>
+                if excuses::allow_failure(pid, &cause) || self.is_true_anyway(&cause) =>
             {
                 trace::count("commands that failed with a cause", 1);
                 self.complaints.push(cause);
@@ -261,14 +272,14 @@ impl Checker {
             )),
         }
     }
-}
 
-/// Whether a failure's cause holds though its faults have passed: a call has gone wrong too often.
-fn is_true_anyway(cause: &str) -> bool {
-    let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
-    let is_unlucky = attempts::unlucky_tasks().iter().any(is_named)
-        || attempts::has_unlucky_reducer() && cause.contains("the reducer of the keys");
-    excuses::needed("a call that went wrong four times was given up", is_unlucky)
+    /// Whether a failure's cause holds though its faults have passed: a call has gone wrong too often.
+    fn is_true_anyway(&self, cause: &str) -> bool {
+        let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
+        let is_unlucky = attempts::unlucky_tasks().iter().any(is_named)
+            || reducers::names_an_unlucky_one(cause, &self.keys);
+        excuses::needed("a call that went wrong four times was given up", is_unlucky)
+    }
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

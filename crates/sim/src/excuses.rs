@@ -11,7 +11,7 @@ use std::{
 };
 
 use crate::{
-    executor,
+    executor::{self, Pid},
     fake::machines::{self, MachineId},
     site::Term,
     trace,
@@ -64,8 +64,8 @@ thread_local! {
     static GRANTS: RefCell<Vec<Grant>> = RefCell::default();
     /// The causes that have been excused since all processes were last gone.
     static CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
-    /// For how long each machine's command was last paused, and when it woke.
-    static SLEEPS: RefCell<BTreeMap<MachineId, (Duration, Duration)>> = RefCell::default();
+    /// For how long each command was last paused, and when it woke.
+    static SLEEPS: RefCell<BTreeMap<Pid, (Duration, Duration)>> = RefCell::default();
 }
 
 impl Excuse {
@@ -107,8 +107,8 @@ pub fn grant_one_stall(machine: MachineId) {
 }
 
 /// Takes in that a command wakes. For it, no time has passed since it was paused.
-pub fn note_waking(machine: MachineId, slept: Duration) {
-    SLEEPS.with_borrow_mut(|sleeps| sleeps.insert(machine, (slept, executor::now())));
+pub fn note_waking(command: Pid, slept: Duration) {
+    SLEEPS.with_borrow_mut(|sleeps| sleeps.insert(command, (slept, executor::now())));
 }
 
 /// Ends the excuses of the faults that have this term.
@@ -133,10 +133,11 @@ pub fn needed(name: &str, is_needed: bool) -> bool {
     is_needed
 }
 
-/// Whether the command on a machine may fail with this cause. A fault of one machine has to be on
-/// that one, or on the one that the cause names.
-pub fn allow_failure(machine: MachineId, cause: &str) -> bool {
-    let sleep = SLEEPS.with_borrow(|sleeps| sleeps.get(&machine).copied());
+/// Whether a command may fail with this cause. A fault of one machine has to be on the command's
+/// own, or on the one that the cause names.
+pub fn allow_failure(command: Pid, cause: &str) -> bool {
+    let machine = machines::of(command);
+    let sleep = SLEEPS.with_borrow(|sleeps| sleeps.get(&command).copied());
     let (slept, _) =
         sleep.filter(|&(_, woke)| executor::now() < woke + AFTERMATH).unwrap_or_default();
     let explains = |grant: &Grant| {

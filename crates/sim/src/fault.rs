@@ -274,7 +274,7 @@ fn pause(victims: Vec<Pid>, term: Term) {
     cure_after(term, move || {
         for victim in victims {
             if processes::is_command(victim) {
-                excuses::note_waking(machines::of(victim), executor::now() - since);
+                excuses::note_waking(victim, executor::now() - since);
             }
             executor::resume(victim);
         }

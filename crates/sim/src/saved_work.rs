@@ -9,8 +9,13 @@ use std::{
     time::Duration,
 };
 
-use logstep_protocol::saved::{entry::Loss, ledger::Ledger, manifest::Manifest};
-use logstep_store::ranges::RangeSet;
+use logstep_protocol::saved::{
+    entry::Loss,
+    files::AppendedFile,
+    ledger::Ledger,
+    manifest::{Directory, Manifest},
+};
+use logstep_store::{ranges::RangeSet, run::Extent};
 
 use crate::{
     excuses, executor,
@@ -34,6 +39,8 @@ pub struct SavedWork {
     links: Vec<Vec<PathBuf>>,
     /// The spills that lost bytes in a crash. They were not synced, so no saved work lay in them.
     unsynced: Vec<PathBuf>,
+    /// The bytes of each manifest when it was synced, by its file name. The engine deletes them.
+    manifests: BTreeMap<String, Vec<u8>>,
     /// Every part so far.
     parts: Vec<PathBuf>,
     /// The sealed folders that were withdrawn, and the parts whose only names they held.
@@ -75,6 +82,11 @@ impl SavedWork {
 
     pub fn note_lost_writes(&mut self, spills: impl Iterator<Item = PathBuf>) {
         self.unsynced.extend(spills);
+    }
+
+    pub fn note_manifest(&mut self, path: &Path, bytes: Vec<u8>) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        self.manifests.insert(name.into_owned(), bytes);
     }
 
     pub fn note_part(&mut self, path: &Path) {
@@ -128,18 +140,12 @@ impl SavedWork {
                 violation(format!("{file} was given up, though no fault had damaged it"));
             }
         }
-        // The manifests are deleted by now. But a pack's name tells its phase, and only a phase with
-        // loose files can have named any other.
-        let may_name = |manifest: &Manifest, file: &String| match file.rsplit_once('.') {
-            Some((_, "spill" | "large")) => manifest.loose_files > 0,
-            Some((_, "part" | "section")) => manifest.has_appended,
-            _ => manifest.owns(file),
-        };
         let damaged: Vec<_> = loss.files.iter().filter(|it| is_among(&self.damaged, it)).collect();
-        let is_hit = |it: &&Manifest| damaged.iter().any(|file| may_name(it, file));
         for (stage, lost) in before.shape().stages().zip(&loss.units) {
-            let hit: RangeSet =
-                before.manifests(stage).iter().filter(is_hit).map(|it| &it.units).collect();
+            let mut hit = RangeSet::default();
+            for manifest in before.manifests(stage) {
+                damaged.iter().for_each(|file| hit.add(&self.units_in(file, manifest)));
+            }
             if lost.within(&hit) != *lost {
                 violation(format!(
                     "{:?} cost the units {lost:?}, and held at most {hit:?}",
@@ -151,6 +157,31 @@ impl SavedWork {
         let tasks = saved(before).saturating_sub(saved(after));
         excuses::needed("the saved tasks in a damaged file ran again", tasks > 0);
         self.losses.insert(after.phases(), tasks);
+    }
+
+    /// The units of a manifest that may lie in a file. A part or a section holds one group's at most.
+    /// A pack's name tells its phase, and only a phase with loose files can have named any other.
+    fn units_in(&self, file: &str, manifest: &Manifest) -> RangeSet {
+        match file.rsplit_once('.') {
+            Some((_, "part" | "section")) if manifest.has_appended => {
+                let Some(appended) = self.appended_in(manifest) else {
+                    violation(format!("{} was saved, but not synced whole", manifest.file()))
+                };
+                let own = appended.iter().find(|it| it.content.file == file);
+                own.map(|it| manifest.units.within(&it.group.into())).unwrap_or_default()
+            }
+            Some((_, "spill" | "large")) if manifest.loose_files > 0 => manifest.units.clone(),
+            Some((_, "part" | "section" | "spill" | "large")) => RangeSet::default(),
+            _ if manifest.owns(file) => manifest.units.clone(),
+            _ => RangeSet::default(),
+        }
+    }
+
+    fn appended_in(&self, manifest: &Manifest) -> Option<Vec<AppendedFile>> {
+        let bytes = self.manifests.get(&manifest.file())?;
+        let at = |it: Extent| bytes.get(it.offset as usize..(it.offset + it.bytes) as usize);
+        let directory: Directory = postcard::from_bytes(at(manifest.directory)?).ok()?;
+        postcard::from_bytes(at(directory.appended)?).ok()
     }
 
     /// Holds each announcement against all that has happened since. `counted` has the attempts whose

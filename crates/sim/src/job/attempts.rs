@@ -20,8 +20,8 @@ use crate::{
 /// How often a call that is at work asks whether it is still wanted.
 const HEED_EVERY: Duration = Duration::from_millis(500);
 
-/// A task that has gone wrong so many times may fail the job.
-const BAD_AFTER: usize = 4;
+/// A task or a reducer that has gone wrong so many times may fail the job.
+pub(super) const BAD_AFTER: usize = 4;
 
 /// One call of `map`.
 #[derive(Clone, Copy, Debug)]
@@ -61,8 +61,6 @@ struct Record {
     bad_task: Option<(u64, Mishap)>,
     /// The task of each map call that has gone wrong by chance.
     spoilt: Vec<u64>,
-    /// How many reduce calls have.
-    spoilt_reducers: usize,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -78,11 +76,6 @@ pub fn unlucky_tasks() -> Vec<TaskId> {
         let times = |task| spoilt.iter().filter(|&it| it == task).count();
         attempts.iter().filter(|it| times(&it.task) >= BAD_AFTER).map(|it| it.id).collect()
     })
-}
-
-/// Whether chance has made reducers go wrong as often as one that is given up must.
-pub fn has_unlucky_reducer() -> bool {
-    RECORD.with_borrow(|record| record.spoilt_reducers >= BAD_AFTER)
 }
 
 /// Whether some task goes wrong wherever it runs.
@@ -119,8 +112,14 @@ pub(super) fn end(attempt: u32) {
     RECORD.with_borrow_mut(|it| it.attempts[attempt as usize].ended = Some(executor::now()));
 }
 
-/// Takes as long as a call's work does on this machine, unless the call goes wrong.
-pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
+/// Takes as long as a call's work does on this machine, unless the call goes wrong. Just before
+/// it does, `on_mishap` runs.
+pub(super) fn work(
+    call: Call,
+    time: Duration,
+    cx: &Context,
+    on_mishap: impl FnOnce(),
+) -> Result<()> {
     let (pid, machine) = (executor::current_pid(), machines::current());
     note!(Calls, "machine {machine}, process {pid}: {call:?}");
     event::emit(if call == Call::Reduce {
@@ -144,7 +143,7 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     let mishap = RECORD.with_borrow_mut(|record| match (call, record.bad_task) {
         (Call::Map(task), Some((bad, mishap))) if task == bad => Some(mishap),
         (Call::Map(task), _) => record.next_map.take().inspect(|_| record.spoilt.push(task)),
-        (Call::Reduce, _) => record.next_reduce.take().inspect(|_| record.spoilt_reducers += 1),
+        (Call::Reduce, _) => record.next_reduce.take(),
     });
     let Some(mishap) = mishap else { return Ok(()) };
     note!(Events, "machine {machine}: {call:?} {mishap:?}");
@@ -152,6 +151,7 @@ pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     if !is_bad_task {
         fault::note_mishap();
     }
+    on_mishap();
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),
         Mishap::Panics => panic!("the call went wrong"),

@@ -58,7 +58,7 @@ excuse. These are of seeds 0 to 99,999 at 48db886.
 
 | Excused | Only if | Seeds |
 | --- | --- | --- |
-| A command fails | Its cause names a fault that ended at most a minute ago, not counting the command's own pause. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
+| A command fails | Its cause names a fault that ended at most a minute ago, not counting a pause of that very process. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
 | A file is given up | That file was damaged. | 6.3% |
 | | Or it is a spill that a crash cut short. | 0.13% |
 | A host is excluded | A fault struck it, or a cut had it at one end, at most a minute ago. | 5.5% |
@@ -68,10 +68,25 @@ excuse. These are of seeds 0 to 99,999 at 48db886.
 | Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 2.5% |
 | A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.17% |
 | The user has to kill a node | Its host's only thread hangs, there is no `--task-timeout`, and the job needs that thread: no other can run a task, or a bad task has yet to fail on this one of at most three hosts. | 0.05% |
-| A task or a reducer is given up | It went wrong four times by chance. | under 0.01% |
+| A task or a reducer is given up | That very one went wrong four times by chance. | under 0.01% |
 
 A spill's name does not tell its phase, so its damage excuses the tasks of any phase that has spills. The two excuses
 for [wrong mounts](mounts.md) are gone, and so is the one for a stall of the file server.
+
+A review found three excuses still wider than their faults. They were narrowed after the shares above were measured.
+
+- **A damaged part or section** excused the loss of every group that had appended to a file. Now it excuses the one group that
+  its manifest lists it under, and a part of the last stage excuses none. The checker keeps each manifest as it was synced.
+  The planted bug `other-groups-discarded` passed seeds 0 to 1,999 before, and now fails 18 of them, from seed 96.
+- **Four mishaps of any reducers** excused giving up any reducer. Now they count only for the one that the cause names
+  (`job/reducers.rs`). A call is not told its range, so it counts if it had the first key from the range's start on, all four
+  times in one stage. `chain` goes wrong before it reads, so only its first key is known.
+- **A pause** lengthened the excuses of whichever command ran on that machine. Now it belongs to the process.
+
+Few seeds give a reducer up, so we tried that check on a copy in which a reducer's mishap recurs in every reducer until the next
+launch. Of 3,000 seeds, 5% needed the excuse and got it, and four did not. In those, nodes crashed in every epoch, and the
+engine named a reducer that the checker had not seen crash four times. The engine holds a crash against each reducer that runs
+on the node, which would explain it. If a real seed shows this, the check will fail it.
 
 Three excuses are wider than they were, each because the engine was right and the check was not:
 

@@ -31,6 +31,7 @@ a MooseFS file server on one machine.
 - [Second opinions on damage](second-opinions.md): one host's word destroys no saved work.
 - [Naming the code that made saved work](digests.md): digests made by the build, hosts of several builds, and a damaged index.
 - [Skew, and the memory limit](skew.md): giant keys, hot ranges and a slow node.
+- [Pairs coded against their neighbours](coded-pairs.md): half the bytes, and all of a node's threads.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.
 - [What `--dry-run` foretells](dry-run.md): storage's traffic, from the first reads of a few lanes.
 - [Planning, and a silent host](planning.md): two waits in which storage sends nothing.
@@ -62,12 +63,14 @@ a MooseFS file server on one machine.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples share a file.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
 - [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
+- [Many cores inflate one gzip file](parallel-inflating.md): placeholders, and a checksum of text that is not yet known.
 - [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.
 
 ## Measurements
 
 - [The baseline](baseline.md): the first commit that ran a campaign.
 - [The campaign](campaign.md): against its floor, and against bwa + samtools + bcftools.
+- [A whole genome on one host](whole-genome.md): the bottlenecks in turn, and what still lies above the floor.
 - [Grouping, and tiny tasks](grouping.md): the engine alone, against MR-MPI and Spark.
 - [Leases](leases.md): a promise stricter than anyone needed, what it cost, and its removal.
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.

@@ -1,5 +1,7 @@
 # One large pair of gzip files
 
+*Tasks now [inflate their slices side by side](parallel-inflating.md). The cursors are as described here, but the figures are from before.*
+
 **The problem.** A genome arrives as a few huge gzip files, and a pair was one task: four hosts were no faster
 than one. `logstep split` cured that by tripling the traffic to storage, which is what limits a campaign.
 gzip can be entered only with the 32 KiB of text before, and the second file must be cut after the same
@@ -90,5 +92,4 @@ The 4.45 GB pair was 60 Mb at 126x, packed by `pigz -1`, and so 13% larger than 
 - **Repairs.** A lane used to be saved whole or not at all, so a damaged file could be replaced. Now some of its
   slices may be saved first, and the resume would refuse the new file, days into a campaign. So the log records
   which tasks ended a launch, and a file that one of them read may change. Its work is then done again.
-- **One lane is at best as fast as one inflating core,** whatever the cluster. For BGZF and plain files that limit could be
-  lifted, since their slices can be counted side by side. That is not done.
+- **One lane was at best as fast as one inflating core,** whatever the cluster, until [that limit was lifted](parallel-inflating.md).

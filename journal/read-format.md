@@ -1,5 +1,7 @@
 # How a read crosses the first shuffle
 
+*Pairs have since been [halved](coded-pairs.md). The sizes here are from before.*
+
 ## The problem
 Every read is a pair in memory until its patient is done, and goes to storage if it does not fit. Its
 size decides how large a patient a cluster holds. Packing it is also work on every base, and aligning

@@ -1,0 +1,93 @@
+# Many cores inflate one gzip file
+
+**The problem.** [Cursors](large-files.md) spread one lane over the cluster, but each task inflated its whole slice
+before the next could start. So a lane went as fast as one core inflates, and the scheduler gave it eight threads. A
+cluster then had an eighth as many patients open as it had threads, and their aligned reads went to storage and came
+back. On one host of 32 cores the same chain left nearly half of the cores idle.
+
+## The design (b9b2884)
+
+A task inflates its slice *blind*, before its cursor comes, as pugz and rapidgzip do. It guesses where a deflate block
+starts, and gives each byte of the unknown window a placeholder. Three things are our own.
+
+- **A cursor needs more than the window.** It also has the number of records, by which the second file is cut, and
+  gzip's running checksum. Both depend on what the placeholders stand for. But CRC-32 is linear, so the task adds up,
+  for each symbol, how often it occurs and the weights of its places (`blind::tally`). Given the window, those sums yield the
+  lines and the checksum without the text. The step for which later tasks wait took 0.7 to 1.5 ms for a slice of 28 MiB,
+  which zlib-rs inflates in 104 to 113 ms.
+- **A guess cannot change an answer.** Once the cursor comes, the task *walks* its slice with zlib, and leaps over a
+  stretch only if it arrives at the very bit at which that starts. All errors come from the walk.
+- **It keeps tokens, not text.** They take about half the room, and give the text again without Huffman decoding.
+
+The second file's slice can only be guessed from an earlier cursor, so a task starts in the middle and works outwards as
+nearer cursors make it surer (`fastq::pace`). BGZF and plain files have no window. Their text is known at once, and only
+the count of records passes down the chain.
+
+Such a sequence is *wide*: it gets 128 threads before the next gets any (55164ee). That number, and the 16 slices of a file
+that may be read at once, are estimates from the shares of a task's time. We have not run one lane on more than 32 cores.
+
+## The rival
+
+The simpler design changes only the scheduler: finish open lanes first, and let one core at a time inflate each file.
+It is e33081b, which 5794aff undoes.
+
+`bench/gzip-cohort` has 24 patients in 9.5 GB, eight hosts of 8 threads and 256 MiB, and a server that takes 300 s to send the
+input. All four ran at once on eight cores of a crowded machine, three times. So the times say little, except that the cores were
+often the limit. Every VCF equalled its program's serial run's.
+
+| | Traffic over input + output (goal: 1.1) | GB written | Seconds |
+| --- | --- | --- | --- |
+| 40ce9da | 2.523, 2.524, 2.249 | 7.33, 7.47, 6.29 | 609, 609, 771 |
+| The rival | 1.277, 1.082, 1.173 | 1.03, 0.33, 1.18 | 522, 381, 859 |
+| **Side by side** | 1.091, 1.080, 1.130 | 0.33, 0.33, 0.80 | 430, 377, 688 |
+| with the leader's host killed half-way | 1.130, 1.091, 1.147 | 0.50, 0.33, 0.79 | 447, 378, 728 |
+
+**The goal is met in two rounds of three, and with a host killed in one.** With no map output saved, 0.33 GB is written. The
+evidence and the output's last check cost about 0.06, so little is to spare. More is written in the slow rounds, probably because
+reads then waited longer than `--save-every`.
+
+In the quickest round the rival is as good, since one core can inflate all that this server sends. So it is the scheduler that
+saves the traffic. We kept blind inflating for faster storage: with one inflater for each file, the whole genome's map took 54 s
+at 40ce9da, and it takes about 34 s with many.
+
+With fast storage, `bench/large-files --mbit 40000` took 16.4 and 16.5 s for one pair, and 11.0 and 10.5 s in task-sized files. That is
+1.5x to 1.6x, where it had been 2.3x, and **the goal of 1.25x is missed.** It was measured before 4fde8cf and a315730, which are meant to help.
+
+## What it costs
+
+Blind inflating is 2.3 times the work. For one slice of 147 MB of text, the least of twelve on a busy machine:
+
+| | ms |
+| --- | --- |
+| zlib-rs | 104 to 113 |
+| Blind, with the tally | 210 to 225 |
+| The text from its tokens | 41 to 46 |
+
+On [the whole genome](whole-genome.md) it is 18% of all CPU time, where inflating once in order would be about 7%.
+
+- Compiling the two loops for AVX2 and BMI2 gained nothing (210 and 213 ms), and was not kept.
+- Eight sums for each symbol instead of four took the tally from 29% of that test to 24%. Runs of one quality had made
+  each addition wait for an earlier one.
+- **That change cost 4% of a whole job,** in the kernel. The larger table was mapped afresh for each stretch, and read before
+  it was written. So each page was first the zero page, and replacing that interrupted all 32 threads. A thread now keeps its
+  table (e5e0fc4), and its memory for tokens too, whose clearing had been 2.8% (d0ad66c).
+
+## The kernel read what we did not ask for
+
+The first run of `bench/gzip-cohort` spilled nothing and still gave 1.14x. The server had sent 762 MB more than the nodes
+had read. We blamed TCP's headers, but a plain `cat` showed 0.15% of overhead. It was the kernel's read-ahead, which ran on into the
+next host's slice. A task now turns that off and asks for its own bytes (56ba239), which left 258 MB.
+
+## Damage
+
+- `FUZZ_SEEDS=2000 cargo test -p logstep-compressed whatever_is_scouted` holds random files, guesses and damage against zlib:
+  stored, fixed and empty blocks, many members, and gzip files inside stored blocks, which are false starts that decode well.
+- Once, we damaged one file of a pair 210 times and ran whole jobs on 12 threads. The files were of seven kinds: zlib's levels
+  1 and 4, stored blocks, fixed codes, 13 members, pigz and BGZF. The damage was a flipped bit, a cut, a wrong checksum or length in any
+  member, bytes zeroed, dropped or repeated, and bytes after the end. Every job named the file and left no output.
+- The `large_files` tests keep a few such cases, and kill hosts in the middle of a file.
+
+## Left undone
+
+A file of only stored or fixed-code blocks is inflated by one core at a time, since those have too short a header to be found.
+So is any file on a node with under 24 MiB for each thread. The scheduler knows of neither, and its threads then wait.

@@ -73,7 +73,7 @@ fn a_report_that_cannot_be_written_does_not_hold_back_the_output() {
     job.allow(0);
     let host = job.start("--nodes 2");
     wait_until("a task runs", || !job.attempts().is_empty());
-    job.sh("mkdir out.state/report.html");
+    job.sh("cd out.state; until mkdir report.html; do rm report.html; done");
     job.allow_all();
     let exit = host.wait();
     exit.assert_success();

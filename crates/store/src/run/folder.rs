@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     anchor::{Anchor, WrongMount},
-    storage::{is_local, refresh, sync},
+    storage::{is_local, refresh, sync, until_seen},
     sum::{Sum, Summer},
 };
 
@@ -191,6 +191,14 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
     }
 }
 
+fn is_listed(path: &Path) -> io::Result<bool> {
+    let Some((folder, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        names => names?.try_fold(false, |found, it| Ok(found | (it?.file_name() == name))),
+    }
+}
+
 impl Folder {
     /// A folder that exists already, and counts as shared.
     pub fn new(path: &Path, traffic: Arc<Traffic>) -> Self {
@@ -300,16 +308,24 @@ impl Folder {
 
     /// Opens a file that should be there.
     pub fn open(&self, name: &str) -> Result<Reader, Error> {
-        // Look twice, since a client may stop being blind between the file and the marker.
-        for _ in 0..2 {
-            if let Some(file) =
-                self.anchor.find(&self.path_of(name)).map_err(self.failed("read", name))?
-            {
-                return Ok(Reader { folder: self.clone(), name: name.to_owned(), file });
+        let path = self.path_of(name);
+        let look = || {
+            // Look twice, since a client may stop being blind between the file and the marker.
+            for _ in 0..2 {
+                if let Some(file) = self.anchor.find(&path)? {
+                    return Ok(Some(Some(file)));
+                }
+                self.check_mount()?;
             }
-            self.check_mount().map_err(self.failed("read", name))?;
+            // A client may find only the files that it made itself, and the marker may be one of
+            // them. So a file is not missing while its folder lists it.
+            io::Result::Ok((!is_listed(&path)?).then_some(None))
+        };
+        let found = until_seen(look).and_then(|it| it.ok_or_else(|| self.anchor.refuse(&path)));
+        match found.map_err(self.failed("read", name))? {
+            Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),
+            None => Err(self.damaged(name, Flaw::Missing)),
         }
-        Err(self.damaged(name, Flaw::Missing))
     }
 
     /// The error for a file that is not what was written.

@@ -27,7 +27,7 @@ no request. It also tells a deleted `runs` from a hidden one, with no second hos
 - **A link goes by two paths, and gives no handle.** So a part that has been linked into the staging folder is opened
   there, before the leader deletes its saved name.
 - **A file is missing** only if an open handle on its folder, on the shared mount, lacks the name. The folder's
-  marker must be in sight too, for a client that lists folders and finds no files.
+  marker must be in sight too, and the folder's listing must lack the name, for a client that finds no files or only its own.
 - **Storage may be mounted afresh.** A new mount is accepted if the state folder has its old inode number.
 - **A host that meets a wrong mount resigns** at once. A leader does not record a failure, so the job goes on.
 - **Parts on another file system** than the state are held against the folder around the output. A launch

@@ -103,12 +103,9 @@ protected. And a stray file is never hidden by a cached listing, which would com
 At 48db886, seeds 0 to 99,999 all pass, with 375,209 faults and 238,178 epochs. **Other seeds still find faults.**
 At 48db886, five of seeds 200,000 to 299,999 failed. Two of those are mended, and the rest are listed below.
 
-**At 0f54ee5, 20 of seeds 0 to 99,999 fail, and that is not mended.** The three narrower excuses fail none: each of the 20
-fails in the same words without them. In each, a sound pack or manifest is given up, so saved work is done again. The answer is right.
-All have a blind host, which since b0b6d8e sees the files that it made itself. We read seeds 13597 and 17417. There the blind host
-is alone in its epoch, so no witness can contradict it. The folder's marker should tell it that it is blind, but cannot if it made
-the marker itself. The other seeds are 14079, 14455, 14673, 16293, 18365, 18639, 18931, 19878, 34624, 41305, 43277, 43393, 51268,
-57794, 66422, 77568, 81396 and 98213. Each has an epoch of one host too.
+At 0f54ee5, 20 of those seeds failed again, 13597 first. Since b0b6d8e a blind host sees the files that it made itself. If it
+had made the folder's marker and was alone, nothing told it that it was blind, and it gave up sound packs. Since 2cfcfc0 a
+file is not missing while its folder lists it.
 
 With the excuses narrowed and the new judge of hosts, 13 of 20,000 seeds had failed. Each fix changes what the seeds do, and so
 brings rarer cases to light: the next batches had 19 failures in 40,000 seeds, 28 and 14 in 60,000, and 7 and 4 in 100,000.

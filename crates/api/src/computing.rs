@@ -8,12 +8,13 @@
 
 use std::{fs, time::Instant};
 
-use logstep_timing::ROUND;
+use logstep_timing::OVERDUE;
 
 use crate::Context;
 
-/// In hundredths of a second of CPU time, each period. A process that only polls uses less.
-const LEAST_TICKS: u64 = 5;
+/// A tenth of a processor, in hundredths of a second between two looks. A shell loop that only polls
+/// uses less, though on a busy host it may use a twentieth for a second.
+const LEAST_TICKS: u64 = 10 * OVERDUE.as_secs();
 
 /// Watches a process that works for a call, with all its descendants.
 pub struct CpuWatch {
@@ -30,7 +31,7 @@ impl CpuWatch {
 
     /// Call this often. It calls [`Context::note_progress`] for as long as they use a processor.
     pub fn poll(&mut self, cx: &Context) {
-        if self.looked.elapsed() >= ROUND {
+        if self.looked.elapsed() >= OVERDUE {
             let before = std::mem::replace(&mut self.ticks, ticks_of_tree(self.pid));
             self.looked = Instant::now();
             if self.ticks.abs_diff(before) >= LEAST_TICKS {

@@ -1,6 +1,7 @@
 # On many machines
 
-These runs were of the first version, before 1202b75, and have not been repeated on many machines. "Not mended" below
+The first section is of the present engine, and the second is of the second version. The rest is of the first version,
+before 1202b75. "Not mended" there
 was true then. Since then [tasks are dealt while a host is silent](silent-hosts.md), [the nodes list the
 input](listing.md), [the log has manifests and snapshots](manifests.md), and [the nodes help to publish many
 parts](last-check.md#thousands-of-parts).
@@ -15,10 +16,73 @@ results. The earlier steps are in [first-simulator.md](first-simulator.md) and [
 Up to 300 hosts, each had 8 nodes. Those figures, and `bench/results/scale.json`, are copied from what the runs printed,
 since the logs were lost. Most are of one or two runs, on commits between 80f637b and 17a9abe.
 
+## The third version, on 50 hosts
+
+**This version has not run on 125 hosts or 8,000 nodes.** A request for 126 machines got none, and one for 51 was met.
+There was time for four runs of f1de494, in the order below, where three of each kind were wanted.
+
+Each host had 64 nodes, 3,200 in all, with `--memory 32MiB --suspect-after 15s`. The server had 800 Mbit/s.
+`bench/scale/cohort` made the campaign: 1,000 patients in 10.5 GB, and an index of 2.0 GB. The floor is 127.5 s: 20.2 for
+the index, and 107.3 for the reads and the output. **Every VCF equalled the serial run's, and no healthy host was excluded
+or dropped. Every goal for time was missed.**
+
+| Run | Until the last host ended | Goal | Start | Index | Map | Until sealed | After the seal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| No faults | 171.4 s, 1.34x the floor | 1.15x | 18.4 | 26.9 | 108.5 | 8.4 | 9.2 |
+| Six sick hosts | 212.4 s, 1.37x the better calm run | 1.1x | 4.8 | 60.8 | 118.2 | 11.3 | 17.4 |
+| 4 killed, 4 paused, 20 cut off | 234.9 s, 1.51x the better calm run | 1.25x | 2.3 | 25.6 | 141.4 | 15.9 | 49.7 |
+| No faults | 155.4 s, 1.22x the floor | 1.15x | 2.6 | 26.5 | 109.0 | 8.0 | 9.2 |
+
+The leader said "complete" after 204.4 s with sick hosts (1.32x), and after 192.9 s with faults (1.24x). In each, one host
+ended later. The index's time is that of the slowest host that loaded it. In the sick run the others began to map after 31 s.
+
+The summary is `bench/results/scale-fifty-hosts.json`. The archive beside it has every host's log and record, each job's report,
+and the counters of the server's link. Only the names of the machines and of that link were changed.
+
+### Where a calm run's 28 s over the floor go
+- **2.6 s to start.** The first run on the fresh machines took 18 s. Earlier versions were slow the first time too, and we do not know why.
+- **6.3 s in loading the index,** as before. No task runs and no source is listed until it has arrived.
+- **About 3 s in the map,** whose reads take 105.5 s. It was 10 s on 125 hosts.
+- **8 s until the seal,** of which writing the output accounts for 1.8 s of the floor: 1.3 for the last wave, 3.5 for the second
+  stage, and 3.2 for the output.
+- **9.2 s after the seal.** The report appeared after 3.8 s, the output 4.6 s later, and the work was deleted in 0.5 s. In
+  `put_in_place`, one process deletes the parts' names, writes the report and inspects the files before it renames the folder.
+  We watched the folder, and did not profile those steps. This is the largest piece, and all other hosts are idle in it.
+
+### Six sick hosts
+All were sick from the start. They are 12% of these hosts, where they would be 5% of 125.
+
+| Host | What became of it |
+| --- | --- |
+| A link at 20 Mbit/s | Dropped by membership at 29 s, while the index was loading. It never rejoined, and no reason was given |
+| Cannot see the reads | Excluded at 40 s, 4 s after the map began. It exited with status 1, naming the file |
+| A link at 2 Mbit/s | Excluded at 47 s. It ended 8 s after the leader |
+| A link at 50 Mbit/s | Excluded at 84 s, for lack of the index |
+| A tenth of a processor | **Excluded only at 169 s,** as a host that keeps being paused. It was slowed by stopping it for 90 ms in every 100 |
+| A link that loses 5% | Stayed |
+
+They went one at a time, where [the judge](sick-hosts.md) means to exclude them together. That took six new epochs, of which one, at 66 s,
+changed no member, and the log does not say why. After the four between 40 and 84 s, the nodes took 5 to 7 s to report. The time allowed
+for loading the index seems to start again with each epoch: the verdict at 84 s says "after 12 s, and most hosts had them after 1 s".
+No wave ended until the slow processor had gone, so the job wrote 2.5 GB where a calm one writes 0.6.
+
+### Killed, paused and cut off
+These are the same shares of the hosts as 10, 10 and 50 of 125. The killed hosts included the leader's.
+
+| Fault | At | Work went on in a new epoch after |
+| --- | --- | --- |
+| 4 killed | 45 s | 2.4 s |
+| 4 paused for 28 s | 62 s | 20.8 s |
+| 20 cut off from the others and from storage for 35 s | 106 s | 19.4 s |
+
+Tasks were dealt during each silence, and 1,108 of 13,918 were run again. Of the 20, 16 came back, in two epochs. Three were
+still waiting to join when the job ended, and restarted seven of their nodes that had fallen silent. **One said that it would
+try to rejoin, then said nothing for 93 s, and exited with status 0, 42 s after the job was complete.** We suspect a call to MooseFS that
+the cut left hanging, but have no evidence.
+
 ## The second version, on 16 hosts
 
-**Only this section is of the present engine, which has run on no more than 16 machines.** A request for 126 got none.
-The sections after it are of the first version.
+A request for 126 machines got none.
 
 These are single runs of b347971, with 8 nodes a host and the server at 400 Mbit/s. The campaign has 200 patients in
 2.1 GB, and an index of 311 MB. Its floor is 49 s of storage. The results are `bench/results/scale-sick-hosts.json`.

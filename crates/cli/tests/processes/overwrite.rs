@@ -114,6 +114,17 @@ fn an_unfinished_job_keeps_the_tasks_whose_input_is_the_same() {
 }
 
 #[test]
+fn a_file_that_follows_an_unended_line_keeps_no_task_once_it_has_moved() {
+    let map = "awk '/stop/ && !system(\"test -e fail\") { exit 1 } 1'";
+    let stream = ["logstep", "stream", "--input", "in", "--task-size", "4", "--map", map];
+    let job = Job::new().args(stream);
+    job.sh("mkdir in; printf 'a1\\na2' >in/a; seq 100 112 >in/c; echo stop >in/d; touch fail");
+    job.run("--threads 1 --keep-going").assert_refused(&["failed"]);
+    job.sh("printf 'b1\\nb2' >in/b; rm fail; cat in/* | LC_ALL=C sort >expected");
+    job.finish([job.start(AGAIN)]);
+}
+
+#[test]
 fn a_kill_at_any_step_leaves_the_old_output_or_none_or_the_new() {
     at_every_step(|job, step| {
         job.finish([job.start(ONE)]);

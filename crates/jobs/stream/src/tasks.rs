@@ -4,6 +4,7 @@
 //! that start there. Its last line may end in a later task or, as under `cat`, in a later file.
 
 use std::{
+    collections::HashMap,
     fmt,
     num::NonZeroU64,
     ops::Range,
@@ -62,6 +63,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
         batch: None,
         first_reader: 0,
         is_mid_line: false,
+        occurrences: HashMap::new(),
     };
     for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
         planner.add(index, file, survey)?;
@@ -80,6 +82,8 @@ struct Planner {
     /// No task before this one can own a line that is still open.
     first_reader: u64,
     is_mid_line: bool,
+    /// How often each file has been listed so far, by a hash of its name.
+    occurrences: HashMap<u64, u32>,
 }
 
 #[derive(Default)]
@@ -119,7 +123,13 @@ impl Planner {
         if readers.start < tasks.start {
             version += &format!(", from task {}", tasks.start);
         }
-        let name = name.display().to_string();
+        let mut name = name.display().to_string();
+        // A resume keeps one version for each name, and these may differ.
+        let occurrence = self.occurrences.entry(xxh3_64_with_seed(name.as_bytes(), 0)).or_default();
+        *occurrence += 1;
+        if *occurrence > 1 {
+            name += &format!(" (occurrence {occurrence})");
+        }
         self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
         // A line that this file leaves open may be its own task's, even if it shares that.
         self.first_reader =

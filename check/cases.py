@@ -201,6 +201,52 @@ def edited_script(trial):
     trial.check_stream()
 
 
+def edited_inputs(trial):
+    """Whichever tasks are saved, an edit of tiny inputs is refused or gives the new answer."""
+    rng, folder = trial.rng, trial.folder
+
+    def write(name):
+        lines = (f"{rng.randrange(10**6)}\n" for _ in range(rng.choice([0, 1, 2, 3, 9])))
+        (folder / name).write_text("".join(lines)[: rng.choice([None, -1])])
+        return name
+
+    for _ in range(15):
+        shutil.rmtree(trial.state, ignore_errors=True)
+        shutil.rmtree(trial.output, ignore_errors=True)
+        names = [write(str(number)) for number in range(rng.choice([2, 3, 5, 40]))]
+        if rng.random() < 0.2:
+            names.insert(rng.randint(0, len(names)), rng.choice(names))
+        size = rng.choice([["--task-size", 8], ["--task-size", 64], ["--task-lines", 2]])
+        if len(names) > 32:
+            size = ["--task-size", 256]
+        first = rng.choice([0, 0, rng.randrange(9)])
+        mapper = f"((LOGSTEP_TASK < {first} || LOGSTEP_TASK > {first + rng.randrange(7)}))"
+        mapper = f"{mapper} || [ ! -e fail ] && cat"
+        job = ["stream", *size, "--map", mapper, "--output", "out", "--threads", 2, "--keep-going"]
+
+        def succeeds(*options):
+            line = map(str, [trial.binary, *job, "--input", *names, *options])
+            return subprocess.run(list(line), cwd=folder, capture_output=True).returncode == 0
+
+        (folder / "fail").touch()
+        succeeds()
+        (folder / "fail").unlink()
+        at = rng.choice([0, 1, rng.randrange(len(names))])
+        edit = rng.choice(["rewrite", "rewrite", "insert", "remove", "move"])
+        if edit == "rewrite":
+            write(names[at])
+        elif edit == "insert":
+            names.insert(at, write("new"))
+        elif edit == "remove":
+            names.pop(at)
+        else:
+            names.insert(rng.randrange(len(names)), names.pop(at))
+        assert succeeds() or succeeds("--overwrite"), (edit, names, job)
+        text = "".join((folder / name).read_text() for name in names)
+        found = "".join(part.read_text() for part in sorted(trial.output.glob("part-*")))
+        assert found.split() == sorted(text.split()), ("a wrong answer", edit, at, names, job)
+
+
 def campaign(trial):
     """One pair of gzip files in about 60 slices. Returns the job, its answer and one file."""
     cohort = trial.folder / "cohort"
@@ -324,7 +370,7 @@ def upgraded_campaign(trial):
 
 
 CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip, many_files]
-CASES += [upgraded_stream, upgraded_campaign]
+CASES += [edited_inputs, upgraded_stream, upgraded_campaign]
 
 
 def main():

@@ -430,3 +430,81 @@ The first of those was [mended afterwards](stream-correctness.md#the-traps-blind
 Limits: at most four hosts, all on one machine, and files of tens of megabytes. Of a dealt task the checker sees only the
 mapper's start, and only for `stream` and Python. It did not try Slurm or MPI, NFS, the wheel, `--caller bcftools`, slow links or processors,
 altered frames on encrypted links, panics in Rust jobs, or `ulimit`. Nobody but its author has reviewed this check's changes to `check/`.
+
+## The eighth check
+
+Its author wrote none of the system, listed the promises from the brief, the interface and the guides, and read the code only to find causes.
+
+    sudo check/check.py --workload ChangingStream    # or ChangingCall, ChangingPython or Gzip
+    sudo check/check.py --workload Long --faults sickness    # or mounts, or short-cuts, which was --short-cuts
+    check/cases.py --case edited_inputs              # or upgraded_stream or upgraded_campaign
+
+### What else is promised now
+
+| Promise | How it is tried |
+| --- | --- |
+| Under `--overwrite` the output is the old one, absent or the new one. Only what still holds is kept, and the old files go | One or two earlier versions of the job finish or are killed, and are edited. The renames are slowed, and faults aim at them |
+| `verify` accepts every output | After each schedule |
+| CRAMs and gVCFs from gzip files in many slices have the serial run's bytes | Four kinds of gzip file, under all faults |
+| The job goes on without several sick hosts | Two or three of 5 to 7 hosts get a slow or lossy link, choked writes or a tenth of their time |
+| A host with a wrong mount saves nothing, discards nothing and is excluded | The mount is detached, made afresh, or hidden whole or in part by an empty folder or a copy |
+| Two builds are never mixed, and a new joint genotyper keeps the evidence | A copy of the program with one digest changed, on one host or all |
+| Python's workers are forks, with the same answers | The Python workload, as before |
+
+### Changes to the checker
+
+Two rules had been loosened along with the engine.
+
+- **Skipping the evidence's lines and `#end` in `checksums.tsv`** fits the interface, but it left those lines unchecked. Now `verify` runs
+  on every output. By hand it refused a changed line, a dropped line, a dropped `#end` and a changed byte of evidence.
+- **Letting `listings/` remain** is sound: the guide says so, and they are lists of inputs. But the rule failed every `call`, since it
+  did not allow that folder's empty marker. It does now, and `out`'s marker and the votes of `--overwrite` too.
+
+Three excuses are new, and nobody else has reviewed them. A host whose mount was spoilt may fail if it names a path on storage. An excluded host
+may repeat the task that it was excluded for. And `--overwrite` may be refused if a host was out of touch or most were down. The
+last two were added after they had failed schedules, which are counted below as they were first judged.
+
+### The runs
+
+The load average was about 100 to 500. A fault may come too late to hit anything, and is counted all the same.
+
+| Build | Seeds from | Runs | Faults | Failed |
+| --- | --- | --- | --- | --- |
+| 6922c98, while the new parts of the checker were mended | 110000 | 346 | 846 | 55, all but 4 the checker's or allowed by the guide |
+| The same, with 533a449 and 53430dc | 140000 | 345 | 906 | 6 |
+| b7aaf23 | 150000 | 235 | 587 | 8 |
+| 6cb9253, the check of the final code, on all workloads | 160000 | 386 | 993 | 2 |
+| That with the fix of ad82005: `stream` and `cases.py` only | 170000 | 76 | 167 | 0 |
+
+### Findings
+
+**A wrong answer with exit status 0, which needs no fault** (163302; mended by ad82005 and the commit after it). In `stream`, a file that follows
+one with no final newline is also read by that file's tasks. So the range of its readers began at the same task even when its own tasks had
+moved. After an edit of an earlier input, `--overwrite` or a plain resume could keep tasks that now meant other bytes. 40ce9da does it too.
+The first fix missed a file that is listed twice. `edited_inputs` was written for this, and 6cb9253 failed 2 of the 6 trials that ended.
+
+Also mended:
+
+- **An old output stayed in the state folder for good** (110601, 130105; 533a449), if a run was killed just after it had published and was then replaced itself.
+- **A late host made all refuse `--overwrite`** (122101; 53430dc), if it started after the first vote and before the second.
+
+Open. Each job gave the right answer in the end, and the guide lists these under "Not protected".
+
+- **The job stands still when no write of the leader's host returns** (142110, 160307), here with other hosts sick too. Nobody was excluded
+  in 240 s, and it went on once they were healed. The cause has not been found.
+- **One host's wrong mount can end the launch for all,** while it plans (142601, 150701, 150606) or as it joins (152904). In 151906 a host that had been mended
+  passed its trial, rejoined, could not read its plan, and so failed the job. In 150701 the error advises making the index again.
+- **A leader whose state folder is hidden by a copy exits** instead of being excluded (132100, which the checker excuses). The others finish.
+- **`--overwrite` is refused on all hosts** though two of three agree, if the third is cut off or paused (130104, 152600).
+- **A host on a link of 1 Mbit/s rejoined and was dropped again five times,** and was never excluded (142004).
+- **A host that woke after the end left a VCF in the state folder** (150502).
+
+The other failures in the second and third rows: two refusals to overwrite with one host of two, which the guide promises (140104, 141709); a trial that repeated a saved task
+(152401); and two jobs of `Long` that were making steady progress on too few threads (142608, 151300), so it now runs only on five hosts or more.
+142004 failed because an excluded host started a saved task when its storage came back. We take that for an attempt that had been waiting, and the rule is unchanged.
+
+### What was not covered
+
+At most seven hosts, on one machine, with files of tens of megabytes. The other build differs only in a digest, so a mix would show only in
+the VCF's header or the mappers' log. Not tried: upgrades of Python jobs or with `--reuse`, other format numbers, a state folder on another file system than the
+output, edits of functions in Python, and whether sick hosts cost what is claimed. The last fix, and 2cfcfc0 and f00aa9d, came too late for the schedules above.

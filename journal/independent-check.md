@@ -475,13 +475,14 @@ The load average was about 100 to 500. A fault may come too late to hit anything
 | b7aaf23 | 150000 | 235 | 587 | 8 |
 | 6cb9253, the check of the final code, on all workloads | 160000 | 386 | 993 | 2 |
 | That with the fix of ad82005: `stream` and `cases.py` only | 170000 | 76 | 167 | 0 |
+| d60a675, on all workloads but not with sick hosts. 23 were `edited_inputs` | 190000 | 132 | 269 | 1 |
 
 ### Findings
 
-**A wrong answer with exit status 0, which needs no fault** (163302; mended by ad82005 and the commit after it). In `stream`, a file that follows
+**A wrong answer with exit status 0, which needs no fault** (163302; mended by ad82005 and d60a675). In `stream`, a file that follows
 one with no final newline is also read by that file's tasks. So the range of its readers began at the same task even when its own tasks had
 moved. After an edit of an earlier input, `--overwrite` or a plain resume could keep tasks that now meant other bytes. 40ce9da does it too.
-The first fix missed a file that is listed twice. `edited_inputs` was written for this, and 6cb9253 failed 2 of the 6 trials that ended.
+The first fix missed a file that is listed twice. `edited_inputs` was written for this, and 6cb9253 failed 2 of the 6 trials that ended. d60a675 passes both.
 
 Also mended:
 
@@ -499,6 +500,8 @@ Open. Each job gave the right answer in the end, and the guide lists these under
 - **A host on a link of 1 Mbit/s rejoined and was dropped again five times,** and was never excluded (142004).
 - **A host that woke after the end left a VCF in the state folder** (150502).
 
+Open, and not in the guide: with one host's mount spoilt, a hidden `.out.logstep-*` was written beside the output (190505). It was not looked into.
+
 The other failures in the second and third rows: two refusals to overwrite with one host of two, which the guide promises (140104, 141709); a trial that repeated a saved task
 (152401); and two jobs of `Long` that were making steady progress on too few threads (142608, 151300), so it now runs only on five hosts or more.
 142004 failed because an excluded host started a saved task when its storage came back. We take that for an attempt that had been waiting, and the rule is unchanged.
@@ -507,4 +510,4 @@ The other failures in the second and third rows: two refusals to overwrite with 
 
 At most seven hosts, on one machine, with files of tens of megabytes. The other build differs only in a digest, so a mix would show only in
 the VCF's header or the mappers' log. Not tried: upgrades of Python jobs or with `--reuse`, other format numbers, a state folder on another file system than the
-output, edits of functions in Python, and whether sick hosts cost what is claimed. The last fix, and 2cfcfc0 and f00aa9d, came too late for the schedules above.
+output, edits of functions in Python, and whether sick hosts cost what is claimed. Only the last row has all of the final code.

@@ -69,10 +69,15 @@ fn some_seconds_in_which_every_task_fails_exclude_nobody() {
 
 #[test]
 fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed() {
-    let hold = "while [ $LOGSTEP_TASK -ge 30 ] && [ ! -e go ]; do sleep 0.1; done";
+    // Late tasks keep the job running, but only wait once the host is excluded. A node may take one
+    // early, from its reserve, and the sound hosts must stay free to retry what has failed. A task
+    // that has succeeded never waits, since it may be the excluded host's trial.
+    let hold = "if [ $LOGSTEP_TASK -ge 30 ] && [ ! -e go ] && [ ! -e done-$LOGSTEP_TASK ]; then
+        sleep 2; while [ -e excluded ] && [ ! -e go ]; do sleep 0.1; done; touch done-$LOGSTEP_TASK; fi";
     let job = Job::numbered(60, &format!("{}; {hold}", on_host(1, MISSING_LIBRARY)), "");
     let hosts = job.start_numbered(3, "--threads 1");
     wait_until("it is excluded", || !job.excluded().is_empty());
+    job.write("excluded", "");
     let epoch = job.count("epoch");
     std::thread::sleep(ms(5000));
     assert_eq!((job.count("epoch"), job.count("live_nodes")), (epoch, 2));

@@ -38,3 +38,10 @@ mount is bad, and the third when there is no epoch at all and the state folder m
 - **That a retry which is dealt will run.** In seed 50 of the simulator, calls that had hung filled a node's threads, and the
   job waited for ever on a retry in its queue. Such a node is now replaced (4773217).
 - **That any traffic shows a node to be alive.** A reducer that hung went unnoticed for as long as the map went on reading beside it.
+
+## What it came to
+Counted as literals in the engine's crates, the fixed durations fell from 132 to about 70. Nearly all are in the table.
+
+**The engine did not shrink.** Its crates' sources, without test files, went from 39,600 lines at 40ce9da to about 47,000. Removing
+cells took out 1,080, but the rebuilding itself (312b0a6) added 2,100 with its tests: the judge and the typed answers are longer than
+the probes and the flags were. The rest is other work, such as checksums, mounts, appended output and `--overwrite`.

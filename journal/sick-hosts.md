@@ -85,3 +85,27 @@ the standard comes from the other hosts' real work, and that no other traffic is
   epochs, since the gauges convict at different speeds. Hence the wait for those in doubt.
 
 ## Measured
+`bench/sick-hosts`: 16 hosts of one core on the rig, on a quiet machine of 32 cores. Each figure is a run's time over that of a
+run without the sick hosts. Every VCF equalled the serial run's, and no sound host was excluded. The runs are in
+`bench/results/sick-hosts.txt`. A figure with a star had the leader among the sick.
+
+| Trial | Goal | c1592d9, three rounds of about three minutes | 4d06253, one of about two and a half |
+| --- | --- | --- | --- |
+| A slow link, a lossy link and a slow processor | 1.2x | **1.35x**\*, 1.00x, 1.00x | 1.20x\* |
+| Three processors at a tenth | 1.2x | 1.10x, 0.97x, 1.02x\* | 1.01x |
+| Five links at a hundredth | 1.2x | 1.14x, 1.19x\*, 1.08x | 1.02x |
+| A link that fails for 3 s in every 6 | 1.2x | **1.35x**\*, **1.23x**, **1.33x** | **1.24x**\* |
+| Half the hosts at half speed, against the quick half | 1x | | 0.79x, and nobody excluded |
+| A host lost every 30 s, against all 16 | 1.15x | | 1.11x |
+
+At c1592d9 the sound run for the failing link had the machine to itself, which makes those three figures about 15% too high.
+
+In the judge's model of 8,000 hosts, 80 that are sick in eight ways are all out within three epochs, and no sound one is
+(`cargo test -p logstep-protocol eighty_sick`). The model feeds the production judge with made-up evidence.
+
+## Not mended
+- On [50 machines](scale.md), six sick hosts left one at a time, the last after 169 s, and cost 1.37x.
+- If no write of the leader's host returns while other hosts are sick too, the job can stand still until they are mended.
+  [The independent check](independent-check.md) saw that twice.
+- A host on a link of 1 Mbit/s may be dropped and let in again and again, without ever being judged.
+- In seed 276025 of the simulator at 48db886, the leader's link is slow and another host is excluded.

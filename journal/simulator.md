@@ -105,7 +105,7 @@ At 48db886, five of seeds 200,000 to 299,999 failed. Two of those are mended, an
 
 At 0f54ee5, 20 of those seeds failed again, 13597 first. Since b0b6d8e a blind host sees the files that it made itself. If it
 had made the folder's marker and was alone, nothing told it that it was blind, and it gave up sound packs. Since 2cfcfc0 a
-file is not missing while its folder lists it.
+file is not missing while its folder lists it, and all 100,000 pass again.
 
 With the excuses narrowed and the new judge of hosts, 13 of 20,000 seeds had failed. Each fix changes what the seeds do, and so
 brings rarer cases to light: the next batches had 19 failures in 40,000 seeds, 28 and 14 in 60,000, and 7 and 4 in 100,000.

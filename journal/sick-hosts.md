@@ -100,6 +100,10 @@ run without the sick hosts. Every VCF equalled the serial run's, and no sound ho
 
 At c1592d9 the sound run for the failing link had the machine to itself, which makes those three figures about 15% too high.
 
+Those misses led to the last fixes to the trial and the throttle, described above. At 80ded92, which also has a mended swarm, the
+failing link cost **1.05x\*, 1.01x and 1.07x**, and the round of three sick hosts with the leader among them **1.14x**. Losing a host
+every 30 s cost a campaign of four minutes **1.07x and 1.10x**, in two rounds. The other trials were not run again.
+
 In the judge's model of 8,000 hosts, 80 that are sick in eight ways are all out within three epochs, and no sound one is
 (`cargo test -p logstep-protocol eighty_sick`). The model feeds the production judge with made-up evidence.
 

@@ -29,6 +29,7 @@ demo:
 test:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES)
 	$(MAKE) --no-print-directory lint
+	scripts/old-bugs.py --dry-run
 	cargo test --workspace --locked --no-fail-fast
 	@if [ "$$(id -u)" = 0 ]; then $(MAKE) --no-print-directory test-file-systems; \
 	else echo "*** SKIPPED NFS and GlusterFS: they need root ***"; fi

@@ -19,8 +19,10 @@ import time
 import traceback
 from pathlib import Path
 
+import earlier
 import processes
-from workloads import Call, run
+from slurm import python_under_slurm
+from workloads import Call, Python, Workload, run
 
 PATIENCE_SECONDS = 150
 
@@ -32,6 +34,7 @@ class Trial:
         self.rng, self.binary, self.folder, self.port = random.Random(seed), binary, folder, port
         self.output, self.state = folder / "out", folder / "out.state"
         self.faults, self.launches = 0, 0
+        self.program = Workload.program
 
     def launch(self, arguments, faults=2, until=lambda: False, builds=None):
         """Returns the hosts' exit statuses and stderr. When `until` holds, all are killed.
@@ -49,8 +52,8 @@ class Trial:
         def start(host):
             with open(log, "a") as stderr:
                 binary = (builds or {}).get(host, self.binary)
-                words = list(map(str, [binary, *line, "--host-index", host]))
-                env = {**os.environ, "HOST": str(host)}
+                words = list(map(str, [*self.program(binary), *line, "--host-index", host]))
+                env = {**os.environ, "HOST": str(host), "CHECK_COMMAND": str(host)}
                 return subprocess.Popen(words, cwd=self.folder, env=env, stderr=stderr)
 
         def kill(host):
@@ -266,12 +269,18 @@ def campaign(trial):
     return job, Call.read(trial.folder / "serial"), trial.rng.choice(pair)
 
 
+def is_damaged(data):
+    return subprocess.run(["gzip", "--test"], input=data, capture_output=True).returncode != 0
+
+
 def damaged_gzip(trial):
     """Damage anywhere gives an error and no output. Once it is repaired, the answer is right."""
     job, answer, path = campaign(trial)
     whole = path.read_bytes()
     at = trial.rng.choice([-1, -6, -6, -12, -trial.rng.randrange(9, len(whole) - 99)]) + len(whole)
-    flipped = whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :]
+    # A flip may turn a match into another of the same text, which is no damage.
+    flips = (whole[:it] + bytes([whole[it] ^ 4]) + whole[it + 1 :] for it in range(at, 0, -1))
+    flipped = next(filter(is_damaged, flips))
     path.write_bytes(trial.rng.choice([flipped, flipped, whole[:at]]))
     trial.launch(job, until=lambda: trial.status()["saved_tasks"] > 20)
     assert path.name in trial.fail(job + trial.rng.choice([[], ["--keep-going"]]))
@@ -369,8 +378,112 @@ def upgraded_campaign(trial):
         assert all(count >= before["saved_tasks"] for count in counts), before
 
 
+def upgraded_python(trial):
+    """So it is with a step in Python: another build is refused, and a stale host maps nothing."""
+    (trial.folder / "inputs").mkdir()
+    log, trial.program = trial.folder / "mappers.log", Python.program
+    workload = Python(trial.rng, trial.binary, trial.folder / "inputs", log)
+    job = workload.arguments + trial.rng.choice([[], ["--overwrite", "yes"]])
+    other, digest = trial.other_build("python")
+    trial.launch(job, faults=0, until=lambda: trial.status()["saved_tasks"] > 0)
+    before = trial.status()
+    if before["saved_tasks"] < before["total_tasks"] == 40:
+        assert digest in trial.fail(job, builds=dict.fromkeys(range(4), other))
+        assert trial.status()["saved_tasks"] == before["saved_tasks"]
+    log.write_text("")
+    stale = trial.rng.randrange(3)
+    statuses, said = trial.launch(job, faults=0, builds={stale: other})
+    assert not any(statuses[:stale] + statuses[stale + 1 :]), (statuses, said[-600:])
+    assert str(stale) not in log.read_text().split()[3::4], "builds were mixed"
+    assert Python.read(trial.output) == workload.answer, "a wrong answer"
+
+
+def upgraded_reuse(trial):
+    """--reuse refuses the evidence of other code. New code for the last stage may have it."""
+    job, _, _ = campaign(trial)
+    part = trial.rng.choice(["joint", "evidence", "cram"])
+    other, digest = trial.other_build(part)
+    reuse, everywhere = [*job, "--reuse", trial.folder / "serial"], dict.fromkeys(range(4), other)
+    if part == "evidence" or (part == "cram" and "--cram" in job):
+        assert digest in trial.fail(reuse, builds=everywhere)
+    else:
+        run(other, *job, "--serial", "--output", trial.folder / "upgraded")
+        trial.succeed(reuse, builds=everywhere)
+        assert Call.read(trial.output) == Call.read(trial.folder / "upgraded"), "a wrong answer"
+
+
+def upgraded_for_real(trial):
+    """Between this build and an earlier commit's, either way: a job resumes or is left as it is.
+
+    It must resume if the digests and formats are equal, and its hosts may then run either build.
+    """
+    rng = trial.rng
+    commit, is_call = rng.choice(earlier.COMMITS), rng.random() < 0.5
+    first, second = earlier.build(commit), trial.binary
+    if rng.random() < 0.3:
+        first, second = second, first
+    trial.binary = first
+    job, answer, _ = campaign(trial) if is_call else (trial.stream(), None, None)
+
+    def check(answer):
+        if is_call:
+            assert Call.read(trial.output) == answer, ("a wrong answer", commit)
+        else:
+            trial.check_stream()
+
+    goal = rng.choice([1, 30, 1000])
+    trial.launch(job, until=lambda: trial.status()["saved_tasks"] > goal)
+    before, was_done = trial.status()["saved_tasks"], trial.output.exists()
+    parts = ["evidence", "joint", "cram"] if is_call else ["stream"]
+    if earlier.identity(first, parts) == earlier.identity(second, parts):
+        mixed = {host: rng.choice([first, second]) for host in range(4)}
+        mixed[rng.randrange(3)] = second
+        said = trial.succeed(job, builds=mixed)
+        counts = map(int, re.findall(r"phase \d+: (\d+) of", said))
+        assert all(count >= before for count in counts), (commit, before)
+        return check(answer)
+
+    # A finished job may be overwritten on request, but an unfinished one is never given up.
+    can_overwrite = not was_done and earlier.has_overwrite(second)
+    overwrite = ["--overwrite"] * (can_overwrite and rng.random() < 0.5)
+    statuses, said = trial.launch(job + overwrite, builds=dict.fromkeys(range(4), second))
+    if 0 in statuses:
+        if is_call:
+            run(second, *job, "--serial", "--output", trial.folder / "upgraded")
+            answer = Call.read(trial.folder / "upgraded")
+        counts = map(int, re.findall(r"phase \d+: (\d+) of", said))
+        assert all(count >= before for count in counts), (commit, before)
+        return check(answer)
+    # The second version takes a state folder in any other format for damaged.
+    cause = "is damaged" if second.parent.name == "40ce9da" else "format|digest"
+    assert re.search(cause, said), (commit, said[-600:])
+    assert "panicked" not in said and trial.output.exists() == was_done, (commit, said[-600:])
+    assert trial.status()["saved_tasks"] == before, (commit, before)
+    stale = rng.randrange(3)
+    statuses, said = trial.launch(job, builds={stale: second})
+    assert not any(statuses[:stale] + statuses[stale + 1 :]), (commit, statuses, said[-600:])
+    check(answer)
+
+
+def state_elsewhere(trial):
+    """With the state folder on another file system, the output still appears whole, and alone."""
+    places = [Path("/dev/shm"), Path("/var/tmp")]
+    place = next(it for it in places if it.stat().st_dev != trial.folder.stat().st_dev)
+    with tempfile.TemporaryDirectory(dir=place) as folder:
+        trial.state = Path(folder) / "state"
+        job = [*trial.stream(), "--state", trial.state]
+        trial.launch(job, until=lambda: any(trial.folder.glob(".out*")) or trial.output.exists())
+        if trial.output.exists():
+            trial.check_stream()
+        trial.succeed(job)
+        trial.check_stream()
+        assert not list(trial.folder.glob(".out*")), "a hidden folder was left"
+
+
 CASES = [sick_host, bad_tasks, bad_reducer, edited_script, damaged_gzip, resumed_gzip, many_files]
-CASES += [edited_inputs, upgraded_stream, upgraded_campaign]
+UPGRADES = [upgraded_stream, upgraded_campaign, upgraded_python, upgraded_reuse]
+UPGRADES += [upgraded_for_real]
+CASES += [edited_inputs, state_elsewhere, *UPGRADES, python_under_slurm]
 
 
 def main():
@@ -379,11 +492,12 @@ def main():
     parser.add_argument("--count", type=int, default=len(CASES), help="how many seeds to run")
     parser.add_argument("--binary", type=Path, default=Path("target/release/logstep"))
     parser.add_argument("--work", type=Path, help="where failed trials are kept")
-    parser.add_argument("--port", type=int, default=27000, help="the first of three ports")
+    parser.add_argument("--port", type=int, default=27000, help="the first of five ports")
     parser.add_argument("--case", choices=[case.__name__ for case in CASES], help="only this one")
     options = parser.parse_args()
     cases = [case for case in CASES if options.case in (None, case.__name__)]
     work = (options.work or Path(tempfile.mkdtemp(prefix="logstep-cases-"))).resolve()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     clean = True
     for seed in range(options.seed, options.seed + options.count):
         case, folder, began = cases[seed % len(cases)], work / str(seed), time.monotonic()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import faults
 import forgeries
+import needs
 import promises
 import record
 import schedule
@@ -48,11 +49,13 @@ def main():
     parser.add_argument("--port", type=int, default=27000, help="the first of ten ports")
     parser.add_argument("--faults", choices=faults.SPECIAL, help="default: all the usual ones")
     parser.add_argument("--workload", choices=schedule.WORKLOADS, help="default: Stream or Call")
+    parser.add_argument("--nfs", action="store_true", help="for nfs.sh, inside its guest")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="run nothing")
     options = parser.parse_args()
     if options.judge:
         return all([verdict(path) for path in options.judge])
 
+    needs.require(needs.PROGRAMS)
     sites.hide_mounts()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     work = (options.work or Path(tempfile.mkdtemp(prefix="logstep-check-"))).resolve()
@@ -64,7 +67,8 @@ def main():
         folder.mkdir(parents=True)
         # A copy, so that a rebuild cannot change the program in the middle of a schedule.
         binary = Path(shutil.copy(options.binary, folder / "logstep"))
-        schedule.run(seed, binary, folder, options.port, version, options.faults, options.workload)
+        choices = options.faults, options.workload, options.nfs
+        schedule.run(seed, binary, folder, options.port, version, *choices)
         binary.unlink()
         clean &= verdict(folder / "record.jsonl")
     return clean

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import processes
 import sites
-from job import PATIENCE_SECONDS, wait_until
+from job import wait_until
 
 
 def victim(job):
@@ -32,8 +32,8 @@ def outlast(job, lost):
     def over():
         return job.is_done() or all(command.host == lost.host for command in job.running())
 
-    if not wait_until(over, PATIENCE_SECONDS):
-        job.record.add("stuck", lost=lost.number, seconds=PATIENCE_SECONDS)
+    if not wait_until(over, job.patience):
+        job.record.add("stuck", lost=lost.number, seconds=job.patience)
 
 
 def send(job, command, pids, name):
@@ -138,12 +138,11 @@ def start_twice(job):
         job.launch(beside=True)
 
 
-def damage(job):
+def damage(job, kinds=("runs/*/*/*", "manifests/*/*", "out/*/*/*.part", "scratch/**/*")):
     """Flips a bit in, cuts short or deletes one file of saved work; perhaps restarts on it."""
     rng = job.rng
 
     def files():
-        kinds = "runs/*/*/*", "manifests/*/*", "out/*/*/*.part", "scratch/**/*"
         # Each step in Python has a state folder within the job's.
         patterns = [f"{job.state}/{step}{kind}" for kind in kinds for step in ("", "*/")]
         paths = (path for pattern in patterns for path in glob.glob(pattern, recursive=True))
@@ -167,6 +166,18 @@ def damage(job):
         job.record.add("damage done", name_remains=path.name in os.listdir(path.parent))
     if rng.random() < 0.5:
         restart(job)
+
+
+def damage_late(job):
+    """Damages the map's work once some of it has been reduced, and has it read again."""
+
+    def has_parts():
+        return glob.glob(f"{job.state}/out/*/*/*.part")
+
+    wait_until(lambda: has_parts() or not job.running(), 60)
+    time.sleep(job.rng.uniform(0, 2))
+    damage(job, job.rng.choice([["runs/*/*/*"], ["runs/*/*/*"], ["out/*/*/*.part"]]))
+    job.rng.choice([kill_node, kill_host, restart])(job)
 
 
 def stranger(job):
@@ -309,8 +320,8 @@ def sicken_several(job):
         def over():
             return job.is_done() or {command.host for command in job.running()} <= lost
 
-        if not wait_until(over, 2 * PATIENCE_SECONDS):
-            job.record.add("stuck", lost=[c.number for c in sick], seconds=2 * PATIENCE_SECONDS)
+        if not wait_until(over, 2 * job.patience):
+            job.record.add("stuck", lost=[c.number for c in sick], seconds=2 * job.patience)
     healed.set()
     job.site.heal()
     for command in sick:

@@ -26,13 +26,16 @@ def forgeries(events):
     yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
     yield "goes_on_without", "a wait", {"t": end, "kind": "stuck", "lost": 0, "seconds": 120}
     yield "finished_is_finished", "running after complete", poll(state="running")
+    blame = {"t": end + 1, "kind": "stderr", "text": "host 127.0.0.1 is excluded: it is slow"}
+    yield "blames_justly", "a sound host excluded", blame
     excess = select(events, "job")[0]["memory_mib"] + 49
     yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": excess}
     yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
     yield "tidy", "a run left behind", {**files, "state": ["runs/1"]}
     is_new = not select(events, "job")[0].get("earlier_answers")
     if is_new and select(events, "mapper start") and not select(events, "damage"):
-        again = {**select(events, "mapper start")[0], "t": end + 5}
+        # By the last command: an earlier one may have ended on trial, which would excuse it.
+        again = {**select(events, "mapper start")[0], "t": end + 5, "command": exit_["command"]}
         yield "saved_tasks_rest", "one saved task run again", again
     if select(events, "mapper start"):
         late = {**select(events, "mapper start")[0], "t": end + 5}

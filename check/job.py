@@ -12,6 +12,8 @@ import processes
 HOST_COUNTS = [1, 2, 3, 3, 4, 4]
 PORTS_A_LAUNCH = 5
 PATIENCE_SECONDS = 120
+# In the emulated guest of `nfs.sh`, quicker polls would take a core.
+POLL_SECONDS = 0.1 if "NFS_VERSION" in os.environ else 0.005
 
 
 def wait_until(condition, seconds):
@@ -19,7 +21,7 @@ def wait_until(condition, seconds):
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.005)
+        time.sleep(POLL_SECONDS)
     return True
 
 
@@ -103,7 +105,7 @@ class Job:
         # A sealed output that a kill left in the state folder is published before it is replaced.
         lists = site.shared.rglob("checksums.tsv")
         self.old_outputs = {identity(path.parent) for path in lists}
-        self.suspect_seconds = None
+        self.suspect_seconds, self.patience = None, PATIENCE_SECONDS * workload.slowness
         self.storage_lock = threading.Lock()
 
     def launch(self, beside=False):

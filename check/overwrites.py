@@ -6,8 +6,19 @@ import subprocess
 import time
 
 import python_job
-from job import PATIENCE_SECONDS, wait_until
-from workloads import SORT, Call, Python, Stream, digest, logged, run, write_lines
+from job import wait_until
+from workloads import (
+    SORT,
+    Call,
+    Python,
+    Small,
+    SmallPython,
+    Stream,
+    digest,
+    logged,
+    run,
+    write_lines,
+)
 
 # Makes each rename last long enough for a fault to fall just before it or just after it.
 SLOW_RENAME = """
@@ -50,7 +61,7 @@ class Changing:
             }
             moment = rng.choice(["finished", "finished", "saved", "renamed"])
             job.launch()
-            wait_until(lambda: moments[moment]() or not job.running(), PATIENCE_SECONDS)
+            wait_until(lambda: moments[moment]() or not job.running(), job.patience)
             time.sleep(rng.uniform(0, 2) * (moment == "saved"))
             job.kill_all()
             if moment == "finished" and rng.random() < 0.25:
@@ -61,17 +72,19 @@ class Changing:
                 self.settle()
             job.record.add("change", after=moment, what=change, output=job.output.exists())
             run("sync", "--file-system", job.site.shared)
-            # Longer than any host's cache of names and dates.
+            # Longer than a MooseFS client caches names and dates. NFS's keep them for longer.
             time.sleep(2)
 
 
 class ChangingStream(Changing, Stream):
     """Each edit leaves its mark in every line that it concerns, so that a mix would show."""
 
+    mebibytes = 1, 4, 15
+
     def __init__(self, rng, binary, folder, mapper_log):
         self.slow_renames(mapper_log.parent)
         self.memory_mib, self.mapper_log = 32, mapper_log
-        self.size = rng.choice([1, 4, 15]) << 20
+        self.size = rng.choice(self.mebibytes) << 20
         self.keys = [b"%d" % rng.randrange(10**6) for _ in range(rng.choice([5, 5000]))]
         self.inputs = [folder / name for name in "abcd"]
         for path in self.inputs:
@@ -102,6 +115,12 @@ class ChangingStream(Changing, Stream):
         files = shlex.join(map(str, self.inputs))
         pipeline = f"export LC_ALL=C; cat {files} | {self.mapper} | {SORT} | {self.reducer}"
         self.answer = digest(subprocess.check_output(pipeline, shell=True))
+
+
+class ChangingSmall(ChangingStream):
+    """For NFS, whose clients cache names and dates for longest."""
+
+    mebibytes, slowness = [1], Small.slowness
 
 
 class ChangingCall(Changing, Call):
@@ -160,3 +179,7 @@ class ChangingPython(Changing, Python):
 
     def settle(self):
         self.answer = digest(repr(python_job.plain_answer(self.tasks)).encode())
+
+
+class ChangingSmallPython(ChangingPython, SmallPython):
+    """For NFS."""

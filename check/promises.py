@@ -4,6 +4,7 @@ import math
 import re
 from pathlib import Path
 
+import excuses
 from record import select
 
 PROGRAM_MIB = 48
@@ -65,33 +66,18 @@ def old_output_stays_whole(events):
 
 def has_cause(events, past, end, said):
     """Whether a command that failed has named something that happened, and that may stop it."""
-    command = select(events, "command", command=end["command"])[0]
-    last_words = "".join(said[-3:])
     if select(past, "full") and any("No space left" in line for line in said):
         return True
-    if re.search("most of the hosts have started|only once two hosts", last_words):
-        # Hosts could not agree to overwrite: one was out of touch in this step, or most were down.
-        lines = select(events, "stderr", command=end["command"])
-        began = max([command["t"], *(it["t"] for it in lines if "has returned" in it["text"])])
-        if any(it["since"] < end["t"] and began < it["t"] for it in select(events, "absence")):
-            return True
-        roster = command["line"][command["line"].index("--hosts") + 1].split(",")
-        lately = end["t"] - 1
-        gone = {it["command"] for it in select(events, "exit") if it["t"] < lately}
-        up = [it for it in select(past, "command") if it["command"] not in gone]
-        return 2 * len({it["host"] for it in up}) <= len(roster)
-    # The last host fails if its mount is wrong. Whether it was the last is not checked.
-    shared = select(events, "job")[0]["shared"]
-    return select(past, "mount", host=command["host"]) and shared in last_words
+    return excuses.could_not_agree(events, end) or excuses.had_wrong_mount(events, end)
 
 
 def honest_exits(events):
     """0 means output, 75 follows a request, and only a fault that must stop a host stops it."""
-    calm = first_time(events, "calm")
+    idle = [event["t"] for event in select(events, "idle")]
     for end in select(events, "exit"):
         number, status = end["command"], end["status"]
         began = select(events, "command", command=number)[0]["t"]
-        since = -math.inf if began < calm else calm
+        since = max((when for when in idle if when < began), default=-math.inf)
         past = [event for event in events if since < event["t"] < end["t"]]
         signals = select(past, "signal")
         sent = {signal["name"] for signal in signals if number in signal["commands"]}
@@ -121,23 +107,16 @@ def saved_stays_saved(events):
                 return
 
 
-def is_trial(events, start):
-    """Whether an excluded host is repeating the task that it was excluded for."""
-    reason = f"this host is excluded .* task {start['task']} "
-    lines = select(events, "stderr", command=start["command"])
-    return any(line["t"] < start["t"] and re.search(reason, line["text"]) for line in lines)
-
-
 def saved_tasks_rest(events):
     """When N tasks are called saved, N tasks have ended that are never dealt again, bar damage.
 
     A host that was paused or cut off may start what it had been dealt, until it hears the news.
     """
-    if select(events, "job")[0]["workload"] not in ("Stream", "Long", "Files"):
+    if select(events, "job")[0]["workload"] not in ("Stream", "Long", "Small", "Files", "Attempts"):
         return
     damaged = first_time(events, "damage")
     starts = [start for start in select(events, "mapper start") if start["t"] < damaged]
-    starts = [start for start in starts if not is_trial(events, start)]
+    starts = [start for start in starts if not excuses.is_trial(events, start)]
     ends, absences = select(events, "mapper end"), select(events, "absence")
 
     def back_in_touch(command, away):
@@ -147,17 +126,18 @@ def saved_tasks_rest(events):
         soon = [when for when in told if away["t"] < when < away["t"] + AT_ONCE_SECONDS]
         return min(soon, default=away["t"])
 
-    def informed(start, when):
-        return start["t"] > when + START_LAG_SECONDS and not any(
-            start["command"] in away["commands"]
-            and away["since"] < start["t"]
-            and start["t"] < back_in_touch(start["command"], away) + START_LAG_SECONDS
+    def is_in_touch(start):
+        return not any(
+            away["since"] < start["t"] < back_in_touch(start["command"], away) + START_LAG_SECONDS
+            and excuses.was_out_of_touch(events, start["command"], away)
             for away in absences
         )
 
+    informed, idles = list(filter(is_in_touch, starts)), select(events, "idle")
     for when, phases, tasks in saves(events):
-        idle = first_time([event for event in events if event["t"] > when], "idle")
-        again = {s["task"] for s in starts if s["t"] > idle or informed(s, when)}
+        idle = min((event["t"] for event in idles if event["t"] > when), default=math.inf)
+        again = {start["task"] for start in starts if start["t"] > idle}
+        again |= {start["task"] for start in informed if start["t"] > when + START_LAG_SECONDS}
         resting = {end["task"] for end in ends if end["t"] < when} - again
         if len(resting) < tasks:
             yield f"phase {phases} saved {tasks} tasks, but only {len(resting)} never ran again"
@@ -187,6 +167,18 @@ def goes_on_without(events):
     """The others go on without a node or a host that stays silent."""
     for stuck in select(events, "stuck"):
         yield f"no output {stuck['seconds']} s after the loss of command {stuck['lost']}"
+
+
+def blames_justly(events):
+    """No host is excluded unless a fault has struck it during that launch."""
+    for line in select(events, "stderr"):
+        if not (found := re.search(r"host \S+\.(\d+) is excluded: (.*)", line["text"])):
+            continue
+        idle = max((it["t"] for it in select(events, "idle") if it["t"] < line["t"]), default=0)
+        host = int(found[1]) - 1
+        if host not in excuses.hosts_away(events, idle, line["t"]):
+            yield f"host {host} was sound, and was excluded: {found[2]}"
+            return
 
 
 def last_sign_of_life(events):
@@ -238,12 +230,12 @@ def tidy(events):
 
 PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
 PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
-PROMISES += [verifies, old_output_stays_whole]
+PROMISES += [verifies, old_output_stays_whole, blames_justly]
 
 
 # A script's status and state folder are those of one step after another.
 OF_PYTHON = [right_answer, honest_exits, finished_steps_rest, finishes, goes_on_without]
-OF_PYTHON += [within_memory, verifies, old_output_stays_whole]
+OF_PYTHON += [within_memory, verifies, old_output_stays_whole, blames_justly]
 
 
 def binding(events):

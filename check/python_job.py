@@ -1,5 +1,6 @@
 """Three chained steps. The arguments are a folder of inputs, a log, and cluster options."""
 
+import hashlib
 import os
 import sys
 import time
@@ -73,6 +74,8 @@ def main(folder, log, *words):
         for number, step in enumerate(STEPS, 1):
             tasks = job.run(tasks, shared=log, **step)
             print(f"step {number} has returned", file=sys.stderr, flush=True)
+        answer = hashlib.sha256(repr(list(tasks)).encode()).hexdigest()
+        print(f"the last step gave {answer}", file=sys.stderr, flush=True)
 
 
 if __name__ == "__main__":

@@ -5,25 +5,29 @@ import random
 import time
 
 import faults
+import gigabytes
 import overwrites
 import sites
 import workloads
-from job import HOST_COUNTS, PATIENCE_SECONDS, Job, wait_until
+from job import HOST_COUNTS, Job, wait_until
 from record import Record
 from watch import Watch
 
 KINDS = [workloads.Stream, workloads.Files, workloads.Call, workloads.Formats, workloads.Gzip]
 KINDS += [workloads.Long, workloads.Python, *overwrites.Changing.__subclasses__()]
+KINDS += [workloads.Attempts, gigabytes.Gigabytes]
+KINDS += [workloads.Small, workloads.SmallCall, workloads.SmallPython]
+KINDS += [overwrites.ChangingSmall, overwrites.ChangingSmallPython]
 WORKLOADS = {kind.__name__: kind for kind in KINDS}
 
 
 def await_moment(job):
     """Any moment, or a delicate one: just after a save, or once only the reduce is left."""
-    seen = len(job.record.events)
+    seen, slowness = len(job.record.events), job.workload.slowness
     pattern = job.rng.choice([None, None, None, "saved phase", "epoch", r"(\b\d+) of \1 tasks"])
     if pattern:
-        wait_until(lambda: job.has_said(pattern, since=seen) or not job.running(), 4)
-    time.sleep(job.rng.uniform(0, 0.1 if pattern else 1.5))
+        wait_until(lambda: job.has_said(pattern, since=seen) or not job.running(), 4 * slowness)
+    time.sleep(job.rng.uniform(0, 0.1 if pattern else 1.5 * slowness))
 
 
 def torment(job, menu):
@@ -37,12 +41,12 @@ def torment(job, menu):
             await_moment(job)
         job.record.add("fault", name=fault.__name__)
         fault(job)
-    job.await_end(PATIENCE_SECONDS)
+    job.await_end(job.patience)
     # Once to finish whatever was stopped, and once on the finished job.
     for _ in range(2):
         job.record.add("calm", finished=job.is_done())
         job.launch()
-        job.await_end(PATIENCE_SECONDS)
+        job.await_end(job.patience)
 
 
 def copy_mapper_log(path, record):
@@ -51,7 +55,7 @@ def copy_mapper_log(path, record):
         record.add("mapper " + what, t=float(moment), task=int(task), command=int(command))
 
 
-def run(seed, binary, folder, port, version, special=None, workload=None):
+def run(seed, binary, folder, port, version, special=None, workload=None, nfs=False):
     rng = random.Random(seed)
     record = Record(folder / "record.jsonl")
     place, menu = rng.choice([(sites.Disk, faults.ON_DISK), (sites.Rig, faults.ON_RIG)])
@@ -59,13 +63,17 @@ def run(seed, binary, folder, port, version, special=None, workload=None):
         place, menu = sites.Rig, faults.SPECIAL[special]
     host_counts = [5, 6, 7] if special == "sickness" else HOST_COUNTS
     kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
+    if nfs:
+        place, menu, kind = sites.Nfs, faults.ON_RIG, workloads.Small
     kind = WORKLOADS.get(workload, kind)
     if changing := issubclass(kind, overwrites.Changing):
         menu = menu + 6 * [faults.strike_at_rename]
         menu += 3 * [faults.power_cut_at_rename] * (place is sites.Disk)
+    if kind is workloads.Attempts:
+        menu = menu + 10 * [faults.damage_late]
     mapper_log = folder / "mappers.log"
     mapper_log.touch()
-    site = place(folder, max(host_counts))
+    site = place(folder, max(host_counts), kind)
     job = None
     try:
         inputs = site.shared / "inputs"

@@ -28,13 +28,13 @@ def hide_mounts():
 class Disk:
     """Hosts on loopback, sharing a small ext4 image that can fill up or lose its power."""
 
-    def __init__(self, folder, hosts):
+    def __init__(self, folder, hosts, kind):
         self.addresses = [f"127.0.0.{i + 1}" for i in range(hosts)]
         self.shared = folder / "shared"
         self._image = folder / "image"
         self._ballast = self.shared / "ballast"
         self.shared.mkdir()
-        run("mkfs.ext4", "-qF", "-m0", self._image, "3G", stderr=subprocess.DEVNULL)
+        run("mkfs.ext4", "-qF", "-m0", self._image, kind.disk_size, stderr=subprocess.DEVNULL)
         self._mount()
 
     def _mount(self):
@@ -73,11 +73,11 @@ class Disk:
 class Rig:
     """Hosts in network namespaces, each with its own mount of a throttled file server."""
 
-    def __init__(self, folder, hosts):
+    def __init__(self, folder, hosts, kind):
         self._folder = folder / "rig"
         self.shared = self._folder / "shared"
         owned = {**os.environ, "RIG_OWNER": str(os.getpid())}
-        self.addresses = run(RIG, "up", self._folder, hosts, env=owned).split(",")
+        self.addresses = run(RIG, "up", self._folder, hosts, kind.server_mbit, env=owned).split(",")
 
     def prefix(self, host):
         return [RIG, "exec", self._folder, host]
@@ -90,3 +90,20 @@ class Rig:
 
     def close(self):
         self.order("down")
+
+
+class Nfs(Rig):
+    """The rig with Linux's NFS for its file server. `nfs.sh` supplies a kernel that has it."""
+
+    def __init__(self, folder, hosts, kind):
+        os.environ["RIG_FILESERVER"] = str(RIG.with_name("file-systems") / "nfs-server.sh")
+        super().__init__(folder, hosts, kind)
+
+    def order(self, verb, *arguments):
+        """The server is in the kernel, and cannot be frozen. It can be cut off from everybody."""
+        if verb == "stall":
+            verb, arguments = "cut", [",".join(map(str, range(len(self.addresses)))), "fs"]
+        super().order(verb, *arguments)
+
+    def close(self):
+        """It all goes with the guest."""

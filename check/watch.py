@@ -21,7 +21,7 @@ class Watch:
             thread.start()
 
     def _poll(self, look, seconds):
-        while not self._stop.wait(seconds):
+        while not self._stop.wait(seconds * self._job.workload.slowness):
             if look() == "seen":
                 self._stop.wait(1)
 

@@ -4,6 +4,7 @@ import hashlib
 import os
 import shlex
 import subprocess
+from itertools import pairwise
 from pathlib import Path
 
 import python_job
@@ -43,6 +44,9 @@ def logged(mapper, delay, log):
 
 class Workload:
     earlier_answers = ()
+    disk_size, server_mbit = "3G", 800
+    # Stretches the gaps between faults, and the time after which the job counts as hung.
+    slowness = 1
 
     @staticmethod
     def program(binary):
@@ -52,11 +56,11 @@ class Workload:
 class Stream(Workload):
     """A `stream` job whose mapper logs its starts and ends. The answer is the Unix pipeline's."""
 
-    task_seconds = 0.3, 0.8
+    task_seconds, mebibytes, task_counts = (0.3, 0.8), (2, 10, 40, 90), (40, 80, 120)
 
     def __init__(self, rng, binary, folder, mapper_log):
         self.memory_mib = rng.choice([32, 32, 64])
-        size = rng.choice([2, 10, 40, 90]) << 20
+        size = rng.choice(self.mebibytes) << 20
         keys = [
             rng.randbytes(rng.choice([0, 1, 3, 8, 40])).translate(None, b"\t\n")
             for _ in range(rng.choice([5, 500, 50000]))
@@ -78,7 +82,7 @@ class Stream(Workload):
         )
         command = logged(mapper, rng.choice(self.task_seconds), mapper_log)
         self.arguments = ["stream", "--input", *inputs, "--share", folder / "letters"]
-        self.arguments += ["--task-size", size // rng.choice([40, 80, 120]), "--map", command]
+        self.arguments += ["--task-size", size // rng.choice(self.task_counts), "--map", command]
         for option, command in ("--combine", combiner), ("--reduce", reducer):
             if command:
                 self.arguments += [option, command]
@@ -97,6 +101,41 @@ class Long(Stream):
     """For `--faults sickness`: hosts have time to be judged. Fewer hosts would take too long."""
 
     task_seconds = 3, 5
+
+
+class Small(Stream):
+    """For NFS, whose guest is emulated, and so about twelve times as slow as this machine."""
+
+    mebibytes, task_counts, slowness = (2, 10), (40,), 3
+
+
+class Attempts(Stream):
+    """No two attempts at a task give the same keys, so a mix of attempts loses or doubles lines.
+
+    The answer has every line of the input once, in key order, and one attempt for each task.
+    """
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib = rng.choice([32, 32, 64])
+        count, padding = rng.choice([10**4, 10**5]), "." * rng.choice([10, 400])
+        lines = [f"{number:06}{padding}\n" for number in range(count)]
+        (folder / "input").write_text("".join(lines))
+        program = 'BEGIN { srand(id) } { print int(rand() * 1e6) "\\t" task "\\t" id "\\t" $0 }'
+        mapper = f"awk -v task=$LOGSTEP_TASK -v id=$((RANDOM << 15 | RANDOM)) '{program}'"
+        self.arguments = ["stream", "--input", folder / "input", "--task-lines", count // 80]
+        self.arguments += ["--map", logged(mapper, rng.choice(self.task_seconds), mapper_log)]
+        self.arguments += ["--reduce", rng.choice(["cat", *2 * ["sleep $((RANDOM % 4)); cat"]])]
+        self.answer = digest("".join(lines).encode())
+
+    @staticmethod
+    def read(output):
+        text = b"".join(part.read_bytes() for part in sorted(output.glob("part-*")))
+        rows = [line.split(b"\t") for line in text.splitlines(keepends=True)]
+        if any(len(row) != 4 for row in rows) or any(a[0] > b[0] for a, b in pairwise(rows)):
+            return "garbled or out of order"
+        if len({(row[1], row[2]) for row in rows}) > len({row[1] for row in rows}):
+            return "a mix of attempts"
+        return digest(b"".join(sorted(row[3] for row in rows)))
 
 
 class Files(Stream):
@@ -195,6 +234,22 @@ class Call(Workload):
         return digest(repr(sums).encode())
 
 
+class SmallCall(Call):
+    """For NFS: two patients in gzip files of several slices, with CRAMs and gVCFs."""
+
+    slowness, program = Small.slowness, staticmethod(Workload.program)
+
+    def __init__(self, rng, binary, folder, mapper_log):
+        self.memory_mib, cohort = 64, folder / "cohort"
+        shape = ["--patients", 2, "--genome-size", "150k", "--depth", 20, "--task-pairs", 10**7]
+        run(binary, "simulate", "--output", cohort, "--seed", rng.randrange(1000), *shape)
+        run(binary, "index", cohort / "ref.fa")
+        self.arguments = ["call", "--reference", cohort / "ref.fa", "--cram", "--gvcf"]
+        self.arguments += ["--samples", cohort / "samples.csv", "--task-size", "128KiB"]
+        run(binary, *self.arguments, "--serial", "--output", folder / "serial")
+        self.answer = self.read(folder / "serial")
+
+
 class Formats(Call):
     """A campaign on large files of every format, with CRAMs, gVCFs and reused samples.
 
@@ -268,9 +323,11 @@ class Gzip(Call):
 class Python(Workload):
     """The chained steps of `python_job.py`. The answer is that of plain loops."""
 
+    line_counts = 300, 3000
+
     def __init__(self, rng, binary, folder, mapper_log):
         self.memory_mib = rng.choice([32, 64])
-        lines, hot_share = rng.choice([300, 3000]), rng.choice([0, 0.5])
+        lines, hot_share = rng.choice(self.line_counts), rng.choice([0, 0.5])
         for number in range(40):
             with open(folder / str(number), "w") as file:
                 for _ in range(lines):
@@ -291,3 +348,9 @@ class Python(Workload):
         script = "import logstep, sys; print(list(logstep.read(sys.argv[1])), end='')"
         line = ["env", f"PYTHONPATH={PYTHON_MODULE}", "/usr/bin/python3", "-Bc", script, output]
         return digest(subprocess.run(line, capture_output=True).stdout)
+
+
+class SmallPython(Python):
+    """For NFS."""
+
+    line_counts, slowness = [30], Small.slowness

@@ -49,4 +49,5 @@ second is the MiB spilled.
 | 1 x 8, 200 MiB | 102, 153 | 110, 47 |
 | 1 x 32, 800 MiB | 441, 0 | 354, 0 |
 
-`bench/grouping`, `bench/shuffle` and `bench/skew` were not timed against 40ce9da at full size for this page.
+Against 40ce9da, [grouping](grouping.md#against-40ce9da) takes 1.01 times as long, [the shuffle](shuffle.md#against-40ce9da) 0.97 to 1.06, and
+[the skewed jobs](skew.md#against-40ce9da) 0.85 to 0.95.

@@ -34,6 +34,13 @@ Second opinions are asked in three places, where there were five. The leader ask
 share [one check of its inputs](listing.md#a-rerun-of-a-finished-job), of which a refusal must be made twice. The second must work when the leader's own
 mount is bad, and the third when there is no epoch at all and the state folder may be read-only. So neither can be a command.
 
+The [votes for `--overwrite`](overwrite.md) are a fourth place, and were not folded into the rerun's check either. A rerun lets thousands of hosts take
+one verdict without checking. A vote needs two hosts that each plan, among a majority that started together. With one mechanism for both, every
+`--overwrite` would plan once more, and a verdict that an earlier run had left could discard work.
+
+Input is still listed in two ways, in the plan and by listing tasks, because `stream` needs its tasks numbered from 0 before any runs.
+`Folder::open` still lists the folder of a file that seems missing, which is how it tells a blind client from a lost file.
+
 ## Wrong guesses
 - **That a retry which is dealt will run.** In seed 50 of the simulator, calls that had hung filled a node's threads, and the
   job waited for ever on a retry in its queue. Such a node is now replaced (4773217).
@@ -45,3 +52,40 @@ Counted as literals in the engine's crates, the fixed durations fell from 132 to
 **The engine did not shrink.** Its crates' sources, without test files, went from 39,600 lines at 40ce9da to about 47,000. Removing
 cells took out 1,080, but the rebuilding itself (312b0a6) added 2,100 with its tests: the judge and the typed answers are longer than
 the probes and the flags were. The rest is other work, such as checksums, mounts, appended output and `--overwrite`.
+
+## A second pass for size
+We then read the rest of these crates for twins, dead options and needless layers, hoping for thousands of lines. It gave 178.
+
+| What went | Commit | Lines of code |
+| --- | --- | ---: |
+| Public items that nothing used. Marking every one deprecated, to see which drew no warning, found eight | f3536b6 | -77 |
+| The listings' second, in-memory form, which only `--serial` used | b687e4e | -41 |
+| Two of three ways to start a thread | ba14d26 | -37 |
+| A struct that only carried arguments, and a second count of the bytes loaded | 55f2030 | -35 |
+| The shuffle benchmark's copy of the router's tally | a261313 | -18 |
+| Separate walks back through the log, for the last seal and the last progress | d585769 | -11 |
+| The dry run's own check of saved work | 6e5a94b | -5 |
+| Retry ladders that were not yet a `Backoff` | e32de1a, 84795d4 | +3 |
+| Three of four searches for the cause inside an error | b09988c | +7 |
+| The second `is_listed`, and nested waits for a hidden name | 67971b1 | +25 |
+| Three [findings of the independent check](independent-check.md) | b47792a, c93ecc5, d84a06d | +11 |
+
+Other fixes added more than that in the same hours:
+
+| Commit | Code | Tests |
+| --- | ---: | ---: |
+| 40ce9da, before the rebuilding | 37,881 | 4,233 |
+| bc4a6a6, before this pass | 44,246 | 5,791 |
+| a261313, after it | 44,513 | 5,935 |
+
+This counts comments and blank lines. Unlike the figures above, it takes test modules inside a source file for tests too.
+
+```sh
+git grep -e '' COMMIT -- crates/{engine,protocol,store,collective,net,io,api,launcher}/src | awk -F: '
+  $2 != file { file = $2; test = file ~ /tests|state\/format|census|simulation|fixtures/ }
+  $3 == "mod tests {" { test = 1 }
+  { lines[test]++ } END { print lines[0], "code,", lines[1], "tests" }'
+```
+
+The wrong guess was that so much growth must hold many copies. A detector of duplicated code found almost none, and each larger mechanism
+that we weighed serves something that the guides promise. Thousands of lines would mean giving up some of those promises.

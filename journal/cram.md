@@ -74,8 +74,29 @@ pair's score. The two bins then see the same rivals, and agree without talking. 
 count equals that of `samtools markdup`.
 
 ## Measured
-`bench/gzip-cohort --cram`: 24 patients of one gzip pair each, with the hot region, on the rig. Traffic is counted on the server's link, over input + output. Every
-CRAM and VCF equalled the serial run's. All hosts shared five cores.
+`bench/gzip-cohort --cram --at-once --seed 555936` at 1bfb2d8: 24 patients of one gzip pair each, 9.5 GB in all, with a hot region of 50 times the depth.
+Eight hosts have 8 threads and 768 MiB each, and the server takes 300 s to send the input. Traffic is counted on the server's link. The four jobs ran side by side,
+each on a rig of its own, and shared a 32-core machine that ran nothing else ([raw results](../bench/results/gzip-cohort-cram.json)).
+Every CRAM and VCF equalled the serial run's.
+
+| | Traffic over input + output (goal: 1.5) | Pairs over input (goal: 1) | GB written | of which spilled | Seconds |
+| --- | --- | --- | --- | --- | --- |
+| Three runs | 1.41, 1.21, **1.68: missed** | 0.72 | 4.3, 2.1, 7.2 | 0, 0, 0.6 | 451, 424, 499 |
+| The leader's host killed half-way | 1.24 | 0.72 | 2.1 | 0 | 441 |
+
+**The goal is missed in one run of three.** The output and the evidence are 2.1 GB. The rest of what was written is pairs, and little of that was spilled, so
+saves wrote it. Probably the waves were slow, with 256 threads on 32 cores, and pairs waited longer than `--save-every`. We did not run a job of this size alone to confirm that.
+
+### The time that `--cram` adds
+Where storage is the limit, the three runs above took 1.23 to 1.45 times the 345 s of [a cohort of the same size without `--cram`](parallel-inflating.md#measured) or a hot region.
+
+Where the cores are the limit, it triples the time. Six of those patients, on 32 quiet cores, took 16.4, 15.5 and 15.1 s with it, and 5.3, 5.2 and 5.1 s without, in
+alternating runs at 23031c9. That is 402 to 422 CPU seconds against 127 to 129 ([raw results](../bench/results/cram-time.txt)).
+The profile is flat: deflate has 17%, decoding and coding whole reads 14%, and rANS 9%.
+
+### Earlier runs, and 40ce9da
+In these, all hosts shared five cores ([the large runs](../bench/results/gzip-cohort-cram-five-cores.json), [the small ones](../bench/results/gzip-cohort-cram-small.json)).
+Every answer equalled the serial run's.
 
 | Input | Hosts | Program | Traffic (the goal is 1.5x) | Pairs over input |
 | --- | --- | --- | --- | --- |
@@ -92,6 +113,3 @@ what it should, which we put down to the tasks' overlap.
 The first large run had the cores to itself. The second ran beside another such job, and its saves wrote nearly half of the pairs.
 The runs marked *starved* shared the five cores with 60 threads or more. In the large one waves took about a minute, and saves wrote most of the pairs. That is
 what `--save-every` promises, and it would happen on a real cluster whose waves are that slow.
-
-With `--cram`, four patients of 197 MB took 98 CPU seconds and 23.6 s, against 24 and 6.3 s without. That is one run each on five busy cores. The profile is flat: deflate has 17%,
-decoding and coding whole reads 14%, and rANS 9%.

@@ -45,6 +45,16 @@ the model of the engine more than it tests the constants.
 
 An output of under 128 MiB is read back twice, which the forecast leaves out. That is most of the two errors of 19%.
 
+The benchmarks also hold the forecast against the bytes moved, three runs each. The goal is an error within 25%.
+
+| Benchmark | Foretold, GB | Moved | Error |
+| --- | --- | --- | --- |
+| [A whole genome](whole-genome.md) | 24.9 | 25.9 in all three | -4% |
+| [24 gzip pairs](parallel-inflating.md#measured) | 10.5 | 10.1 in all three | +4% |
+| [The same with `--cram` and a hot region](cram.md#measured) | 14.1 | 15.8, 13.6, 18.9 | -11%, +4%, **-26%: missed** |
+
+The two low forecasts are of the runs in which saves wrote pairs, which depends on how long things take.
+
 ## What it cannot know
 - A hot key, or a patient much larger than the mean.
 - How long things take. Pairs that wait longer than `--save-every` are written, and it only says so.

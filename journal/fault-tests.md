@@ -88,14 +88,15 @@ the engine was mended (0596988). The first versions of new tests were never comm
 - `strays.rs` no longer required the job to finish while the strays' host was still paused. It now tries both orders.
 - `variants_on_a_border_are_called_exactly_once` took `./.` from bcftools for `0/0` anywhere. It now names the two genotypes.
 - The aligner's test of foreign reads let 100 in 1,000 reach minibwa, from 4cb748c on. The limit is 10 again.
+- Four bugs that the first simulator planted had no successor in `scripts/old-bugs.py`: a dropped block, a task accepted twice, pairs
+  sent twice, and a sweep of live spills. They are back, and seeds 2, 2, 2 and 37 catch them at 4f4da8a.
 
 *Weaker without good cause, and not mended.*
 
 - `make test` used to plant eight bugs in a simulated job, besides two about leases, and demand that each be caught. Now only
-  `scripts/old-bugs.py` plants any there, and no target runs it. Four have no successor in it: a dropped block, a task accepted twice, a task
-  sent twice, and a sweep of live spills.
+  `scripts/old-bugs.py` plants any there. It needs a build for each, so `make test` checks only that each still fits the code.
 - Two tests that a node's peers, messages and control state grow no faster than log n went with the first simulator. What is left
-  is a bound on sockets and peers in `scale.rs`, and a unit test of the splitters.
+  is a bound on sockets and peers in `scale.rs`, and unit tests of the splitters and of the router's links on up to 65,536 nodes.
 - The first simulator checked each record as it became durable: that every saved pair was on disk, and that no file was deleted while the
   log named it. The new one sees such a bug only if the file is then needed, or the power is cut. It also counts the saved tasks that
   are dealt again, where the old one knew which they were.
@@ -113,3 +114,8 @@ seal excuses the loss of every part. And `many_files` in `check/cases.py` never 
 silently done again.
 
 **Not covered here.** A power cut of the file server. No test depends on speed: [recovery](recovery.md) has the times.
+
+`slow_hosts.rs` demanded that a host with choked writes be excluded, with a save every 100 ms. On a loaded machine the first save once had
+only that host's tasks, so its write had nothing to be compared with. By the second save, interrupting the wave that the test was holding would
+have cost more than waiting. That test now saves after 2 s. An independent review agreed that it had been wrong, and asked that the 100 ms case be
+kept with what is promised for it: the job finishes, with the right answer. It is.

@@ -28,6 +28,27 @@ through the simulator's traits. Five alternating rounds, with every output check
 
 The median is 1% slower, and the worst round 4%. The very first run probably paid for fresh memory, as described below.
 
+### Against 40ce9da
+
+`bench/grouping --baseline OLD` at bc4a6a6, in three alternating rounds with 40ce9da on a quiet 32-core machine. The raw results were not kept.
+The job takes 1.01 times as long as it did. The very first job of the benchmark took 1.46 times as long, and the later ones 1.00 to 1.06.
+
+### Against the rivals again
+
+`bench/grouping` at 49ce48e, on the rebuilt control plane, with every output checked ([raw results](../bench/results/grouping.json),
+which replace those of 12fcd8c).
+
+| | Seconds | logstep is faster by | Worst round | Goal |
+| --- | --- | --- | --- | --- |
+| logstep | 2.44, 2.39, 2.46 | | | |
+| MR-MPI, best of four page sizes | 6.96, 7.44, 7.04 | 2.86x | 2.85x | 2x |
+| Spark 4.3.0 | 25.2, 25.6, 22.1 | 10.3x | 9.0x | 4x |
+| Spark, less its start-up | 16.1, 16.2, 14.4 | 6.6x | 5.8x | |
+| Copy and sync, the floor | 1.01, 1.06, 1.04 | | | |
+
+Both goals are still met. Our time is what it was at 12fcd8c, so the ratios moved because the rivals' times did: MR-MPI was quicker,
+and Spark slower. MR-MPI did best with pages of 16 MB, the smallest tried, and failed with pages of 256 MB.
+
 ## The bottleneck
 
 A profile of the first version, on a crowded machine, had 36% of its samples in the kernel, making

@@ -1,5 +1,7 @@
 # The independent check
 
+There have been nine checks. [The ninth](#the-ninth-check) is of the present code, and ends with [what is open](#open).
+
 The first six checks were of the first version, up to 1202b75. It promised that no saved task is *started* again, and
 kept that with [leases](leases.md). Both are gone: the promise is now that none is *dealt* again. "The simulator" in
 those checks is [the first one](first-simulator.md).
@@ -280,7 +282,7 @@ Hold one thread of a host's command at its exit (`PTRACE_SEIZE`, `PTRACE_O_TRACE
 command. In 5 of 5 trials the other host exited 0 with 16 or 17 of 24 lines, and da23e6d is no better.
 Without the hold, 38 kills on the rig gave no wrong answer, though mappers missed the file in 2.
 
-**Open, minor: exit status 0 just after the output was moved.** When the command was run again at once
+**A limit, now in the guide: exit status 0 just after the output was moved.** When the command was run again at once
 on the rig, one host of two exited 0 in 28 of 30 trials, and the other refused. Nothing was made again.
 We guess that the first had the output's name cached. At dc47622 it still does so, in 4 of 5 trials.
 
@@ -324,7 +326,7 @@ while its dead command still held the port was refused, with that cause.
 The promises were listed afresh, and none was new. `check/` has no rule for refusals of changed jobs, nor for
 when leases end; earlier checks tried those by hand, and this one did not.
 
-**Open, minor:** the exit status 0 just after the output was moved, above. The guide now lists a deleted
+The exit status 0 just after the output was moved, above, remains. The guide now lists a deleted
 sealed folder under "Not protected".
 
 Limits: at most four hosts. The last two rows were judged by output, exit status and ending only. No VCF was
@@ -488,19 +490,21 @@ Also mended:
 
 - **An old output stayed in the state folder for good** (110601, 130105; 533a449), if a run was killed just after it had published and was then replaced itself.
 - **A late host made all refuse `--overwrite`** (122101; 53430dc), if it started after the first vote and before the second.
+- **`--overwrite` was refused on all hosts** though two of three agreed (130104, 152600; d84a06d). The host that was cut off used up
+  [the try that the vote needs](overwrite.md). Seed 130104 did not fail again even before the fix, so the fault was staged on the rig: all refused in 16 of 16 runs
+  before, and in none after. Staging it showed a second bug: a host heard of an epoch's end before its opening, and exited 1 on a complete job, in 6 of 16 runs before and none after.
+- **A host that woke after the end left a VCF in the state folder** (150502; b47792a). Its writer made the deleted staging folder again. Where an output
+  has been replaced that folder stays, so there a file can still be left until the next rerun.
+- **A hidden `.out.logstep-*` was written beside the output** (190505; c93ecc5). A wrong mount over the state folder was taken for another file system than the output's.
 
-Open. Each job gave the right answer in the end, and the guide lists these under "Not protected".
+Left open by this check, though each job gave the right answer in the end:
 
-- **The job stands still when no write of the leader's host returns** (142110, 160307), here with other hosts sick too. Nobody was excluded
-  in 240 s, and it went on once they were healed. The cause has not been found.
-- **One host's wrong mount can end the launch for all,** while it plans (142601, 150701, 150606) or as it joins (152904). In 151906 a host that had been mended
-  passed its trial, rejoined, could not read its plan, and so failed the job. In 150701 the error advises making the index again.
-- **A leader whose state folder is hidden by a copy exits** instead of being excluded (132100, which the checker excuses). The others finish.
-- **`--overwrite` is refused on all hosts** though two of three agree, if the third is cut off or paused (130104, 152600).
-- **A host on a link of 1 Mbit/s rejoined and was dropped again five times,** and was never excluded (142004).
-- **A host that woke after the end left a VCF in the state folder** (150502).
-
-Open, and not in the guide: with one host's mount spoilt, a hidden `.out.logstep-*` was written beside the output (190505). It was not looked into.
+- **The job stood still when no write of the leader's host returned** (142110, 160307). [Mended](membership.md#a-proposer-that-cannot-write) by e39cf80.
+- **One host's wrong mount could end the launch for all,** while it planned (142601, 150701, 150606), as it joined (152904), or after it had been
+  mended (151906). [Mended since](mounts.md): the ninth check saw no wrong mount fail another host.
+- **A leader whose state folder was hidden by a copy exited** instead of being excluded (132100). That can [still happen](#open).
+- **A host on a link of 1 Mbit/s rejoined and was dropped again five times,** and was never excluded (142004). Silences now count across an
+  absence. With a `--suspect-after` of a second or two it can still happen, as the guide says.
 
 The other failures in the second and third rows: two refusals to overwrite with one host of two, which the guide promises (140104, 141709); a trial that repeated a saved task
 (152401); and two jobs of `Long` that were making steady progress on too few threads (142608, 151300), so it now runs only on five hosts or more.
@@ -511,3 +515,122 @@ The other failures in the second and third rows: two refusals to overwrite with 
 At most seven hosts, on one machine, with files of tens of megabytes. The other build differs only in a digest, so a mix would show only in
 the VCF's header or the mappers' log. Not tried: upgrades of Python jobs or with `--reuse`, other format numbers, a state folder on another file system than the
 output, edits of functions in Python, and whether sick hosts cost what is claimed. Only the last row has all of the final code.
+
+## The ninth check
+
+Its author wrote none of the system, listed the promises afresh from the brief, the interface, the README and the guides, and read the
+code only to find causes. As root:
+
+    NFS="nfs nfs-overwrite nfs-Call nfs-Python nfs-Python-overwrite"
+    check/batch.py WORK --seed 600000 --count 1100 --jobs 21 --without $NFS Gigabytes    # 8 cores, 40 minutes
+    check/batch.py WORK --seed 610000 --count 12 --jobs 1 --kinds Gigabytes
+    check/batch.py WORK --seed 620000 --count 20 --jobs 2 --kinds $NFS                   # on 4 other cores
+
+### The promises, and what holds each to account
+
+| Promise | Checked by |
+| --- | --- |
+| The output is the serial run's or the pipeline's; it is whole or absent, and never changes | `right_answer` and `verifies`, in every schedule |
+| Exactly one attempt at each task counts | **New:** `Attempts`, whose mapper gives other keys at each attempt. Saved runs are also damaged after some parts are reduced. With the earlier mappers, a mix of attempts gave the right answer |
+| Exit status 0 means that this host sees the output, 75 follows a request, and a failure has a cause | `honest_exits` |
+| What is announced as saved is durable, and is not dealt again | `saved_stays_saved`, with power cuts; `saved_tasks_rest` for `stream`; `finished_steps_rest` for Python |
+| The job goes on without silent or sick hosts, ends, and leaves no process or stray file | `goes_on_without`, `finishes`, `finished_is_finished`, `tidy` |
+| No sound host is excluded | **New:** `blames_justly`. Nothing had checked this on real processes |
+| A node stays within `--memory` plus 48 MiB | `within_memory`, by sampling |
+| A wrong mount saves nothing and discards nothing; under `--overwrite` the output is old, absent or new | The kinds `mounts*` and `Changing*` |
+| Two builds are never mixed, and an upgrade loses no work | The kinds `upgraded_*`. **New:** real builds of 40ce9da and 8d07e4a, in both directions and side by side. The others only alter a digest |
+| Changed inputs and scripts, bad tasks and damaged gzip files are refused by name | `cases.py` |
+| Python runs under Slurm, and any host may be lost | `python_under_slurm`, on a real Slurm of four hosts |
+| gzip files of any size | `Gigabytes`: a pair of about 1.5 GB each, with over 4 GiB of text in each |
+| All of that on NFS | Linux's NFS 3 and 4.2 in an emulated guest, each host with its own caches. **New** there: `call`, Python and `--overwrite` |
+
+### Changes to the checker
+
+Four excuses were narrowed, and none was widened.
+
+- A request to stop excused an exit of any later launch, until the faults ended. So did a full disk. Now each excuses only its own launch.
+- A cut excused late starts of saved tasks on every host. Now it does so on the smaller side, and on a host that says it was left out.
+- A Python script with a wrong mount could fail in any way. Now it must say to check the mount.
+
+Of 599 records, the excuse for a wrong mount covered an exit in 12, that for a refused `--overwrite` in 2, and that for a trial covered a start in 5.
+
+The checker was wrong three times, and the engine's author reviewed each correction. Its self-test forged a rerun on a host that was on trial
+(300311). It expected 40ce9da to know a newer state folder for what it is, though that build calls it damaged (311023 and three more). And it
+took a flipped bit for damage that left a gzip file's text and checksum as they were (400050, 400447).
+
+### The runs
+
+The load average was about 100 to 400, on 32 cores. Every run has a fresh seed, but for four in the first row. A fault may come too late to hit anything, and is
+counted all the same. **No output was wrong, no saved work was lost, and no job stood still.**
+
+| Build | Seeds from | Runs | Faults | Failed | By kind |
+| --- | --- | --- | --- | --- | --- |
+| 8d07e4a, 4f4da8a and bfaa1ed, while the checker was extended | 300000 | 1,119 | 2,953 | 22 | |
+| 61cc43f | 400000 | 1,128 | 3,010 | 17 | [61cc43f.txt](../check/results/61cc43f.txt) |
+| 1f78dc3, until the code changed again | 500000 | 156 | 400 | 1 | |
+| fc82b86 | 600000 | 1,122 | 3,139 | 13 | [fc82b86.txt](../check/results/fc82b86.txt) |
+| 985f2dd. It differs from fc82b86 in how the output's subfolders are made (b0cfe54) | 700000 | 231 | 639 | 3 | [985f2dd.txt](../check/results/985f2dd.txt) |
+
+Batches were interrupted to change builds, and some 50 schedules had no verdict by then. Among them are the first NFS guests, which got half a core
+and could not finish in time. The last row has no `Gigabytes`, and only two schedules on NFS.
+
+The failing seeds were run once more on a later build, and are not counted above. A seed does not fix the timing, so a pass shows little. Those
+of the mended defects below passed. Of 18 on fc82b86, four failed as before (400394, 400723, 400834, 400887).
+Of 12 on 985f2dd, two did (600226, 600905). 620009 was not run again, nor were the other failures of the first row or those of the last.
+
+### Mended
+
+All three were on NFS, which no check had tried. A client remembers for up to a minute that a name was absent.
+
+- **Exit status 0 on a host that could not see the output** (312001, 312003; 5bcb259). Only the host that published it looked again. So
+  `logstep ... && cat OUT/...` could fail, and three of the first four Python scripts could not read a step's result on some host.
+- **A Python host that lost the race to publish died** with "Directory not empty" (322000; 61cc43f).
+- **A Python host that was cut off from storage as a step ended died** when storage came back (420002; by fc82b86).
+
+### Open
+
+In each of these the output was right. Defects that the guide does not list:
+
+- **A sound host can be excluded.** That happened in three of over 2,000 records, in three ways.
+  - Beside two hosts with bad links, of five, it was given the rate of the slower one (500052). We guess that only its links to those two were strained, and so measured.
+  - On a full shared disk a Python task raised `OSError` 28, which was held against its host (600043). The guide says that a full disk does not count.
+  - At a load of over 200 it was outrun in planning by another host (700087). It may really have been short of a core.
+- **A Python host exited with 1 on a step that the others had just finished,** under `overwrite=True` and after a pause of its node (400906). It says to run the command again.
+- **A Python script on a wrong mount can die of a bare `FileNotFoundError`** as it reads a result (600966). The error does not name the mount.
+
+Limits that the guide lists. The checker's rules are stricter and were left so, which makes about one schedule in a hundred fail:
+
+- A host with a wrong mount exits, naming it, instead of being excluded: if it is outside the job (400046, 600218), is the last member (300692), or meets
+  the error in the log (400361, 600388, 600495, 600905). A Python host may run a step alone in a private copy of the state (400245).
+- A host that was left out, and could hardly reach storage, begins an old attempt at a saved task within seconds of being healed
+  (300508, 300604, 320026, 400289, 400513, 400723, 400834, 600226, 600350).
+- If the disk is full at the very end, there is never a `report.json` (400151, 400394, 400490, 400858).
+- A power cut between the output's rename and its `fsync` hides an output that has been seen, until the job puts it back (300061, 320011). No command had exited with 0.
+
+Failures that show no defect, as far as we can tell:
+
+- The job was making steady progress when its time ran out, on one or two threads or on a starved machine (300599, 300675, 300686, 311005, 620009, 700077).
+- A rerun of a finished job took over 10 s. On NFS it took 11 to 16 s in a starved guest (420000, 620000, 620005, 620010, 720000), and 1 to 6 s
+  when the machine was less crowded. Reruns in Python have no such limit, and one there took 64 s. On MooseFS one waited 21 s for storage, and said so (300475). No cause was proved.
+- A job of 6 s ended before its sick host, which was also paused, had been judged (320224, 600485).
+- Ctrl-C came while Python itself was starting, which then exits with 1 (400887).
+
+### A last batch
+
+The engine's author then ran the same checker, unchanged, on 985f2dd: seeds from 800000, without NFS or `Gigabytes`, beside `make test`. Of 999 schedules
+with a verdict, 12 failed ([by kind](../check/results/985f2dd-second.txt)). No output was wrong.
+
+- **New, and open:** under Slurm, a stop signal came between two steps of a Python script. It killed a host's first task, and the second had not exited after 120 s
+  (800586). Probably it was waiting for the first to start the engine, which it does for five minutes.
+- Of the kinds above, going by their verdicts and faults: a choked host ran one saved task again (800214, 800606, 800816, 800847), a host with a wrong mount exited (800276, 800324), a job on
+  one thread was still progressing at the limit (800070, 800833), and a rerun took 21 s (800748).
+- Not looked into: `overwrite=True` was refused for want of a second host (800436), and the checker saw `/` change, on a machine where much else ran (800304).
+
+One line of the judge changed after this batch, for [two hosts whose link crawls](sick-hosts.md#links).
+
+### What was not covered
+
+At most seven hosts, all on one machine. NFS ran only in emulation, with tiny inputs and few schedules, and never with wrong mounts or sick
+hosts. Slurm ran only Python, on a local disk. Lustre, GPFS, MPI, the wheel, `--caller bcftools` and Rust jobs were not tried, nor a gzip file
+of over 4 GiB, nor Python across real builds. For `call`, that saved tasks are not dealt again is seen only in the counts of saved tasks. Whether
+sick hosts cost what is claimed is for the benchmarks, and that a sick host is named is checked only where every task fails on it.

@@ -74,5 +74,5 @@ followed a change of behaviour that was meant. These were not:
 | The swarm loses a reader | The lost host had to have read 50 chunks, and then only 10 | Restored for host 2, for which 31 chunks are read again. **With host 3 lost it is 64, and the bound is 32** |
 | The simulator: a call into the job hangs | One such call excused its host's exclusion | Only a call to storage does, as before |
 | The simulator: a blind host | It no longer saw its own files, so it always missed the folder's marker and knew that it was blind | Restored. That showed a fault in 20 of 100,000 seeds, which is [mended](simulator.md#100000-seeds) |
-| The simulator: the user kills a hung node | It was excused in an epoch of one node. Now also if the other nodes fail every task, or a bad or oversized task is among three hosts or fewer | **Still wider.** One of seeds 0 to 9,499 needs it |
-| The simulator: a reducer is given up | A new excuse, once any four reducers have gone wrong by chance | **Still there,** but narrowed to four mishaps of the one reducer |
+| The simulator: the user kills a hung node | It was excused in an epoch of one node. Now also if the other nodes fail every task, or a bad or oversized task is among three hosts or fewer | Restored in 160920a |
+| The simulator: a reducer is given up | A new excuse, once any four reducers have gone wrong by chance | Removed in 160920a |

@@ -60,7 +60,22 @@ time reads from the kernel's cache.
 
 ## Measured
 
-`bench/large-files --kill --fast --mbit 1600 --seed 14106` at 9559d1e: a pair of 5.02 GB on eight hosts of the rig, on a quiet
+`bench/large-files --mbit 40000 --baseline OLD --seed 14106` at 23031c9: a pair of 5.02 GB on eight hosts of the rig, with next to no limit
+on the server's link. There were three alternating rounds on a quiet 32-core machine ([raw results](../bench/results/large-files.json)).
+Our VCFs of the pair equalled the serial run's, and the others were scored against the truth.
+
+| | Seconds | Over task-sized files (goal: 1.25) | Bytes served over the input |
+| --- | --- | --- | --- |
+| Task-sized files | 13.9, 11.0, 11.0 | | 1.07 |
+| **One pair** | 18.0, 15.7, 16.3 | 1.30, 1.42, 1.49: **missed** | 1.05 |
+| One pair, at 40ce9da | 28.7, 28.1, 29.4 | 2.07, 2.54, 2.68 | 1.07 |
+| igzip inflating one of the two files, on one core | 14.8, 14.1, 14.1 | | |
+
+We have not profiled what is left. The likely cause is that [blind inflating](parallel-inflating.md#what-it-costs) is more work, and here the cores are the limit.
+
+### With one inflater for each file
+
+`bench/large-files --kill --fast --mbit 1600 --seed 14106` at 9559d1e: the same pair, on a quiet
 32-core machine. There are two alternating rounds, because our time limit ended the third. Every VCF of the pair equalled the
 serial run's. The bound is the longer of two times: the same reads in task-sized files, and igzip on one core inflating one
 file, which took 14.0 and 13.7 s.
@@ -71,7 +86,7 @@ file, which took 14.0 and 13.7 s.
 | with the leader's host killed half-way | | 37.7, 40.4 | 1.01, 1.19 | 1.14 |
 | No limit on the link | 11.8, 12.3 | 27.1, 29.2 | 1.9, 2.1, **missed** | 1.07 |
 
-With fast storage the pair takes twice as long as igzip. The chain of cursors is the likely limit, but we have not profiled it.
+With fast storage the pair took twice as long as igzip, which led to [inflating slices side by side](parallel-inflating.md).
 
 Earlier runs shared four cores of a busy machine, one run each. Their bytes are exact, and their times only a guide.
 They are the only ones with small nodes. Their VCFs too equalled the serial run's.
@@ -93,3 +108,9 @@ The 4.45 GB pair was 60 Mb at 126x, packed by `pigz -1`, and so 13% larger than 
   slices may be saved first, and the resume would refuse the new file, days into a campaign. So the log records
   which tasks ended a launch, and a file that one of them read may change. Its work is then done again.
 - **One lane was at best as fast as one inflating core,** whatever the cluster, until [that limit was lifted](parallel-inflating.md).
+
+## Who writes a file of cursors
+Sequences share files of cursors, and at first any broker appended to any file. On MooseFS two hosts that append to one file can
+block each other, which hung one run of `bench/large-files` in four. Our first remedy was 1,024 shards with one broker each (b9879d0). The
+rehearsal's test then found 1,840 files in the state folder of a job on one host, where it allows 24. Now the shards follow the number
+of hosts again, and all brokers of a shard are on one host, whose nodes share a client.

@@ -82,7 +82,7 @@ then charges for 16 KiB a pair, with 32 MiB of buffers.
 | 8,000 × 8 | 119 | 119, the same | 66, +7% | 43, +33% | 33, +82% |
 | 2,000 × 32 | 119 | 119, the same | 66, +31% | 63, +33% | 33, +115% |
 
-At 1,024 nodes it would give up 8x128, which [won on real machines](scale.md), and at 8,000 a loose limit changes nothing.
+At 1,024 nodes it would give up 8x128, which [won on real machines](scale-earlier.md), and at 8,000 a loose limit changes nothing.
 So `auto` stays. For links that grow as log N, give a radix. In the simulator's runs at 1,000, 8,000 and 64,000 nodes, the
 busiest node sent to 26, 31 and 35 peers under `8x4`, and to 28, 78 and 125 under `auto`.
 

@@ -18,15 +18,45 @@ view soon.
   Only a host with something to say posts a notice.
 - **An absent host** is waited for as long as a neighbour that is present has no complaint.
 - **Hosts that are present but accuse each other** are a partial cut. The one in the most conflicts
-  goes, the junior among equals. A node's timed-out link counts only if the two hosts then fail a
+  goes. Among equals that is the one whose links to more hosts have timed out, and then the junior. A node's timed-out link counts only if the two hosts then fail a
   ping too, or if it happens again with no other cause.
-- **The most senior host that stays proposes.** A minority waits about 2 s longer.
+- **The most senior host that stays proposes.** A minority waits about 2 s longer. If no epoch comes of that,
+  [the next in seniority goes ahead](#a-proposer-that-cannot-write) without it.
 - **A host counts only the time that it was awake,** so it blames nobody for its own pause.
 - **Storage:** a host whose probe hangs says so. It is dropped only if the proposer's own probes
   have been quick for `--suspect-after`. So a stall of the whole file system drops nobody.
 - **Outsiders** take over only when the log has halted, the old hosts refuse connections, or the
   heartbeat file has stood still for twice `--suspect-after` and a little more. Refusals never count against
   a heartbeat file that keeps changing. An evicted host comes back once it can reach those that it fell out with.
+
+## Whose link is it?
+A leader that lost 10% of its packets, with `--suspect-after 1s`, had one job open 35 epochs. Each died of a link between two nodes that
+timed out. A host accused another only after that same link had broken in two epochs running, and then the junior of the two went, which
+was the sound one. Now a host adds up its broken links over all futile epochs, and accuses everybody at their other ends. The lossy host is
+then in the most conflicts. The same schedule, the check's 200027, took 7 epochs, and 200058 took 7 in place of 23.
+
+With 30% loss, and such a short `--suspect-after`, a host is dropped before the judge has seen a round of silence. It keeps rejoining, after
+pauses that double: 200050 took 23 epochs, and 19 before.
+
+On [125 machines](scale.md), while the index filled three slow links, a sound host was dropped for 20 s. No log said why. The likely
+cause is one ping, between it and a sick host, that went unanswered: each was then in one conflict, and the sound one was the junior. Now
+both say with how many hosts their links have timed out, and that breaks the tie. The proposer also logs the accusations.
+
+## A proposer that cannot write
+The [independent check](independent-check.md) twice saw a job stand still for 240 s when no write of the leader's host returned.
+We blamed the judge, which takes no evidence while the leader's storage is stalled. That was wrong: the judge had its verdict within
+seconds. But the leader's host was also the one to append the next view, and that write hung like the others. Its look-ups still
+worked, so it never called itself stalled, and every other member left the proposal to it.
+
+| Option | |
+| --- | --- |
+| Count a proposal that hangs as a stall of that host | Not built. The next member drops a stalled host only if its own probes are quick, so a second sick host would stop the job just the same. |
+| Make the probe a write | Not built. It has the same flaw, and is a write a second from each of the first few hosts, for ever. |
+| Let members take turns | Chosen. It does not ask why the senior has failed to propose. |
+
+Once an epoch is called for, one more member may propose after each wait of twice `--suspect-after` and a little more, which is the time
+that outsiders already wait before they take over. It leaves out the seniors that it has passed. Its clock runs only while storage answers
+it, so a stall of the whole file system still drops nobody. The two schedules now end after 50 s and 44 s.
 
 ## Options not built
 These were set aside by reasoning, not by measurement.

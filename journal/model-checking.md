@@ -50,13 +50,15 @@ the job and delete the evidence of that, and the host then exits with a failure 
 | --- | --- |
 | `withdrawn-folder-gone` | The folder that it withdrew is damaged |
 | `old-seal-believed` | The output is damaged, since it does not match the seal that this host had read |
-| `unmarked-folder-synced` | Its mount is wrong, since a replaced leader has made `out` again, without the marker |
+| None any more | Its mount is wrong, since a replaced leader has made `out` again, without the marker |
+
+The third can no longer be planted in one place. Since b47792a no late writer makes `out` again, and the checker finds the bug only if that is undone too.
 
 One finding is left. A replaced leader that wakes during or after the final clean-up finds a folder without its marker, and
 tells its host that its mount is wrong. The checker allows that only once the output is in place.
 
 ## Planted bugs
-`scripts/old-bugs.py NAME` plants one in a copy of the production code.
+`scripts/old-bugs.py NAME` plants one in a copy of the production code. All were caught at bfaa1ed, the first by the test `two_hosts_break_no_promise`.
 
 | Name | The bug | What the checker says |
 | --- | --- | --- |

@@ -32,6 +32,12 @@ no request. It also tells a deleted `runs` from a hidden one, with no second hos
 - **A host that meets a wrong mount resigns** at once. A leader does not record a failure, so the job goes on.
 - **Parts on another file system** than the state are held against the folder around the output. A launch
   refuses to make their folder anew while the log names parts in it.
+- **The last member cannot resign,** so it exits, and records nothing. Hosts that are outside the view then take the job over. It used to
+  end the launch for them too.
+- **The links to the shared files** are held against the mount when they are made, and a host whose nodes cannot open the plan resigns and
+  loads it again. A host once made its links on a wrong mount, was mended, rejoined without them, and so failed the job.
+- **A host that starts with a wrong mount over the log exits,** naming it. Otherwise, once that was mended, it took the end of an
+  earlier launch for the end of its own (seed 201017).
 
 The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "its folder is missing".
 
@@ -47,6 +53,10 @@ The rule that a lone host waits 30 s for a witness is gone, and so is the flaw "
   copy of the whole state. A phase was announced whose pack lay in that copy: once in 200,000 seeds.
 - That reads of the log needed no check, since its last record is synced and that is checked. A copy that was made
   while a record was being written had it cut short, and the host advised removing the state folder.
+
+**The last member's leader could still end the launch.** A failed save on the only member looks to the coordinator like an error that
+every host would meet, so it halted the job. Usually the host had exited by then, for its wrong mount, and left the job to the hosts outside.
+On a loaded machine the halt came first, and the test of that case failed. The committer now looks at the mounts before it records such a halt.
 
 ## Limits
 - A host that *starts* alone, on a private folder in the place of the whole state, cannot know it. It runs a job

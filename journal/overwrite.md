@@ -23,6 +23,9 @@ The planning host leaves a vote and gives way, as one does that cannot find a fi
 same plan and the same differences. The two must have met each other or a third, and between them have seen most of the roster. Without that, hosts of the old run that
 start late, one after the other, would add up to two. The price is a second planning, and an epoch for the first host to join.
 
+At first the second host that failed to launch ended it for all. So a first host that was cut off from storage, or could not find an input,
+used up the try that the vote needs, and all three hosts of a job refused (the independent check's 130104). Now three hosts get a try.
+
 The option applies only to the launch that a host found when it started. Otherwise a paused run that has it, as every Snakemake rule does,
 would wake and undo the newer one. At first such a run still waited behind the newer one while that had saved nothing, ready to take over.
 A test of two paused hosts showed that, and now it exits.

@@ -31,8 +31,8 @@ that may be read at once, are estimates from the shares of a task's time. We hav
 The simpler design changes only the scheduler: finish open lanes first, and let one core at a time inflate each file.
 It is e33081b, which 5794aff undoes.
 
-`bench/gzip-cohort` has 24 patients in 9.5 GB, eight hosts of 8 threads and 256 MiB, and a server that takes 300 s to send the
-input. All four ran at once on eight cores of a crowded machine, three times. So the times say little, except that the cores were
+We compared them with `bench/gzip-cohort`, which is [described below](#measured). All four jobs ran at once on eight cores of a crowded
+machine, three times ([raw results](../bench/results/gzip-cohort-rival.json)). So the times say little, except that the cores were
 often the limit. Every VCF equalled its program's serial run's.
 
 | | Traffic over input + output (goal: 1.1) | GB written | Seconds |
@@ -42,7 +42,7 @@ often the limit. Every VCF equalled its program's serial run's.
 | **Side by side** | 1.091, 1.080, 1.130 | 0.33, 0.33, 0.80 | 430, 377, 688 |
 | with the leader's host killed half-way | 1.130, 1.091, 1.147 | 0.50, 0.33, 0.79 | 447, 378, 728 |
 
-**The goal is met in two rounds of three, and with a host killed in one.** With no map output saved, 0.33 GB is written. The
+With no map output saved, 0.33 GB is written. The
 evidence and the output's last check cost about 0.06, so little is to spare. More is written in the slow rounds, probably because
 reads then waited longer than `--save-every`.
 
@@ -50,8 +50,22 @@ In the quickest round the rival is as good, since one core can inflate all that 
 saves the traffic. We kept blind inflating for faster storage: with one inflater for each file, the whole genome's map took 54 s
 at 40ce9da, and it takes about 34 s with many.
 
-With fast storage, `bench/large-files --mbit 40000` took 16.4 and 16.5 s for one pair, and 11.0 and 10.5 s in task-sized files. That is
-1.5x to 1.6x, where it had been 2.3x, and **the goal of 1.25x is missed.** It was measured before 4fde8cf and a315730, which are meant to help.
+## Measured
+
+`bench/gzip-cohort` has 24 patients in 9.5 GB, eight hosts of 8 threads and 256 MiB, and a server that takes 300 s to send the input.
+This is `--baseline OLD --at-once --seed 588521` at 1bfb2d8 ([raw results](../bench/results/gzip-cohort.json)). The seven jobs did not take turns: they
+ran side by side, each on a rig of its own, and shared a 32-core machine that ran nothing else. Every VCF equalled its program's serial run's.
+
+| | Traffic over input + output (goal: 1.1) | GB written | Seconds |
+| --- | --- | --- | --- |
+| 40ce9da | 2.46, 2.59, 2.37 | 7.05, 7.73, 6.71 | 579, 639, 568 |
+| **Now** | **1.081, 1.081, 1.080** | 0.33, 0.33, 0.33 | 346, 344, 345 |
+| with the leader's host killed half-way, once | 1.094 | 0.34 | 347 |
+
+The goal is met when storage is the limit. When the cores are, it can be missed, as the table before shows.
+
+With fast storage, one pair takes [1.30x to 1.49x the time of task-sized files](large-files.md#measured), and **the goal of 1.25x is missed.**
+40ce9da takes 2.07x to 2.68x.
 
 ## What it costs
 

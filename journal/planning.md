@@ -5,7 +5,7 @@ nodes](listing.md), ticks [go on without a silent host](silent-hosts.md), and [l
 files from their folder's listing is still in use.
 
 Where storage is the limit, a second in which the server sends nothing is a second of the job. The
-runs [on many machines](scale.md) showed two such gaps. By 1202b75 the first was mostly closed, and the second was not.
+runs [on many machines](scale-earlier.md) showed two such gaps. By 1202b75 the first was mostly closed, and the second was not.
 
 `bench/planning` has the same shape on the rig: 1,000 patients in about 27,800 files, 8 one-core
 hosts of 4 nodes, and a server at 100 Mbit/s. The files are a fiftieth of the size. Every VCF

@@ -56,7 +56,7 @@ index, in each file's header and in the VCF's index. A figure marked * is by est
 | `log`, `manifests` | P + epochs | H for each manifest |
 | `runs` | H for each live phase, and spills | The pairs |
 | `listings` | 4 H for each epoch that lists, and no more than S | L |
-| `scratch/cursors` | 2 H | Slices |
+| `scratch/cursors` | 2 H to 4 H, and 2,048 at most | Slices |
 | `logs`, `hosts` | H | |
 | `out` | The output's own, five a sample. With `part-*`, up to 10,000 a wave | The output |
 

@@ -1,250 +1,176 @@
 # On many machines
 
-The first section is of the present engine, and the second is of the second version. The rest is of the first version,
-before 1202b75. "Not mended" there
-was true then. Since then [tasks are dealt while a host is silent](silent-hosts.md), [the nodes list the
-input](listing.md), [the log has manifests and snapshots](manifests.md), and [the nodes help to publish many
-parts](last-check.md#thousands-of-parts).
+**8,000 nodes have run, but on 125 machines of 64 nodes.** No version has run on more than 300 machines. [Earlier versions](scale-earlier.md)
+have a page of their own.
 
-**8,000 nodes have run, but on 125 machines of 64 nodes, not on 999 of 8.** A request to grow from 300 machines to 999
-never finished, and cost most of the machine hours that we had. Two later requests for 250 got none.
+Every output below equalled the serial run's. The goals for time are missed, except with sick hosts in one run of three. In two runs, healthy hosts were excluded.
 
-The hosts were one-core virtual machines, whose links go through a tunnel on the same core. Their speeds differ by up to
-a factor of two. One MooseFS server held everything. `bench/scale/host` is the script, and `bench/scale/plot` draws the
-results. The earlier steps are in [first-simulator.md](first-simulator.md) and [many-on-one-machine.md](many-on-one-machine.md).
+## The machines and the campaign
 
-Up to 300 hosts, each had 8 nodes. Those figures, and `bench/results/scale.json`, are copied from what the runs printed,
-since the logs were lost. Most are of one or two runs, on commits between 80f637b and 17a9abe.
+The hosts were one-core virtual machines of 4 GiB, whose links go through a tunnel on that same core. One MooseFS server held everything, at 800 Mbit/s.
+Jobs had `--memory 32MiB --suspect-after 15s`. `bench/scale/cohort` made the campaign: 1,000 patients in 10.5 GB, and an index of 2.0 GB.
+Its floor is 127.5 s: 20.2 to read the index, and 107.3 for the reads and the output.
 
-## The third version, on 50 hosts
+The program was 5bcb259, and dc70b9d in the runs marked *. They differ in one fix to the judge, [below](#healthy-hosts-that-were-excluded).
+The summaries are `bench/results/scale-125-hosts*.json`. The archive beside them has every log and record, each job's report, the counters of the server's link,
+and the serial runs' checksums. Only the names of the machines and of that link were changed.
 
-**This version has not run on 125 hosts or 8,000 nodes.** A request for 126 machines got none, and one for 51 was met.
-There was time for four runs of f1de494, in the order below, where three of each kind were wanted.
+Three things were outside our control.
 
-Each host had 64 nodes, 3,200 in all, with `--memory 32MiB --suspect-after 15s`. The server had 800 Mbit/s.
-`bench/scale/cohort` made the campaign: 1,000 patients in 10.5 GB, and an index of 2.0 GB. The floor is 127.5 s: 20.2 for
-the index, and 107.3 for the reads and the output. **Every VCF equalled the serial run's, and no healthy host was excluded
-or dropped. Every goal for time was missed.**
+- **These machines were slow.** 40ce9da once took 167 s on 125 such machines. On these it took 178 s, and a build of this version, run next, took 176.
+- **Their owner took 32 of them back,** at random moments from the second round on. We replaced 15. So later runs have fewer hosts, and some have faults that we did not plan.
+  A lost host's own records are missing.
+- **The server's disk was nearly full,** with 1 to 7 GB free. By its source, MooseFS allows one write at a time for each 640 MiB that is free.
+  In three runs the last stage's writes crawled while the server's link was idle, and we believe that to be why. We did not prove it.
 
-| Run | Until the last host ended | Goal | Start | Index | Map | Until sealed | After the seal |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| No faults | 171.4 s, 1.34x the floor | 1.15x | 18.4 | 26.9 | 108.5 | 8.4 | 9.2 |
-| Six sick hosts | 212.4 s, 1.37x the better calm run | 1.1x | 4.8 | 60.8 | 118.2 | 11.3 | 17.4 |
-| 4 killed, 4 paused, 20 cut off | 234.9 s, 1.51x the better calm run | 1.25x | 2.3 | 25.6 | 141.4 | 15.9 | 49.7 |
-| No faults | 155.4 s, 1.22x the floor | 1.15x | 2.6 | 26.5 | 109.0 | 8.0 | 9.2 |
+## The campaign, three times each
 
-The leader said "complete" after 204.4 s with sick hosts (1.32x), and after 192.9 s with faults (1.24x). In each, one host
-ended later. The index's time is that of the slowest host that loaded it. In the sick run the others began to map after 31 s.
+![The campaign on 125 hosts](../bench/results/scale-125-hosts.svg)
 
-The summary is `bench/results/scale-fifty-hosts.json`. The archive beside it has every host's log and record, each job's report,
-and the counters of the server's link. Only the names of the machines and of that link were changed.
+Times are in seconds, until the last healthy host exited. Ratios are to the floor for calm runs, and to the best calm run for the others.
 
-### Where a calm run's 28 s over the floor go
-- **2.6 s to start.** The first run on the fresh machines took 18 s. Earlier versions were slow the first time too, and we do not know why.
-- **6.3 s in loading the index,** as before. No task runs and no source is listed until it has arrived.
-- **About 3 s in the map,** whose reads take 105.5 s. It was 10 s on 125 hosts.
-- **8 s until the seal,** of which writing the output accounts for 1.8 s of the floor: 1.3 for the last wave, 3.5 for the second
-  stage, and 3.2 for the output.
-- **9.2 s after the seal.** The report appeared after 3.8 s, the output 4.6 s later, and the work was deleted in 0.5 s. In
-  `put_in_place`, one process deletes the parts' names, writes the report and inspects the files before it renames the folder.
-  We watched the folder, and did not profile those steps. This is the largest piece, and all other hosts are idle in it.
+| Run | Hosts | Time | Ratio | Start | Index | Map | Until sealed | Unplanned |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **No faults.** The goal is 1.15x | | | | | | | | |
+| calm1 | 125 | 172.8 | 1.36x | 4.3 | 42.3 | 103.5 | 12.0 | |
+| calm2 | 125 | 224.1 | 1.76x | 5.2 | 46.6 | 110.3 | 48.4 | A host lost, and crawling writes |
+| calm3* | 121 | 174.9 | 1.37x | 4.4 | 42.3 | 105.4 | 10.6 | |
+| **Six sick hosts.** The goal is 1.1x | | | | | | | | |
+| sick1 | 125 | 186.2 | **1.08x** | 7.6 | 41.9 | 112.2 | 14.3 | |
+| sick2 | 125 | 295.2 | 1.71x | 8.2 | 39.8 | 127.2 | 99.3 | Two hosts lost, and crawling writes |
+| sick3* | 121 | 194.4 | 1.12x | 7.5 | 44.2 | 113.3 | 14.7 | |
+| **Killed, paused and cut off.** The goal is 1.25x | | | | | | | | |
+| faults1 | 125 | 238.6 | 1.38x | 4.1 | 40.5 | 158.6 | 26.8 | |
+| faults2* | 121 | 251.3 | 1.45x | 4.2 | 43.9 | 163.7 | 26.2 | Five hosts lost |
+| faults3* | 113 | 240.4 | 1.39x | 3.6 | 47.5 | 147.6 | 30.0 | Three lost, and only 45 left to cut off |
 
-### Six sick hosts
-All were sick from the start. They are 12% of these hosts, where they would be 5% of 125.
+The rest of each time is after the seal. The index's time is the slowest host's, and the others begin to map about 5 s sooner.
+No node held more than 26 MiB, or had more than 53 peers. In a calm run the engine moved 1.06 times the input and output, and the link 1.2 times, which we put down to what the throttle drops.
+
+### Where a calm run's 45 s over the floor go
+
+| | Seconds | Why |
+| --- | --- | --- |
+| Starting | 4 | The machines' very first job took 22 s, as with earlier versions. We do not know why |
+| The index and the map | 20 | The map runs at the server's rate. While the index loads, the server is half idle |
+| Until the seal | 10 | The last wave, the second stage, and writing the output, beyond their share of the floor |
+| After the seal | 11 | Reading back and deleting the parts' names 4, the report 2 to 3, the last check 4, and clearing up 2 |
+
+**The index is bound by the hosts' one core.** Each takes in 2 GB and passes on as much, through its tunnel. In `logstep bench allgather` on 914 MB with one node a host,
+which took 11.5 s, the median host spent 1.6 s in logstep and 6 s in the tunnel and the kernel, and its hypervisor kept 3 s. At that rate the index takes 25 s, and 30 s with 64 nodes.
+We have not explained the rest, but 40ce9da took as long. So these machines could not have met the goal, whatever the rest of the job did.
+
+**The time after the seal has doubled since 40ce9da,** from 5 s, and that takes back most of the 8 s that the map has gained. This version [checks more](last-check.md), and one process does it.
+The report now opens each batch of listings once, and is written during the wait for the files' dates. We have no run that shows those two changes apart. More threads would not help:
+from one host, deleting 1,000 names took 4.6 s with 16 threads, and 3.9 to 4.6 s with 64.
+
+### Sick hosts
+
+All were sick from the start.
 
 | Host | What became of it |
 | --- | --- |
-| A link at 20 Mbit/s | Dropped by membership at 29 s, while the index was loading. It never rejoined, and no reason was given |
-| Cannot see the reads | Excluded at 40 s, 4 s after the map began. It exited with status 1, naming the file |
-| A link at 2 Mbit/s | Excluded at 47 s. It ended 8 s after the leader |
-| A link at 50 Mbit/s | Excluded at 84 s, for lack of the index |
-| A tenth of a processor | **Excluded only at 169 s,** as a host that keeps being paused. It was slowed by stopping it for 90 ms in every 100 |
+| Links at 2, 20 and 50 Mbit/s | Excluded together after 31 to 33 s, while the index was loading |
+| A tenth of a processor | Excluded with them, or after 50 and 58 s |
+| Cannot see the reads | Excluded after 51, 90 and 58 s |
 | A link that loses 5% | Stayed |
 
-They went one at a time, where [the judge](sick-hosts.md) means to exclude them together. That took six new epochs, of which one, at 66 s,
-changed no member, and the log does not say why. After the four between 40 and 84 s, the nodes took 5 to 7 s to report. The time allowed
-for loading the index seems to start again with each epoch: the verdict at 84 s says "after 12 s, and most hosts had them after 1 s".
-No wave ended until the slow processor had gone, so the job wrote 2.5 GB where a calm one writes 0.6.
+Two blemishes remain.
+
+- **The host at 2 Mbit/s exits late:** 65 s after the others in two runs, and in sick2 it had not exited after 105 s. Counted to its exit, the good runs are 1.45x and 1.50x.
+  It reports that it waits for the file system. Probably it goes on fetching the index while it is excluded, which fills its link.
+- Excluded hosts that see the seal also try to publish the output, beside the leader. That is safe, but it repeats the work.
 
 ### Killed, paused and cut off
-These are the same shares of the hosts as 10, 10 and 50 of 125. The killed hosts included the leader's.
 
 | Fault | At | Work went on in a new epoch after |
 | --- | --- | --- |
-| 4 killed | 45 s | 2.4 s |
-| 4 paused for 28 s | 62 s | 20.8 s |
-| 20 cut off from the others and from storage for 35 s | 106 s | 19.4 s |
+| 10 killed, the leader among them | 45 s | 8 to 11 s |
+| 10 paused for 28 s, the new leader among them | 62 s | 20 to 21 s |
+| 50 cut off from the others and from storage for 35 s | 107 s | 24 s |
 
-Tasks were dealt during each silence, and 1,108 of 13,918 were run again. Of the 20, 16 came back, in two epochs. Three were
-still waiting to join when the job ended, and restarted seven of their nodes that had fallen silent. **One said that it would
-try to rejoin, then said nothing for 93 s, and exited with status 0, 42 s after the job was complete.** We suspect a call to MooseFS that
-the cut left hanging, but have no evidence.
+The 66 s that faults1 lost are roughly these.
 
-## The second version, on 16 hosts
+- **25 s while the leader was paused.** The reserve of tasks kept the server busy through the cut, but not here, a few seconds after the first tasks were dealt.
+- **11 s to read again** for the 1,466 tasks that were lost.
+- **15 s at the other epochs.** Hosts came back from the cut in two groups, since MooseFS's clients reconnect at different times.
+- **15 s before the seal,** where the second stage took three waves, and not one.
 
-A request for 126 machines got none.
+### Healthy hosts that were excluded
 
-These are single runs of b347971, with 8 nodes a host and the server at 400 Mbit/s. The campaign has 200 patients in
-2.1 GB, and an index of 311 MB. Its floor is 49 s of storage. The results are `bench/results/scale-sick-hosts.json`.
+- **In calm2, two,** for lacking 2% and 9% of the index. A lost host had caused an epoch late in the loading, and the judge's clock began again with it.
+  So it held a lag of 5 s against a few seconds of loading, and not against 40. That is mended (1cb56ca). A host was lost during the loading of a later run too, and nobody was excluded.
+- **In sick2, two,** for writing at 0.2 MB/s where most hosts wrote at 2.7. That was the crawling server, which serves some writers and starves others. They passed their trials 11 s later. This can happen again.
+- In a trial run before these, a healthy host was *dropped* for 20 s. See [membership.md](membership.md). It did not recur.
 
-| Run | Until the output appeared | Until the last host ended | Index on every host | Read from storage |
-| --- | --- | --- | --- | --- |
-| No faults | 65.8 s | 66.2 s | 7.8 s | 2.44 GB |
-| One link at 2 Mbit/s, one losing 5%, and a host that cannot see the reads | 60.9 s | 66.8 s | 7.2 s | 2.43 GB |
-| Two hosts killed, the leader's among them, and two paused for 28 s | 73.6 s | 89.1 s | 7.5 s | |
-| Ten million tiny tasks, each counted once | 2.7 s | 3.2 s | | |
+## Once each
 
-Each VCF had the serial run's bytes. The slow host and the blind one were excluded within 18 s, and named with their reasons.
+| Run | Hosts | Result | Goal |
+| --- | --- | --- | --- |
+| Four gzip pairs of 1.2 GB with `--cram`, a third of the reads in a hot region, one node a host | 118 | Traffic **1.30x** input + output, or 1.41x on the link. 128 s | 1.5x: met |
+| The server not throttled, one node a host* | 116 | 81 s: 37 for the index, and 32 for the map, of which about 12 were the wait for three lost hosts | |
+| The server killed at 91 s, and started again 20 s later* | 109 | 206 s, or 33 s more than calm. It cost no epoch. One host was lost before | |
+| 1 GB of lines on 864 nodes of 32 MiB, with even keys* | 108 | 61.1 s | |
+| with 50 times the mean in a 64th of the keys' range* | 108 | 60.9 s. The fullest reducer had 1.17 times the mean | |
+| with one key of 48 MB, 42 times the mean* | 108 | 63.5 s. Only that key was spilled, and no node held over 18 MiB | |
 
-Two things flatter the sick run. The first run took 8.4 s to join where the others took under one, and we do not know why.
-And storage was the limit, so losing a host's core cost nothing. Where the cores are the limit, three sick hosts
-[still cost far too much](sick-hosts.md#measured).
+A first unthrottled run (fast1, of 5bcb259) took 295 s: its writes crawled for over three minutes. For the three runs on lines, we gave the server a second disk, in memory.
 
-## 16 hosts: faults
+**The shuffle,** over the better of the bare-socket exchanges that we ran. The aim is 1.2x.
 
-A campaign of 48 patients, the server at 200 Mbit/s, `--suspect-after 4s`. In two minutes: three
-hosts cut off with the leader, the next leader paused, the next one's power cut, a host destroyed,
-the server killed and restarted, a one-way cut, and the leader cut from storage. The VCF equalled
-the serial run's both times, but the first run was slow, for two reasons.
+| Bytes a pair | 7,296 nodes of 32 MiB | Bare sockets | Ratio | 1,888 nodes of 128 MiB | Bare sockets | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 1.65 s | 1.27 | 1.30 | 0.24 s | 0.19 | 1.31 |
+| 256 | 6.44 | 5.53 | **1.17** | 0.68 | 0.47 | 1.44 |
+| 2 KiB | 55.4 | 32.3 | 1.71 | 2.35 | 1.97 | **1.19** |
+| 16 KiB | not run | | | 16.3 | 19.2 | **0.85** |
 
-- **Readers swamped the server.** See [throttle.md](throttle.md).
-- **One dead leader took eight more with it.** It was cut off in the middle of writing the heartbeat
-  file, and MooseFS kept that file locked for two minutes. Each next leader blocked on it. Its
-  storage probe opened the same file, so it was dropped as cut off from storage. Now each epoch's
-  heartbeat is a new file, and the probe asks for a name that does not exist.
+The first two figures of 7,296 nodes are medians of three, and the rest are single exchanges. At 256 B the second version took 1.9x. At 2 KiB these nodes send 45 times the messages of bare sockets,
+because [their frames are small](small-frames.md). 16 KiB among 7,296 nodes would have taken ten minutes, and machines were being lost every minute.
 
-In the second run a new epoch opened 4 to 6 s after each pause or cut between hosts, and 8 s after
-the cut from storage, where the goal is 7. Evicted hosts were slow to get back in, because waves
-followed each other with no gap. That was mended afterwards.
+## Other runs of this version
 
-**Power cuts with the state on the machine's own disk** (`bench/scale/power-cut`): five cuts on each
-of 16 machines. No announced phase was missing, and all 187 outputs checked after a cut were right.
+`scale-125-hosts-earlier.json` has a trial round, before the last fixes: 198 s calm on cold machines and 176 s on warm ones, 203 s with sick hosts, and 234 s with faults.
+The last is spoilt, since we started it while one host was still in the run before.
 
-## 128 hosts
+One round of bc4a6a6, on another 125 machines, survives only as notes: its logs were lost. It took 183 s calm, 231 s with sick hosts, which left one at a time, and 249 s with faults.
 
-![The shuffle by block size](../bench/results/scale-shuffle.svg)
+## More machines
 
-| Bytes a pair | `auto`, two launches | Its rounds | Bare sockets, best radix | Ratio | Direct |
-| --- | --- | --- | --- | --- | --- |
-| 16 | 0.051, 0.057 s | 8x6x5x5 | 0.051 | 1.0, 1.1 | |
-| 256 | 0.093, 0.092 | 8x12x11 | 0.086 | 1.1, 1.1 | 1.26 |
-| 2 KiB | 0.43, 0.58 | 8x128 | 0.45 | 1.0, 1.3 | |
-| 8 KiB | 1.48, 1.60 | 8x128 | 1.00 | 1.5, **1.6** | 6.0 |
-| 32 KiB | 5.6 | 8x128 | 6.1 | 0.9 | 23.3 |
-| 128 KiB | 21.3 | 8x128 | did not finish | | |
-
-The goal of 1.5 is missed at 8 KiB. Neither fixed radix that we tried beat `auto` by more than 3%.
-Direct won nowhere; its 1,023 links share one node's buffers, so it sends many small frames. More
-machines were being added during the second launch and the direct one.
-
-**The 2 GB index** reached every host in 23.0, 23.2 and 24.7 s, against a floor of 20.4 s: at most
-1.21x. The engine counted each byte read once. A file of 8 MiB took 0.21 s, and 31.2 s when every
-node read it.
-
-**The campaign:** 1,000 patients, 20 Gbases in 10.5 GB, that index, and a region at 50x the depth.
-Every VCF equalled the serial run's. Storage traffic was 1.02x the input, index and output.
-
-| Server | Floor | Until sealed | Until the command ends | Goal 1.3x |
-| --- | --- | --- | --- | --- |
-| 800 Mbit/s | 126 s | 169.5, 161.0 s | 176.6, 166.3 s | **missed**: 1.40x, 1.32x |
-| Not throttled | 71 to 78 s | 107.2 s | 111.9 s | **missed**: 1.4x to 1.6x |
-
-The second floor is 58 s of alignment, and the index at 0.8 to 1.3 Gbit/s; the link was not measured
-apart. What broke:
-
-- **Planning took 20 s**, five requests for each of 27,792 files, while every host waited. One
-  request a file made it 8 s. Only the unthrottled run has that fix. It is now
-  [under 2 s](planning.md).
-- **Three healthy hosts were dropped** in the first run. See "A wrong guess" in
-  [throttle.md](throttle.md).
-- With the cores as the limit, the map took 1.27x the alignment's CPU time. The FUSE client and the
-  tunnel run on the same core.
-- Writing the report and deleting the runs takes 4 to 7 s after the seal.
-
-Ten million tiny tasks took 1.6 s on 128 nodes and 5.5 s on 1,024. Their output was not checked here.
-
-## 300 hosts
-
-![The campaign](../bench/results/scale-campaign.svg)
-
-The same campaign on 2,403 nodes, with `--suspect-after 15s`. All had joined 10 s after the launch,
-and had the index 24.6 s later. No node sent to more than 130 peers, or saw itself hold more than
-16 MiB. No healthy host was dropped, and the VCF equalled the serial run's.
-
-| Fault | Work went on after |
-| --- | --- |
-| 10 hosts killed | 2.6 s |
-| 10 paused for 28 s | 17.4 s |
-| 50 cut off for 35 s | 18.3 s |
-
-It took 209 s, 1.26x the better fault-free run on 128 hosts; storage is the limit in both. The
-fault-free run on 300 was lost. No phase was saved for 110 s, because each epoch restarted the clock
-for the next wave. Work now keeps its age ([recovery.md](recovery.md)).
-
-## 8,000 nodes on 125 hosts
-
-The raw results are `bench/results/scale-many-machines.json`. Jobs had `--memory 32MiB --suspect-after 15s`, and the
-server 800 Mbit/s. With 64 nodes on a core, this is harder than 999 hosts on the cores, and easier on membership, the
-allgather and the server's connections. It shows nothing about those beyond 300 hosts.
-
-![Time against node count](../bench/results/scale-many-machines.svg)
-
-| | Goal | Measured |
-| --- | --- | --- |
-| All joined, after the last launch | 60 s | 2.1 s at most |
-| Peers | 150 | 53 at most; no healthy node dropped |
-| The index | 1.5x, served 1.05x | 24.9 s, 1.22x; 1.03x by the link's counters; one copy a host |
-| Messages at 16 B | a million | 558,250. Direct is refused: 7,999 links need 18.7 MB of 8.4 |
-| The campaign | 1.5x its floor of 126 s | 167 s, **1.33x**, or 120 million bases a second. Earlier builds: 173 and 201 s |
-| A node's memory | 80 MiB | 64 MiB at most |
-| Work goes on after 10 hosts are killed, 10 paused, 50 cut off | 30 s | 4.3, 18.8 and 18.1 s |
-| The campaign with those faults | 1.5x | 252 s, **1.51x: missed**. Earlier builds: a failure at 246 s, and 279 s |
-| Ten million tiny tasks | once each | once each, in 31.5 s, of which 7.3 s until the seal |
-
-Every finished VCF equalled the serial run's. The faults took 56% of these hosts, where they would take 7% of 999. On
-1,000 nodes of the same hosts the campaign took 143 s, 1.14x. Each figure is of one run of its build.
-
-| Bytes a pair | `auto` | Bare sockets, 64x12x11 | 64x125 | Over the better |
-| --- | --- | --- | --- | --- |
-| 16 | 0.93 s (worst of three 1.42) | 0.83 | 3.2 | 1.12 |
-| 256 | 4.8 (6.0) | 3.7 | 3.8 | 1.27 |
-| 2 KiB | 32.8 | 25.9 | 86.9 | 1.27 |
-| 16 KiB | 219 | 190 | not run | 1.15 |
-
-`auto` took [gateways](gateways.md), for which the floor has no counterpart, so the true floor may be lower. In a
-campaign the server's link counted 1.18 times the bytes that the engine read. We suppose that it resends what the throttle drops.
-
-What broke:
-
-- **32 nodes on a core aligned at half speed,** in a rehearsal on 16 hosts. See [huge-pages.md](huge-pages.md).
-- **Two hosts raced to create the VCF,** and MooseFS told the loser that it existed. That failed the first run with faults
-  at its very end. An open that fails so is now repeated.
-- **Our first cure for that cost 31 s.** With the leader creating the file, the two hosts that filled it stalled in both
-  runs, we think on the lock of one 64 MiB chunk. Now no two write within one, and the stall was gone in three runs.
-- **Hosts came back from the cut in up to nine epochs,** each costing a few seconds. Letting them in together, and dealing tasks while
-  a host is silent ([planning.md](planning.md)), are where the missed 1.5x lies. Neither is built.
-- **An output of 8,000 small parts takes 24 s after its seal,** in requests from the one leader. Not mended.
+We asked once for 500 machines, waited 15 minutes, and got none. We did not ask for 999: starting them could have cost more machine hours than we had left.
 
 ## The real campaign
 
-1 PB on 8,000 hosts of 32 cores, with links of 10 Gbit/s, storage that reads 100 GB/s, and a failure
-every hour. The costs are those measured above, on simulated reads, which align faster than real ones.
+`bench/scale/model` estimates it: 1 PB of gzip in 1,000 patients, on 8,000 hosts of 32 cores, 100 GB and 10 Gbit/s, with storage that reads and writes 100 GB/s.
+The time is the index, 25 s for the start and the end, and the slowest of storage, the cores and the links. Sizes are [those of real HiSeq reads](dry-run.md).
+CPU time is that of [a made-up whole genome](whole-genome.md): 87 core-seconds a GB, and about twice that with `--cram`.
 
-| Part | Measured cost | Time |
-| --- | --- | --- |
-| Reading and writing | 1.02 bytes a byte of input, at about 85% of the server's rate | **3.3 h** |
-| Mapping | 528 core-seconds a GB, times 1.27 | 44 min |
-| Shuffling | 0.55 bytes a byte, over 1.94 links | 2 min |
-| The index | 1.2x its size over the link | seconds |
-| Failures | 18 s and a wave each | under 1% |
+| Input | `--cram` | Traffic over input | Hours | Limit | Fewest hosts | By cores, links, memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| Task-sized files | no | 1.06 | 2.9 | storage | 232 | 232, 110, 9 |
+| Task-sized files | yes | 1.90 | 5.3 | storage | 366 | 366, 213, 52 |
+| Gzip pairs, kept in memory | no | 1.06 | 2.9 | storage | 274 | 261, 110, 274 |
+| Gzip pairs, kept in memory | yes | 1.90 | 5.3 | storage | 2520 | 386, 213, 2520 |
+| Gzip pairs, saved | no | 1.32 | 3.7 | storage | 209 | 209, 104, 8 |
+| Gzip pairs, saved | yes | 3.52 | 9.8 | storage | 184 | 184, 143, 47 |
 
-They overlap, so it is about 3.4 hours, and storage is the bottleneck. With one core a host it is
-23 hours of alignment. For the campaign above, this model gives 151 s. It took 167 s on 8,000 nodes and
-143 s on 1,000, so the model was 10% short and 6% long.
+- **Storage is the limit in every row.** The cores need 6 minutes, or 12 with `--cram`. So a few hundred hosts are as fast as 8,000.
+- **`--cram` costs its two crossings of storage,** the write and the last check. With binned qualities the files are smaller, and it takes 3.9 hours (`--binned`).
+- **Large gzip pairs need a long `--save-every`.** One pair gets 128 threads, so a terabyte takes 11 minutes or more, and some 65 patients are open at once to keep storage busy.
+  With the default of a minute their pairs are saved, and read back unless the nodes can keep copies. The last two rows assume that they cannot.
+  This follows from the scheduler's rules: no pair has run on more than about a hundred cores.
+- **Failures are left out.** On the runs above a host that is killed costs 8 to 11 s, and one that falls silent up to 25 s. One of those every hour is under 1%.
 
-Two things would break first, and are not mended:
+**The model's error.** Only the 25 s were fitted to these runs. A host's link is taken to be the 80 MB/s of the allgather above, and the unthrottled server's rate is the best that it showed.
 
-- **The plan lists every FASTQ file, in one process.** Twenty million would take it some 9 GB. See
-  [planning.md](planning.md).
-- **The leader keeps an entry for each node's run in each phase,** and a new leader reads the whole
-  log. A phase's record is 428 KB at 8,000 nodes, so a thousand phases want a snapshot.
+| Run | Limit | Model, s | Measured | Error | Traffic over input | Measured |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm1 | storage | 165 | 173 | -5% | 1.09 | 1.07 |
+| calm2 | storage | 165 | 224 | -26% | 1.09 | 1.07 |
+| cram1 | storage | 117 | 128 | -9% | 1.42 | 1.62 |
+| calm3 | storage | 165 | 175 | -6% | 1.09 | 1.07 |
+| fast1 | storage | 76 | 295 | -74% | 1.09 | 1.26 |
+| fast2 | storage | 75 | 81 | -8% | 1.09 | 1.08 |
+
+So where nothing crawled it is 5% to 9% short, mostly in the index. These runs are 100,000 times smaller than the campaign, and in none of them were the cores or the memory the limit.
+So the hours are better founded than the fewest hosts, which also leave out the processor time of a file system's client.

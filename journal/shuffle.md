@@ -100,6 +100,16 @@ encrypted. Milliseconds: the median, and the worst, of seven alternating launche
 
 A small exchange takes 0.3 to 0.4 ms longer. We have not found out which change costs that.
 
+### Against 40ce9da
+
+`bench/shuffle --baseline OLD` at bc4a6a6, in three alternating rounds with 40ce9da on a quiet 32-core machine. The raw results were not kept.
+
+| Bytes a pair | 64 | 1 KiB | 16 KiB | 128 KiB |
+| --- | --- | --- | --- | --- |
+| Time with `auto`, over 40ce9da's | 1.06 | 0.98 | 0.99 | 0.97 |
+
+The worst single round was 1.18. A direct exchange of small blocks is 7% slower than it was.
+
 ## Signed steps against Bruck's own
 
 Bruck steps forwards, so a node hears from other nodes than it sends to. A grid uses each link both ways, but needs a

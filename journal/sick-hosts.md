@@ -49,6 +49,21 @@ difficulty is to say which end. None of the first three options was built.
 | Hold the *sum* of a host's rates, which is the most that it can have moved, against the median of the *best* links, which is the least that a usual host can | Chosen. Both errors favour the host, and the tree can add up the evidence. |
 
 Two hosts share their only link, so it cannot tell them apart. If it crawls, the leader orders a save, and compares their writes.
+A slow write then convicts at once. It used to get a second chance, like any stuck write. On a loaded machine the repeated save once ended
+before a verdict, and with nothing left to save the slow host stayed.
+
+### Loading the shared files
+At first the judge knew only whether a host had the files, so it could say nothing until most hosts had them and half as long again had
+passed. On [50 machines](scale-earlier.md), links at 2, 20 and 50 Mbit/s thus left in three epochs, between 29 and 84 s. While a slow host is a
+member, each new epoch waits some 6 s for its first report, and no task is dealt meanwhile.
+
+Now each host reports the share that it has. Once the median host is halfway, those that are four times behind are marked, all at once.
+They leave while the others are still loading, when an epoch costs next to nothing. Marking from the first second was tried in the
+model: the two slowest links were then out before the third had fallen 5 s behind.
+
+Once most hosts have the files, the others may take half as long again. We first counted that from the start of the epoch. On
+125 machines one was lost late in the load, which left a few seconds to count, and two sound hosts were excluded at 91% and 98%. The
+earlier epochs now count too, unless the leader has changed.
 
 ### Returning
 An excluded host does the kind of work that went badly, outside the view: real map tasks on all its threads, whose pairs
@@ -73,6 +88,10 @@ the standard comes from the other hosts' real work, and that no other traffic is
 - **That a stuck write convicts.** File servers leave a request hanging now and then, on any host. The first only ends the epoch.
 - **That each task is a measurement.** A host is dealt neighbouring tasks, which are alike, so a run of long ones looked
   like a streak. Tasks of one deal now count as one.
+- **That a deal is over when each of the host's nodes has finished a task.** Where storage is the limit, a slow host of 64 nodes finishes one
+  task in several seconds. Its first mark would have taken minutes. Now a deal is also over when a task ends that began after the last mark.
+- **That a host which has left is of no more interest.** A link of 1 Mbit/s had its host dropped for silence and let in again five times,
+  with a clean record each time. Silences now count across an absence.
 - **That three passes in a row show a host to be mended.** A link that fails for 3 s in every 6 passed them between two
   failures. The host kept coming back in a run of 148 s, which took 1.24x. We made the passes span ten seconds,
   and it still came back: a trial's clock started once it had connected, so a cut only made it start late. Connecting now counts.
@@ -85,31 +104,39 @@ the standard comes from the other hosts' real work, and that no other traffic is
   epochs, since the gauges convict at different speeds. Hence the wait for those in doubt.
 
 ## Measured
-`bench/sick-hosts`: 16 hosts of one core on the rig, on a quiet machine of 32 cores. Each figure is a run's time over that of a
-run without the sick hosts. Every VCF equalled the serial run's, and no sound host was excluded. The runs are in
-`bench/results/sick-hosts.txt`. A figure with a star had the leader among the sick.
+`bench/sick-hosts --seconds 105` at 1f78dc3, and `--seconds 235` for the lost hosts: 16 hosts of one core on the rig, on a quiet machine of 32 cores.
+Each figure is a run's time over that of a run without the sick hosts. Two runs went side by side throughout, each on 16 cores of its own.
+Every VCF equalled the serial run's, and no sound host was excluded ([raw results](../bench/results/sick-hosts.txt)). A figure with a star had the leader among the sick.
 
-| Trial | Goal | c1592d9, three rounds of about three minutes | 4d06253, one of about two and a half |
+| Trial | Goal | Three rounds | Seconds without the sick hosts |
 | --- | --- | --- | --- |
-| A slow link, a lossy link and a slow processor | 1.2x | **1.35x**\*, 1.00x, 1.00x | 1.20x\* |
-| Three processors at a tenth | 1.2x | 1.10x, 0.97x, 1.02x\* | 1.01x |
-| Five links at a hundredth | 1.2x | 1.14x, 1.19x\*, 1.08x | 1.02x |
-| A link that fails for 3 s in every 6 | 1.2x | **1.35x**\*, **1.23x**, **1.33x** | **1.24x**\* |
-| Half the hosts at half speed, against the quick half | 1x | | 0.79x, and nobody excluded |
-| A host lost every 30 s, against all 16 | 1.15x | | 1.11x |
+| A slow link, a lossy link and a slow processor | 1.2x | 1.197x\*, 1.01x, 1.02x | 139 to 146 |
+| Three processors at a tenth | 1.2x | 0.99x, 1.01x, 1.10x\* | 138 to 144 |
+| Five links at a hundredth | 1.2x | 1.02x, 1.16x\*, 1.01x | 158 to 162 |
+| A link that fails for 3 s in every 6 | 1.2x | 1.10x\*, 1.01x, 1.10x | 118 to 132 |
+| Half the hosts at half speed, against the quick half | 1x | 0.76x, 0.77x, 0.76x\*, and nobody excluded | 200 to 214 |
+| A host lost every 30 s, against all 16 | 1.15x | 1.04x, 1.10x, 1.06x | 238 to 254 |
 
-At c1592d9 the sound run for the failing link had the machine to itself, which makes those three figures about 15% too high.
+Every goal is met, the first with nothing to spare. A sick leader costs the most. For lack of time, the runs
+are shorter than the three and five minutes that we had aimed at. In each campaign that lost hosts, the leader was lost once.
+The last two rounds at half speed were run later, at 49ce48e, where `--seconds 105` came to 469 patients instead of 452.
 
-Those misses led to the last fixes to the trial and the throttle, described above. At 80ded92, which also has a mended swarm, the
-failing link cost **1.05x\*, 1.01x and 1.07x**, and the round of three sick hosts with the leader among them **1.14x**. Losing a host
-every 30 s cost a campaign of four minutes **1.07x and 1.10x**, in two rounds. The other trials were not run again.
+**A sound host was twice dropped from the view,** without being judged, and came back by itself. One left for 10 s in the epoch that removed a leader
+with a slow link. The other was the leader, which left for 24 s while another host's link was failing. We have not found the cause of either, and
+read only the first lines of each log, so there may have been more.
+
+Earlier builds missed. At c1592d9 the first trial cost 1.35x with the leader among the sick, and the failing link 1.23x to 1.35x, of which about 15% came
+from its sound run having the machine to itself. That led to the last fixes to the trial and the throttle, described above. Those runs are in the raw results too.
 
 In the judge's model of 8,000 hosts, 80 that are sick in eight ways are all out within three epochs, and no sound one is
 (`cargo test -p logstep-protocol eighty_sick`). The model feeds the production judge with made-up evidence.
 
-## Not mended
-- On [50 machines](scale.md), six sick hosts left one at a time, the last after 169 s, and cost 1.37x.
-- If no write of the leader's host returns while other hosts are sick too, the job can stand still until they are mended.
-  [The independent check](independent-check.md) saw that twice.
-- A host on a link of 1 Mbit/s may be dropped and let in again and again, without ever being judged.
-- In seed 276025 of the simulator at 48db886, the leader's link is slow and another host is excluded.
+## Limits
+- Of a wave's writes, only those of saved pairs are timed. A host whose storage is choked while it writes parts of the output is found
+  as a stall, which took about 50 s in the independent check.
+- With a `--suspect-after` of a second or two, a host that loses 30% of its packets may be dropped before it can be judged. It rejoins ever
+  less often, and is named only as lost.
+- Among five hosts, of which two had bad links, the independent check once saw a sound host excluded with them (seed 500052). Its rate
+  was that of the slowest host, so probably only its links to those two had carried enough to be measured.
+- With only two hosts, the evidence is one save, and a verdict can be late. Under heavy load the test of that failed once, which led to the change under [Links](#links).
+  Four more loaded runs passed, but two took twice as long as the others, and in one a slow shuffle ran for 67 s before the verdict.

@@ -33,18 +33,20 @@ little memory that small jobs spill. And it draws up to 24 faults.
 | --- | --- |
 | Processes | A node, a command or a host is killed, paused or stopped. A machine or the whole site loses power. A second launch starts. |
 | Network | Partitions, one-way cuts, one cut link, slow and lossy links. |
-| Storage | Each machine caches absent names, present names, listings and dates. Unsynced bytes and names are lost. The disk fills. A write never returns. A call fails but takes effect. The server stalls, or is slow or gone for one machine. In mid-job a machine sees an empty folder or a copy in the place of the state folder or of one in it, or finds no file there. |
+| Storage | Each machine caches absent names, present names, listings and dates. Unsynced bytes and names are lost. The disk fills. A write is late or never returns, or none of one machine's do. A call fails but takes effect. The server stalls, or is slow or gone for one machine. While it plans, joins or works, a machine sees an empty folder or a copy in the place of the state folder or of one in it, or finds no file there or among the inputs. |
 | Work | A map or reduce call fails, panics, crashes its node or hangs. A task is bad everywhere. A host fails every task, or is ten times slower. |
 | The user | Damages or deletes a saved file, leaves a stray one, or takes the output as soon as it appears. |
 
 Most faults are aimed: each waits for some event, such as a record's link or the last rename, and strikes the process behind
 it before that hears how its call went. Many seeds have only a few kinds of fault, so that rare combinations recur.
+In some, two hosts are sick at once until the job ends.
 
 ## The checkers
 They see what a user could: the file server, what the commands print, their exit statuses, and the calls into the job.
 
 - The output equals a reference run's. Each value names the attempt that made it, and just one whole attempt at each task counts.
-- The output appears once, by one rename, and never changes. Status 0 means that it is there, even after a power cut.
+- The output appears once, by one rename, and never changes. Status 0 means that it is there, even after a power cut,
+  and that the machine which exited sees it.
 - What was announced as saved stays saved. No saved task is dealt to a node that started later, or counts from a later attempt.
 - A command fails or stops only if a fault explains it. A pair that is too large is refused in so many words.
 - The job ends. It has hung after 300 s with no fault and no new phase, or if the engine reports a stall that no fault explains.
@@ -54,55 +56,91 @@ They see what a user could: the file server, what the commands print, their exit
 **An excuse covers only the machines, the files and the time that its fault touched** (`excuses.rs`, `saved_work.rs`). At
 40ce9da they were flags for the whole run: any damage switched the fourth promise off, in 17% of the seeds, and any pause
 excused every stall, in 48%. Now every seed is held to both. The batch prints the share of seeds that *needed* each
-excuse. These are of seeds 0 to 99,999 at 48db886.
+excuse. These are of seeds 0 to 99,999 at b0cfe54.
 
 | Excused | Only if | Seeds |
 | --- | --- | --- |
-| A command fails | Its cause names a fault that ended at most a minute ago, not counting a pause of that very process. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 21% |
-| A file is given up | That file was damaged. | 6.3% |
-| | Or it is a spill that a crash cut short. | 0.13% |
-| A host is excluded | A fault struck it, or a cut had it at one end, at most a minute ago. | 5.5% |
-| A command stops | One was told to, in that launch. | 4.5% |
-| Saved tasks run again | A record gave them up, and they lay in the phase that wrote the damaged file. The rest are still checked. | 3.7% |
-| Work stalls | Its host was held up during the silence. A shuffle may wait for any host. A hung call excuses one stall. Storage errors and a taken output excuse only a commit. A stall of the file server excuses nothing. | 2.7% |
-| Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 2.5% |
-| A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.17% |
-| The user has to kill a node | Its host's only thread hangs, there is no `--task-timeout`, and the job needs that thread: no other can run a task, or a bad task has yet to fail on this one of at most three hosts. | 0.05% |
-| A task or a reducer is given up | That very one went wrong four times by chance. | under 0.01% |
+| A command fails | Its cause names a fault that ended at most a minute ago, not counting a pause of that very command. A fault of one machine must be on that machine, or on the one that the cause names. A command that slept may repeat such a cause. | 18.42% |
+| | Or it names a task, and that very task went wrong four times by chance. | none |
+| A file is given up | That file was damaged. | 7.90% |
+| | Or it is a spill that a crash cut short. | 0.11% |
+| A host is excluded | A fault struck it at most a minute ago. A partition strikes every host, and one cut link both its ends. | 5.41% |
+| | Or one of its nodes was killed, the reason says so, and reducers were run again and saved at most a minute ago. | none |
+| Saved tasks run again | A record gave them up, and the manifests list them under a damaged file. The rest are still checked. | 4.71% |
+| A command stops | One was told to, in that launch. | 4.18% |
+| Parts are given up | Their sealed folder was withdrawn, and something in it or some part was damaged. | 3.64% |
+| Work stalls | Its host was held up during the silence. A shuffle may wait for any host. A hung call excuses one stall. Storage errors and a taken output excuse only a commit. A stall of the file server excuses nothing. | 3.26% |
+| A host runs saved tasks | It was excluded at the time. Those are its trials. | 0.20% |
+| The user has to kill a node | It is the epoch's only node, its only thread hangs, and there is no `--task-timeout`. | 0.04% |
+| A machine's cache hides the output after status 0 | That machine was paused or cut off from storage, or storage stalled or failed, in the last five seconds. | none |
 
-A spill's name does not tell its phase, so its damage excuses the tasks of any phase that has spills. The two excuses
-for [wrong mounts](mounts.md) are gone, and so is the one for a stall of the file server.
+Three are still looser than the heading says. A bad task excuses a failure that names any task. A stall that the reason for an
+exclusion quotes is accepted once any stall of that run has been excused. And the second excuse for an exclusion asks for one
+kill, where the engine needs two crashes.
 
-A review found three excuses still wider than their faults. They were narrowed after the shares above were measured.
+**Against 40ce9da.** We compared the two checkers rule by rule, and now find nothing allowed that 40ce9da refused. That was not always so.
 
-- **A damaged part or section** excused the loss of every group that had appended to a file. Now it excuses the one group that
-  its manifest lists it under, and a part of the last stage excuses none. The checker keeps each manifest as it was synced.
-  The planted bug `other-groups-discarded` passed seeds 0 to 1,999 before, and now fails 18 of them, from seed 96.
-- **Four mishaps of any reducers** excused giving up any reducer. Now they count only for the one that the cause names
-  (`job/reducers.rs`). A call is not told its range, so it counts if it had the first key from the range's start on, all four
-  times in one stage. `chain` goes wrong before it reads, so only its first key is known.
-- **A pause** lengthened the excuses of whichever command ran on that machine. Now it belongs to the process.
+- For a while there were excuses for a reducer that went wrong four times, and for a hung thread in more clusters than one of a single node.
+  160920a took both away.
+- Until 99eb1e3, cutting one machine off excused the exclusion of any, and the stall that an exclusion quoted was not judged at all.
+  The first had hidden a fault of the judge, in seed 54736.
 
-Few seeds give a reducer up, so we tried that check on a copy in which a reducer's mishap recurs in every reducer until the next
-launch. Of 3,000 seeds, 5% needed the excuse and got it, and four did not. In those, nodes crashed in every epoch, and the
-engine named a reducer that the checker had not seen crash four times. The engine holds a crash against each reducer that runs
-on the node, which would explain it. If a real seed shows this, the check will fail it.
+**Two rules were added after a seed had failed,** because the engine was right. Each is looser than the checker was the day before. Neither is
+in 40ce9da as a rule, but its flags allowed both cases without any limit.
 
-Three excuses are wider than they were, each because the engine was right and the check was not:
+- A command's own pause does not count towards its minute (seed 76895). It cannot exit while it is paused.
+- A kill counts against a host until its reducers are redone (seed 61838, at 4b8d2a6). The engine judges only once the work has
+  succeeded elsewhere, and there a hung task put that off for 65 s. No seed needs this at b0cfe54.
 
-- The user used to kill a hung node only if it was the whole cluster. But a task that has failed on some hosts is not
-  called bad while another may yet finish it, and nothing but `--task-timeout` tells a hung attempt from a long one.
-- A command that was paused just after a full disk had ended its launch said so when it woke, over a minute later.
-- Chance can spoil one reducer four times, as it can a task.
+Two more entries belong to things that 40ce9da did not have. A machine whose writes all hang gets the excuses of one that is cut off from storage. And
+the last row of the table is the exception to a new check.
 
-And the faults hold back in three ways. A run has at most one hung call, since after a second stall the engine takes the work
+The faults hold back in four ways. A run has at most one hung call or one machine whose writes all hang, since after a second stall the engine takes the work
 for long and waits ten times longer. No file is damaged once the output's last check has begun, which the guide lists as not
-protected. And a stray file is never hidden by a cached listing, which would come to the same.
+protected. A stray file is never hidden by a cached listing, which would come to the same. And a node whose command has exited is
+killed and not paused, as the real guard would have done by then (seed 53316).
 
 ## 100,000 seeds
-At 48db886, seeds 0 to 99,999 all pass, with 375,209 faults and 238,178 epochs. **Other seeds still find faults.**
-At 48db886, five of seeds 200,000 to 299,999 failed. Two of those are mended, and the rest are listed below.
+**At b0cfe54 `make simulate` passes:** seeds 0 to 99,999, with 377,796 faults and 223,972 epochs; 10,000 seeds of membership; the fuzzer; and the
+[model checker](model-checking.md).
 
+**Two of seeds 100,000 to 149,999 fail there.** In both we think that the engine is right and the checker wrong. The checker is left as it is.
+
+| Seed | What happens |
+| --- | --- |
+| 112933 | A part of a withdrawn folder is used again, and then damaged. The checker had forgotten it at the first withdrawal, and so finds no cause for the second. |
+| 116800 | Two reducers crash on one host. A hung task delays their wave, so the host is excluded 62 s later, and its excuse has lapsed. |
+
+Any change to the engine changes what the seeds do. All passed at db5e126, and four changes to the code later seed 23920 failed for a bug that had been there
+all along. So a pass says that failures are rarer than about one in 100,000, and not that there are none.
+
+### The last round
+New faults (choked and late writes, two sick hosts at once, wrong mounts while a host plans or joins) found the first five bugs below.
+With those mended, 12 of 100,000 seeds failed at 9261939, under the excuses of 99eb1e3. None of the 12 gave a wrong answer or hung. Two were the simulator's own mistakes,
+53316 and 61838 above.
+
+| Seed | Bug | Effect | Fix |
+| --- | --- | --- | --- |
+| | One thread deleted a whole subfolder of an abandoned output | The commit stalled | 4b91f43 |
+| | A spill that hung in a shuffle was held against no host | Hang | f92dec2 |
+| | A host that could read, but none of whose writes returned, kept the job | Hang | 7023e4a |
+| | I/O errors that had passed on one host still counted against another | A sound host was excluded | 534100b |
+| | One host missed a shared file for a moment, or could not plan while storage stalled | The launch ended for all | efd1dba |
+| 39841 | One task's crash and another's errors added up, though that one had gone bad everywhere | A sound host was excluded | 13e8ff4 |
+| 54736 | A silent host was called slow to load files that it had | The same | 13e8ff4 |
+| 70957 | A new leader did not know of an outage, and gave a task up without trying it | The job failed | 13e8ff4 |
+| 34839 | A reducer was given up with the cause of its first crash only | The bad task beside it was not named | 13e8ff4 |
+| 27298, 33927 | A host woke in an old epoch of its own, and its files had been swept away | Status 1 from a complete job | 67764be |
+| 74265 | The planning host made a folder in a copy of the state folder | The job failed | 67764be |
+| 59775, 93511 | All hosts repeated one host's error with a shared file, and did not name it | A misleading cause | 67764be |
+| 87415 | A wrong mount over `log` was blamed on a spill's path | The same | 67764be |
+| 23920 | A leader woke after the clean-up, made `out` again, and missed its marker | Status 1 from a complete job | b0cfe54 |
+
+A test on real processes found one that the seeds had not. After a reducer's crash, a smaller wave ended before the bad key, and passed for the same
+work succeeding elsewhere, so sound hosts were excluded (dc38ebb). By the code, a reducer's *error* can still mislead the judge in that way, since it
+is reported without its keys. We have not seen that happen.
+
+### Earlier rounds
 At 0f54ee5, 20 of those seeds failed again, 13597 first. Since b0b6d8e a blind host sees the files that it made itself. If it
 had made the folder's marker and was alone, nothing told it that it was blind, and it gave up sound packs. Since 2cfcfc0 a
 file is not missing while its folder lists it, and all 100,000 pass again.
@@ -135,7 +173,7 @@ None gave a wrong answer. Two lost sound work, both through a wrong mount. They 
 | Reports were late over the slow link of the only two hosts | The sound one was excluded | 27fb786 |
 | A disk was full, had room for the witness, and was full again | A sound host was excluded | 6a57ced |
 
-The checkers had five mistakes of their own, beside the three excuses above. They lost track of a damaged part that had another
+The checkers had five mistakes of their own. They lost track of a damaged part that had another
 name, believed an old epoch that a waking host announced, judged a stall a second time when an exclusion quoted it, missed a
 trial that began as its command was killed, and knew unlucky tasks by the wrong numbers when the nodes had listed them.
 
@@ -144,15 +182,14 @@ than its patience, so now the host that overtakes it looks at its own. That wait
 burst of I/O errors: a burst can last half a minute. That a crawling link would show in the shuffle's measurements, and could
 then excuse late reports: so little had passed that nothing was measured.
 
-**Not mended.** Each was seen once, and none touches the answer. A change to the engine may bring any of them into the first
-100,000 seeds. The first three replay at 48db886.
+At 48db886, five of seeds 200,000 to 299,999 failed. Two were mended at once. The other three, and one case from another batch, were mended later.
 
-| Seed | What happens |
-| --- | --- |
-| 201017 | A host starts with an empty mount over `log`. When that mends, it takes the last launch's stop for this one's, and exits with 75. |
-| 229082 | A host is excluded for a reducer that had failed there well over a minute before. Its fault was long mended. |
-| 276025 | The leader's link is slow, among three hosts. Another host's reports keep coming late, and that one is excluded. |
-| | Under heavy churn, one long task was on five hosts as each was lost, and the job ended by calling it the cause. The leader counts such losses without asking how often hosts are lost anyway. |
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 201017 | A host started with an empty mount over `log`, and later took the last launch's stop for this one's | 8e020c1 |
+| 229082 | A host was excluded for a reducer that had failed there before it left and rejoined | 8118a63 |
+| 276025 | The leader's link was slow, among three hosts, and another host was excluded for its late reports | 8e020c1 |
+| | Under heavy churn, one long task was on five hosts as each was lost, and was called the cause | 8118a63 |
 
 `seeds 2000 --twice` at 90b27d2: every seed had the same fingerprint both times.
 
@@ -198,37 +235,54 @@ counts from the last phase too, and a stall needs a cause.
 
 ## Old bugs, put back
 `scripts/old-bugs.py` plants each bug of `crates/sim/old-bugs.toml` in a copy of the production code, and prints the lowest seed
-that shows its symptom and passes without it. Any change to the engine changes what a seed does, so these seeds hold at 142f18f.
+that shows its symptom and passes without it. A rare bug keeps its seed in that file. Any change to the engine changes what a seed does:
+these seeds were found between bfaa1ed and b0cfe54, with up to 6,000 for each bug, and more for those that keep one.
 
 | Name | The bug | Seed | What the checker says |
 | --- | --- | --- | --- |
 | | **From [the independent checks](independent-check.md)** | | |
-| `unchecked-part` | A part that was damaged while its reducer ran is published | 537 | Wrong answer |
-| `no-last-check` | So is one that was damaged just before the commit | 5 | Wrong answer |
-| `late-dates` | The last check trusts a date that the server moves late | 365 | Wrong answer |
-| `stray-file` | A stray file in the staging folder is published | 39 | Wrong answer |
-| `shared-file-gone` | A node reports tasks that missed the shared file of its killed host | 846 | Wrong answer |
-| `last-frame-lost` | A link breaks after its last frame was sent | 713, at 8ab7c48 | Hang |
-| `second-commit` | A sealed folder that has gone is made again. Both kinds of second commit had this cause | 1 | Committed twice |
-| `saved-tasks-dealt` | Saved tasks are dealt again. It stands for the bugs of leases, which have gone | 7 | Saved tasks were dealt |
-| | **The two faults of saved work** | | |
-| `one-hosts-word` | One host that cannot see a checkpoint gets it discarded | 589 | Saved tasks were done again |
-| `stale-name` | A host whose cache hides the output says that it has been removed | 1 | The user is told to throw work away |
+| `unchecked-part` | A part that was damaged while its reducer ran is published | 3365 | Wrong answer |
+| `no-last-check` | So is one that was damaged just before the commit | 13 | Wrong answer |
+| `late-dates` | The last check trusts a date that the server moves late | 109 | Wrong answer |
+| `stray-file` | A stray file in the staging folder is published | 28 | Wrong answer |
+| `shared-file-gone` | A node reports tasks that missed the shared file of its killed host | 211 | Wrong answer |
+| `last-frame-lost` | A link breaks after its last frame was sent | 67485 | Hang |
+| `second-commit` | A sealed folder that has gone is made again. Both kinds of second commit had this cause | 24 | Committed twice |
+| `saved-tasks-dealt` | Saved tasks are dealt again. It stands for the bugs of leases, which have gone | 2 | Saved tasks were dealt |
+| `halt-behind-own-record` | A halt loses to the leader's own commit | 2592 | Hang |
+| `phases-undercounted` | The seal does not count the last save | 959 | The status is wrong |
+| | **Pairs** | | |
+| `dropped-block` | A block of the shuffle is lost | 2 | Wrong answer |
+| `sent-twice` | Pairs are sent twice | 2 | Wrong answer |
+| `accepted-twice` | Two attempts at one task are accepted | 15 | The engine's own audit fails the job |
+| | **Saved work** | | |
+| `any-mount` | A host saves into a private folder | 42 | A sound file was given up |
+| `blind-hosts-word` | A host that finds no file gets a checkpoint discarded | 164 | The same |
+| `live-spills-swept` | Files that are in use are swept away | 37 | The same |
+| `too-much-discarded` | One damaged pack costs every phase | 13 | More was lost than the file held |
+| `other-groups-discarded` | Or one part costs every group | 24 | The same |
+| `void-save` | A save that was under way when damage was found is committed | 1714 | A file was saved after it had been given up |
+| `stale-name` | A host whose cache hides the output says that it has been removed | 24 | The user is told to throw work away |
 | | **Steps of the commit protocol, left out** | | |
-| `pairs-not-synced` | A phase is saved before its pairs are durable | 7 | Saved tasks were dealt |
-| `names-not-synced` | Or before the names of its files are | 17 | Saved tasks were dealt |
-| `record-not-synced` | It is announced before its record is | 7 | One phase was announced twice, differently |
-| `no-fence` | A record replaces one that has its number | 61 | The same |
-| `rename-not-synced` | The command exits before the output's name is durable | 0 | The output has changed |
+| `pairs-not-synced` | A phase is saved before its pairs are durable | 5 | A sound file was given up |
+| `names-not-synced` | Or before the names of its files are | 5 | The same |
+| `record-not-synced` | It is announced before its record is | 5 | One phase was announced twice, differently |
+| `no-fence` | A record replaces one that has its number | 103 | Saved tasks were dealt |
+| `rename-not-synced` | The command exits before the output's name is durable | 1 | The output has changed |
+| | **From the last round** | | |
+| `output-cached-as-absent` | A host exits while its cache hides the output | 98 | That machine does not see it |
+| `no-write-probe` | See above, for this and the rest | 893 | Hang |
+| `abandoned-output-in-turn` | | 1462 | A stall with no cause |
+| `spill-unwatched` | | 36480 | Hang |
+| `missed-file-ends-launch` | | 8157 | One wrong mount ended another host's command |
+| `stale-last-member`, `staging-made-again` | | 27298, 23920 | A failure that no fault explains |
+| `folder-made-in-a-copy`, `unnamed-reader`, `wrong-path-blamed` | | 74265, 59775, 87415 | The same |
 
-`last-frame-lost` is rare: at 142f18f the first 4,000 seeds miss it. Three lesser bugs in the file were missed by the 2,000 seeds that we
-gave each at 8ab7c48: `phases-undercounted`, `void-save` and `halt-behind-own-record`. Each has a unit test.
+`void-save`, `phases-undercounted` and `unchecked-part` used to be missed. They are caught since writes can be late, outputs can have many files, and each save is held
+against what was given up. We did not try which change catches which.
 
-After the control plane was rewritten we planted most of them again, with 1,500 or 2,000 seeds each. These were caught:
-`no-last-check` (seed 3), `late-dates` (253), `stray-file` (3), `shared-file-gone` (1708), `second-commit` (61), `any-mount` (61),
-`blind-hosts-word` (142), `too-much-discarded` (15), `stale-name` (38), `pairs-not-synced` (1), `names-not-synced` (17),
-`record-not-synced` (11), `no-fence` (1) and `rename-not-synced` (1). `void-save` and `phases-undercounted` were missed
-again, and this time `unchecked-part` too.
+**Missed.** We also planted the bugs that 534100b and the second half of efd1dba mend, and 80,000 seeds showed neither. Each has a unit test that fails
+without its fix, so they are not in the file.
 
 These cannot be caught:
 

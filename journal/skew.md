@@ -61,6 +61,12 @@ Other runs missed, or were cut short:
   worst. The loss is about half a second in the long campaign too. A stopped node holds up every
   tick, and the last waves are a chain of ticks with no map to hide them.
 
+## Against 40ce9da
+
+`bench/skew --baseline OLD` at bc4a6a6, in three alternating rounds with 40ce9da on a quiet 32-core machine. The raw results were not kept.
+All eight cases took 0.85 to 0.95 times as long as they did. A slow node costs 1.12x, and 1.22x in the worst round, which **misses** its goal of 1.2x.
+Nodes of 32 MiB used at most 40 of the 80 MiB that they are allowed.
+
 ## Holding the limit
 
 Left alone, glibc gives each thread an arena, and lets each keep twice the largest block ever freed.

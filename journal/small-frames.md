@@ -47,6 +47,7 @@ launches of seven exchanges, on a machine at a load of about 200, so the CPU tim
 Bare sockets take two hops there and not three, and neither encrypt nor check. With 128 nodes of 256 MiB on two cores, at 64 B, 1 KiB and 16 KiB, the messages
 are the same as before and the times cannot be told apart: 8.6, 9.4 and 10.1 CPU seconds before, and 7.3, 10.1 and 9.8 after.
 
-**The aim of 1.2 times bare sockets is not shown.** It is far off on one machine, and this has not run on many. What is left is the
+**The aim of 1.2 times bare sockets is met at one size of three.** It is far off on one machine. [On many](scale.md#once-each), 7,296 nodes took 1.30, 1.17 and 1.71
+times as long at 16 B, 256 B and 2 KiB. What is left is the
 fixed division of memory: a sender goes through the ranks in order, so it uses one link's window while the others lie empty. Windows that follow the
 traffic would mend that, and are not built. Nor are larger windows for the links between hosts, which on paper save under a tenth.

@@ -23,7 +23,7 @@ Reading more files at once got the bytes no sooner. It only made a queue.
 | Control by the tasks' own times | Not built. Tasks differ, and a sleeping mapper looks like a slow disk. |
 | **Control by the time of an empty request** | The same faults: 11 epochs, 161 s, no healthy host dropped. |
 
-The second run also had the fix to the heartbeat file ([scale.md](scale.md)), which accounts for the
+The second run also had the fix to the heartbeat file ([scale-earlier.md](scale-earlier.md)), which accounts for the
 epochs after the last fault. Each was run once.
 
 The leader looks up a name that does not exist, ten times a second. While that takes over 200 ms, it

@@ -28,7 +28,7 @@ waves are commands in the same ticks, so there is one protocol to get right and 
 **What it cost, up to 1202b75.** A tick waits for every node. While a paused host is not yet suspected, nobody
 gets new tasks, and a thread has only one in its queue. So a silent failure idles the cluster for
 `--suspect-after`, less two tasks' time. With tasks of minutes that is nothing; with tasks of half
-a second it is most of what a fault costs ([scale.md](scale.md)). Letting a tick go on without a
+a second it is most of what a fault costs ([scale-earlier.md](scale-earlier.md)). Letting a tick go on without a
 late subtree would mend it, and that is how ticks work now: see [silent-hosts.md](silent-hosts.md).
 
 ## Keys that are not complete yet

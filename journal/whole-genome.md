@@ -4,22 +4,28 @@
 Chromosome 20 is real. The other chromosomes are random bases with mosaics of its repeats, satellite and recent
 duplications. The variants and the reads are made up too.
 
-`bench/genome --no-serial --baseline OLD --seed 44639` at e6889cf: three alternating rounds on a quiet 32-core machine.
+`bench/genome --baseline OLD --seed 44639` at 23031c9: three alternating rounds on a 32-core virtual machine that ran nothing else
+([raw results](../bench/results/genome.json)). Our three VCFs equalled the serial run's, and all six were scored against the truth.
 
 | | 40ce9da | Now |
 | --- | --- | --- |
-| Seconds | 115.7, 108.9, 113.0 | **50.3, 44.6, 45.8** |
-| of which loading the index | 7.6, 6.4, 8.6 | 2.6, 1.5, 1.8 |
-| Cores idle after that (goal: under 10%) | 57%, 60%, 55% | 10.5% (**missed**), 9.6%, 9.3% |
-| Million bases a CPU second | 21.2, 23.7, 20.5 | 22.1, 24.8, 24.2 |
+| Seconds | 103.8, 154.0, 99.4 | **41.7, 47.8, 45.2** |
+| of which loading the index | 6.1, 7.9, 5.1 | 1.4, 1.7, 1.5 |
+| Over our floor of 25.5 s (goal: 1.3) | 4.1, 6.0, 3.9 | 1.63, 1.87, 1.77: **missed** |
+| Cores idle once the index is loaded (goal: under 10%) | 62%, 54%, 62% | 10.7%, 9.7%, 11.2%: **missed** in two |
+| Million bases a CPU second | 26.0, 21.2, 27.3 | 26.8, 24.1, 25.1 |
+| CPU time over 40ce9da's (goal: 1.25) | | 0.97, 0.88, 1.09 |
 | Pairs over the input (goal: 0.25) | 0.539 | 0.2499 |
-| Storage's traffic over input + output | 1.55 to 1.57 | 1.12 |
+| Storage's traffic over input + output | 1.21, 1.57, 1.20 | 1.12 |
 | SNPs: precision, recall | 0.9989, 0.9363 | 0.9989, 0.9377 |
 | Indels | 0.9994, 0.9339 | 0.9994, 0.9343 |
 
-**The goal of 1.3 times the floor is missed.** The serial run that times the floor did not end in the time that we had. But the
-job's own aligning (604 CPU s), all cores for the whole of its reducing (224) and an estimated 90 for inflating come to 29 s, which
-overstates calling. So we are at about 1.5x or more. Our three VCFs were the same. On another seed, an earlier build's records equalled the serial run's.
+The floor is 70 CPU seconds of inflating, 580 of aligning and 155 of calling, over 32 cores, and 0.4 s to read the index. Inflating and
+calling were timed in the serial run. Aligning is the least that any job took, since the serial run took more (639).
+Before that run existed we had estimated the floor at 29 s, and ourselves at 1.5 times it, which was too kind.
+
+The machine's cores waited for its host for about 5% of these rounds. That may be why the second is slow for both programs. Three earlier rounds, at
+e6889cf, took 50.3, 44.6 and 45.8 s against 115.7, 108.9 and 113.0, with 10.5%, 9.6% and 9.3% of the cores idle.
 
 One node, 8 and 32 took 46.3, 44.0 and 45.6 s, once each, before the last changes below. The first ran under `perf`,
 and two runs of one node some minutes before had taken 53.7 and 50.5 s, with 15% more CPU time in the aligner. So that comparison is not settled.

@@ -2,10 +2,11 @@
 # Boots N QEMU guests on Debian's kernel, for what a CI machine's own kernel may lack, such as NFS. Needs root.
 # Debian packages: qemu-system-x86 busybox-static cpio kmod iproute2. The kernel is unpacked in WORK, not installed.
 #   guests.sh WORK N SCRIPT     ACCEL=kvm is faster where it works; LIMIT is each guest's life in seconds (300)
+# CORES (1) and MEMORY (2G) are each guest's too. With N = 0 it only fetches the kernel.
 # Guest I has the address 10.9.0.(I+1) and a scratch disk /dev/vda, runs `SCRIPT I N` and powers off.
 # It sees this machine's root under a tmpfs overlay, and WORK/out as /out. It prints to WORK/out/consoleI.
 set -euo pipefail
-[[ $# == 3 ]] || { sed -n '2,6s/^# //p' "$0" >&2; exit 2; }
+[[ $# == 3 ]] || { sed -n '2,7s/^# //p' "$0" >&2; exit 2; }
 work=$(realpath -m "$1") n=$2 script=$(realpath "$3") self=$(realpath "$0")
 mkdir -p "$work"; cd "$work"
 
@@ -44,12 +45,13 @@ INIT
 
 [[ -d kernel ]] || fetch_kernel
 [[ -f initrd.cpio ]] || make_initrd
+((n > 0)) || exit 0
 # The bridge lives in a network namespace of its own.
 [[ ${IN_NETNS:-} ]] || IN_NETNS=1 exec unshare -n "$self" "$work" "$n" "$script"
 rm -rf out; mkdir out; ip link add br0 up type bridge
 for ((i = 0; i < n; i++)); do
   ip tuntap add tap$i mode tap; ip link set tap$i master br0 up; rm -f disk$i; truncate -s 2G disk$i
-  timeout "${LIMIT:-300}" qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu max -m 2G -smp 1 -nodefaults -display none -no-reboot \
+  timeout --foreground "${LIMIT:-300}" qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu max -m "${MEMORY:-2G}" -smp "${CORES:-1}" -nodefaults -display none -no-reboot \
     -serial file:out/console$i -kernel kernel/boot/vmlinuz-* -initrd initrd.cpio \
     -append "console=ttyS0 quiet panic=-1 mitigations=off I=$i N=$n WORK=$work SCRIPT=$script" \
     -virtfs local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap \

@@ -19,6 +19,7 @@
 #   rig.sh received DIR            prints those that it has received
 #   rig.sh down DIR                kills all that runs in the rig, and deletes DIR
 #
+# RIG_FILESERVER names a script to use in place of fileserver.sh. `stall` and `choke` then do nothing.
 # If RIG_OWNER is a process ID, the rig goes down by itself when that process ends. For example:
 #
 #   hosts=$(rig/rig.sh up /tmp/rig 3)
@@ -30,7 +31,7 @@
 set -euo pipefail
 PATH=$PATH:/usr/sbin:/sbin
 self=$(realpath "$0")
-fileserver=$(dirname "$self")/fileserver.sh
+fileserver=${RIG_FILESERVER:-$(dirname "$self")/fileserver.sh}
 
 rig_up() {
   local hosts=$1 host list=()

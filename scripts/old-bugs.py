@@ -47,10 +47,15 @@ def build():
 
 
 def first_failure(bug, seeds):
-    """The line of the lowest seed that shows the bug's symptom and passes without the bug, if there is one."""
-    simulator, first = build(), 0
-    while first < seeds:
-        batch = [simulator, "seeds", str(seeds - first), "--first", str(first), "--fail-fast"]
+    """The line of a seed that shows the bug's symptom and passes without the bug, if there is one."""
+    simulator = build()
+    kept = "seed" in bug and lowest_failure(simulator, bug, bug["seed"], bug["seed"] + 1)
+    return kept or lowest_failure(simulator, bug, 0, seeds)
+
+
+def lowest_failure(simulator, bug, first, end):
+    while first < end:
+        batch = [simulator, "seeds", str(end - first), "--first", str(first), "--fail-fast"]
         lines = subprocess.run(batch, capture_output=True, text=True).stdout.splitlines()
         failures = {int(line.split()[1].rstrip(":")): line for line in lines if line.startswith("seed ")}
         if not failures:
@@ -93,14 +98,27 @@ def is_caught(name, bug, seeds):
         path.write_text(sound)
 
 
+def fits(name, bug):
+    """Whether the working tree still has the code that the bug replaces."""
+    try:
+        planted((ROOT / bug["file"]).read_text(), bug)
+    except (OSError, ValueError) as error:
+        print(f"{name}: {error}; bring crates/sim/old-bugs.toml up to date")
+        return False
+    return True
+
+
 def main():
     bugs = tomllib.loads((ROOT / "crates/sim/old-bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant [default: all]")
     parser.add_argument("--seeds", type=int, default=20_000, help="the most to run for each")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each still fits the code")
     options = parser.parse_args()
-    copy_tree()
     names = options.names or bugs
+    if options.dry_run:
+        return 0 if all([fits(name, bugs[name]) for name in names]) else 1
+    copy_tree()
     if any("scenario" not in bugs[name] for name in names):
         shutil.copy(build(), SOUND)
     caught = [is_caught(name, bugs[name], options.seeds) for name in names]

@@ -1,6 +1,6 @@
 """Writes and sums up 100-byte `key<TAB>value` lines. `lines.py` runs it under a Python with numpy.
 
-numpy_lines.py write FOLDER SHAPE FILES MEGABYTES SEED
+numpy_lines.py write FOLDER SHAPE FILES MEGABYTES SEED [HOT_SHARE]
 numpy_lines.py summarize FILE...
 """
 
@@ -17,9 +17,9 @@ KEYS = 10**KEY_DIGITS
 HOT_SHARE = 50 / 64
 
 
-def keys_of(shape, rows, seed, random):
+def keys_of(shape, hot_share, rows, seed, random):
     even = random.integers(0, KEYS, rows)
-    hot = random.random(rows) < HOT_SHARE
+    hot = random.random(rows) < hot_share
     match shape:
         case "even":
             return even
@@ -32,9 +32,9 @@ def keys_of(shape, rows, seed, random):
             return np.where(hot, seed * 2_654_435_761 % KEYS, even)
 
 
-def write_file(folder, shape, rows, seed, number):
+def write_file(folder, shape, hot_share, rows, seed, number):
     random = np.random.default_rng([seed, number])
-    keys = keys_of(shape, rows, seed, random)
+    keys = keys_of(shape, hot_share, rows, seed, random)
     lines = random.integers(ord("0"), ord("p"), (rows, LINE_BYTES), dtype=np.uint8)
     for digit in range(KEY_DIGITS):
         lines[:, digit] = ord("0") + keys // 10 ** (KEY_DIGITS - 1 - digit) % 10
@@ -60,9 +60,10 @@ def summarize_file(path):
 def main(action, *arguments):
     with ProcessPoolExecutor() as pool:
         if action == "write":
-            folder, shape, files, megabytes, seed = *arguments[:2], *map(int, arguments[2:])
+            folder, shape, files, megabytes, seed = *arguments[:2], *map(int, arguments[2:5])
+            hot_share = float(arguments[5]) if arguments[5:] else HOT_SHARE
             rows = megabytes * 10**6 // LINE_BYTES // files
-            list(pool.map(partial(write_file, folder, shape, rows, seed), range(files)))
+            list(pool.map(partial(write_file, folder, shape, hot_share, rows, seed), range(files)))
         else:
             count, checksum, stretches = map(sum, zip(*pool.map(summarize_file, arguments)))
             print(json.dumps({"lines": count, "checksum": checksum % 2**64, "groups": stretches}))

@@ -3,6 +3,7 @@
 import json
 import os
 import platform
+import re
 import resource
 import statistics
 import time
@@ -29,6 +30,18 @@ def job(command, folder, run=tools.run):
     tools.fresh(folder)
     result = timed(run, *command, "--output", folder / "out", "--quiet")
     return result | {"report": json.loads((folder / "out.state" / "report.json").read_text())}
+
+
+def forecast(command):
+    """The bytes that `--dry-run` says this logstep job will move through storage."""
+    said = tools.run(*command, "--dry-run")
+    number, prefix = re.search(r"^traffic +about ([\d.]+) (.)iB", said, re.MULTILINE).groups()
+    return round(float(number) * 1024 ** " KMGT".index(prefix))
+
+
+def forecast_ratio(results):
+    moved = [it["storage_read_bytes"] + it["storage_written_bytes"] for it in results]
+    return Ratio.of("--dry-run's forecast over the bytes moved", column(results, "forecast"), moved)
 
 
 def alternate(contenders, repeats):

@@ -42,6 +42,12 @@ def logstep(options):
     return options.binary or build("--bin", "logstep")
 
 
+def programs(options):
+    """The program to measure, and any --baseline, which is named after its file."""
+    older = {options.baseline.name: options.baseline} if options.baseline else {}
+    return {"logstep": logstep(options)} | older
+
+
 def build(kind, name):
     """Builds a `--bin` or an `--example` of this tree, and returns its path."""
     need_packages("build-essential", "libclang-dev", "zlib1g-dev")

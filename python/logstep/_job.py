@@ -128,7 +128,14 @@ class Job:
         )
         if self._series.must_run(is_saved):
             self._launch(step, identity, folder, is_saved)
-        result = Result(folder, identity.classes)
+        try:
+            result = Result(folder, identity.classes)
+        except OSError as error:
+            raise JobFailed(
+                f"{self._place.name} cannot read the result of step {number}: {error}. Check this "
+                f"host's mount. If other hosts cannot read it either, remove {folder} and "
+                f"{folder}.state, and run the script again"
+            ) from error
         if changes := identity.changes_from(result._settings, but_for_sets=not _salt.is_fixed()):
             raise JobFailed(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._engine import Place
 from ._errors import JobFailed, warn
-from ._result import Result, read_list
+from ._result import Result, read_list, refresh_name
 
 # As long as the engine waits for hosts to start.
 _VOTE_SECONDS = 30
@@ -37,6 +37,7 @@ class Output:
 
     def exists(self) -> bool:
         """An empty folder, as a workflow manager makes, is none."""
+        refresh_name(self._path)
         try:
             return bool(os.listdir(self._path))
         except FileNotFoundError:
@@ -128,6 +129,7 @@ class Output:
         return _is_copy(self._path, last)
 
     def _list(self) -> bytes:
+        refresh_name(self._path)
         try:
             return Path(self._path, "checksums.tsv").read_bytes()
         except OSError:

@@ -12,6 +12,7 @@ import pickle
 import struct
 import zlib
 from bisect import bisect_right
+from contextlib import suppress
 from itertools import accumulate
 from typing import Any, Iterable, Iterator
 
@@ -30,6 +31,7 @@ class Result:
 
     def __init__(self, folder: str, classes: Iterable[type] = ()) -> None:
         self._folder = folder
+        refresh_name(folder)
         self._list = self._read("checksums.tsv")
         index = json.loads(self._read("index.json"))
         self._sizes = read_list(self._list)
@@ -92,6 +94,12 @@ class Result:
                 f"{path} is damaged at byte {offset + end}: remove {self._folder} and "
                 f"{self._folder}.state, and run the script again"
             )
+
+
+def refresh_name(path: str) -> None:
+    """An NFS client remembers what a name led to, or that it was absent, until its folder is opened."""
+    with suppress(OSError):
+        os.close(os.open(os.path.dirname(path), os.O_RDONLY))
 
 
 def read_list(checksums: bytes) -> dict[str, int]:

@@ -222,6 +222,8 @@ def test_a_damaged_step_is_refused_and_the_remedy_works(run):
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
     assert "part-00000 is damaged" in run(script, status=1)
+    Path("out.state/step-1/index.json").unlink()
+    assert "cannot read the result of step 1" in run(script, status=1)
     os.system("rm -r out.state/step-1 out.state/step-1.state")
     assert "AAAA" in run(script)
 

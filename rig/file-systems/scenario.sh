@@ -26,6 +26,8 @@ job() {
 # The first has looked for the output meanwhile, so its cache may hide it when the command is run again.
 scenario() {
   local slow='sleep 1; cut -f1' status=0
+  # Looking for the output first has this host's cache hold it as absent.
+  test -e "$shared/plain-$2"
   job "$1" "plain-$2" 'cut -f1' || status=1
   touch "$signals/plain-$2.$1"; await "plain-$2.$((1 - $1))"
   if (($1 == 0)); then

@@ -67,6 +67,10 @@ pub trait Handover: Send {
     /// must skim forward from there.
     fn wait_for(&mut self, least: u64, cx: &Context) -> Result<Cursor>;
 
+    /// Whether this task's own cursor has come, so that a wait would end at once. It never blocks. A
+    /// task that prepares for its turn can ask often, and stop preparing when the turn is there.
+    fn has_come(&mut self) -> bool;
+
     /// Passes a cursor on, and has it kept for a later attempt or launch. Losing it costs only time.
     fn publish(&mut self, cursor: &Cursor);
 }

@@ -62,11 +62,6 @@ impl Source {
     /// The most tasks that a source can have. Each source has this many task numbers to
     /// itself, so that none has to wait for the count of another.
     pub const MAX_TASKS: u64 = 10_000_000;
-
-    /// A source with only a name.
-    pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), ..Self::default() }
-    }
 }
 
 impl Item {

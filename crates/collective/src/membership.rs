@@ -9,8 +9,8 @@
 //! - Whoever has a reason for a change posts a notice and starts a roll call. Both spread by
 //!   gossip, the answers as one bit a host.
 //! - From the answers, the most senior host that will stay works out the next view, and appends
-//!   it to the commit log. Storage alone decides: all that happens here is about speed, and a
-//!   wrong suspicion can cost time but never safety.
+//!   it to the commit log. If it fails to, the next in seniority does. Storage alone decides: all
+//!   that happens here is about speed, and a wrong suspicion can cost time but never safety.
 //!
 //! Call `handle_*` with the time, then [`Membership::poll_action`] until it is empty, and
 //! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the log's record that
@@ -26,6 +26,8 @@ mod message;
 mod outsider;
 mod probe;
 mod roll;
+#[cfg(test)]
+mod tests;
 mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
@@ -197,11 +199,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                 }
             }
             (Local::Exclude(exclusion), Role::Member(member)) => member.handle_exclusion(exclusion),
-            (Local::Exclude(exclusion), Role::Outsider(outsider))
-                if self.log_requests.under_way
-                    && self.host_state.roll.failed_launchers().next().is_none() =>
-            {
-                outsider.yield_launch(Some(exclusion));
+            (Local::SlowToPlan, Role::Outsider(outsider)) if self.log_requests.under_way => {
+                outsider.handle_slow_planning(&self.host_state);
             }
             (Local::Probation(is_on), _) => self.host_state.is_on_probation = is_on,
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
@@ -231,9 +230,11 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             }
             Reply::CannotLaunch(ending, reason) => {
                 self.log_requests.under_way = false;
-                let is_first = self.host_state.roll.failed_launchers().next().is_none();
+                // Three hosts get a try. Besides one that is faulty, `--overwrite` needs two, of which
+                // the first only votes.
+                let has_successor = self.host_state.roll.failed_launchers().count() < 2;
                 match &mut self.role {
-                    Role::Outsider(outsider) if is_first => {
+                    Role::Outsider(outsider) if has_successor => {
                         let address = self.host_state.entry.address;
                         let exclusion = |reason| Exclusion::for_setup(address, reason);
                         outsider.yield_launch(reason.map(exclusion));
@@ -315,14 +316,14 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
         matches!(&self.role, Role::Member(member) if member.is_epoch_due())
     }
 
+    /// Which member accuses which of what, by their places in the view. It is for the debug log.
+    pub fn accusations(&self) -> Vec<impl std::fmt::Debug + use<O, E>> {
+        self.host_state.roll.accusations().collect()
+    }
+
     /// Whether storage has left this host's probe unanswered for longer than a busy server would.
     pub fn is_storage_stalled(&self) -> bool {
         self.host_state.probe.is_stalled(self.host_state.now, OVERDUE)
-    }
-
-    /// Whether storage has answered all of this host's probes promptly for the last `time`.
-    pub fn has_storage_been_sound(&self, time: Duration) -> bool {
-        self.host_state.probe.has_been_sound(self.host_state.now, time)
     }
 
     /// What holds this host up, for people.
@@ -471,6 +472,8 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             return;
         }
         self.ended = true;
+        // A peer must hear of an epoch before its end, or it takes that for an older launch's.
+        self.talk();
         let header: Header = self.host_state.config.header(self.epoch());
         for seat in self.host_state.links.open() {
             self.actions.push_back(Action::Send(seat, Message { header, body: farewell.clone() }));
@@ -485,7 +488,11 @@ impl HostState {
         let Self { roll, config, timing, now, .. } = self;
         let have_answered = roll.applicants().count() == config.roster.size()
             || *now >= roll.last.of_applicants + timing.quiet;
-        have_answered && roll.able_applicants().next().is_none() && !roll.has_able_member()
+        // A stall of the file server disables the others too, but only for as long as it lasts.
+        have_answered
+            && roll.able_applicants().next().is_none()
+            && !roll.has_able_member()
+            && self.probe.has_been_sound(*now, timing.suspect_after)
     }
 
     fn has_applied(&self) -> bool {

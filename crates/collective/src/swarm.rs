@@ -23,7 +23,10 @@ mod suppliers;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use logstep_timing::PULL_WINDOW;
 use serde::{Deserialize, Serialize};
@@ -139,7 +142,11 @@ impl Swarm {
     pub fn handle_view(&mut self, members: Vec<HostId>) {
         if members.first() == Some(&self.me) {
             let chunks = self.inventory.total();
-            self.read_planner.get_or_insert_with(|| ReadPlanner::successor(chunks));
+            let planner = self.read_planner.get_or_insert_with(|| ReadPlanner::successor(chunks));
+            let staying: BTreeSet<_> = members.iter().collect();
+            if !self.members.iter().all(|host| staying.contains(host)) {
+                planner.handle_loss(chunks);
+            }
         } else {
             self.read_planner = None;
         }

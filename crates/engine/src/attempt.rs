@@ -2,19 +2,13 @@
 
 use std::{collections::BTreeSet, mem};
 
-use std::io::{
-    self,
-    ErrorKind::{QuotaExceeded, StorageFull},
-};
-
 use anyhow::{Error, Result};
 use logstep_api::{Context, Job, TaskId};
 use logstep_io::thread;
-use logstep_protocol::message::health::Origin;
-use logstep_store::{run, storage::is_io_error};
+use logstep_store::run;
 use logstep_timing::RETRY;
 
-use crate::panics;
+use crate::{errors::is_storage_error, panics};
 
 /// How often a call is tried.
 const ATTEMPTS: u32 = 4;
@@ -51,32 +45,6 @@ fn sum_up(last: Error, mut others: Vec<Error>) -> Error {
     let mut named = BTreeSet::from([cause(&main)]);
     others.retain(|error| named.insert(cause(error)));
     others.iter().fold(main, |all, other| all.context(format!("{other:#}; and in another attempt")))
-}
-
-/// Whether it was the engine's own reading or writing that failed, however the job passed that on.
-pub fn is_storage_error(error: &Error) -> bool {
-    error.chain().any(|cause| {
-        let wrapped = cause.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
-        cause.is::<run::Error>() || wrapped.is_some_and(|inner| inner.is::<run::Error>())
-    })
-}
-
-/// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
-/// the host's own.
-pub fn origin_of(error: &Error) -> Origin {
-    let system_error = error.chain().find_map(|cause| {
-        let io_error = cause.downcast_ref::<io::Error>();
-        match cause.downcast_ref().or_else(|| io_error?.get_ref()?.downcast_ref()) {
-            Some(run::Error::Io { cause, .. }) => Some(cause),
-            _ => io_error,
-        }
-    });
-    let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
-    match system_error {
-        Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
-        Some(it) if is_io_error(it) => Origin::Io,
-        _ => Origin::Unknown,
-    }
 }
 
 /// Names a task that failed, with its input.

@@ -21,7 +21,7 @@ use logstep_protocol::{
     budget::Budget,
     saved::{ledger::Ledger, progress::Progress},
 };
-use logstep_store::storage::sync_dir;
+use logstep_store::{ranges::RangeSet, storage::sync_dir};
 
 use self::forecast::{Cluster, Workload};
 use crate::{
@@ -29,7 +29,7 @@ use crate::{
     host::secret,
     launch::{
         self, Planned,
-        overwrite::{self, History},
+        overwrite::{self, Discard, History},
         resume,
     },
     listing::checks::{self, Size},
@@ -51,7 +51,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let plan = panics::catch("plan", || spec.job.plan())?;
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
-    let ledger = saved_work(spec, &CommitLog::open(state, "dry-run")?, &mut planned)?;
+    let ledger = saved_work(spec, &mut planned)?;
     let Planned { plan, dependencies, shared } = planned;
     let Size { tasks, bytes: input } = match &plan.sources[..] {
         [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
@@ -115,28 +115,23 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 }
 
 /// Makes the checks that a launch would, and gives the saved work.
-fn saved_work(
-    spec: &JobSpec,
-    commit_log: &CommitLog,
-    planned: &mut Planned,
-) -> Result<Option<Ledger>> {
-    let records = commit_log.count()?;
-    let (history, mut ledger) = (History::read(commit_log, records)?, commit_log.ledger(records)?);
-    let discard = match spec.options.overwrite {
-        true => overwrite::assess(spec, commit_log, records, &history, planned)?,
-        false => None,
+fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
+    let commit_log = CommitLog::open(&spec.state, "dry-run");
+    let history = History::read(&commit_log, commit_log.count()?)?;
+    let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
+    let discards = match (discard.transpose()?.flatten(), &history.finished) {
+        (Some(Discard { tasks, account }), _) => {
+            report::warn(&[format!("--overwrite would discard {account}")]);
+            tasks
+        }
+        (None, Some((launch, _))) => {
+            resume::check_finished(&spec.state, *launch, &planned.dependencies)?;
+            return commit_log.ledger(history.records);
+        }
+        (None, None) => RangeSet::default(),
     };
-    if let Some(discard) = &discard {
-        report::warn(&[format!("--overwrite would discard {}", discard.account)]);
-        ledger.iter_mut().for_each(|ledger| ledger.overwrite(&discard.tasks));
-    }
-    if let Some(launch) = history.launch.filter(|_| history.sealed.is_some() && discard.is_none()) {
-        return resume::check_finished(&spec.state, launch.id, &planned.dependencies)
-            .map(|()| ledger);
-    }
     overwrite::check_output(spec, history.old_output)?;
-    let bad = commit_log.bad_tasks(records)?;
-    ledger.map(|ledger| planned.resume(spec, ledger, &bad)).transpose()
+    planned.resume(spec, &history, &discards)
 }
 
 fn host_count(options: &ClusterOptions) -> Result<usize> {

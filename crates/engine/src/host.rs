@@ -57,6 +57,11 @@ pub trait Workload: Send + Sync + 'static {
     /// The state folder, as an absolute path.
     fn state(&self) -> &Path;
 
+    /// The output folder, as an absolute path, if the work has one.
+    fn output(&self) -> Option<&Path> {
+        None
+    }
+
     /// The shared folder in which several hosts find each other's addresses, and their secret.
     fn meeting_place(&self) -> &Path {
         self.state()
@@ -87,7 +92,7 @@ pub trait Workload: Send + Sync + 'static {
     }
 
     /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
-    fn finish(&self, _launch: &Launch, _sealed: &Sealed) -> Result<bool> {
+    fn finish(&self, _launch: &Launch, _sealed: &Sealed, _has_taken_part: bool) -> Result<bool> {
         Ok(true)
     }
 }

@@ -49,13 +49,19 @@ pub(crate) struct Planned {
 }
 
 impl Planned {
-    /// Gives the saved work that this plan can go on from, or refuses the plan. `bad` are the tasks
-    /// that made the last launch fail, whose inputs may have been repaired.
-    pub fn resume(&mut self, spec: &JobSpec, ledger: Ledger, bad: &RangeSet) -> Result<Ledger> {
-        let JobSpec { job, state, .. } = spec;
-        self.dependencies.repaired =
-            repairs::find(&**job, &self.plan.sources, &ledger, bad, state)?;
-        resume::check(state, ledger, &self.dependencies)
+    /// Gives the saved work that this plan can go on from once the tasks in `discards` are given
+    /// up, or refuses the plan.
+    pub fn resume(
+        &mut self,
+        JobSpec { job, state, .. }: &JobSpec,
+        &History { commit_log, records, .. }: &History,
+        discards: &RangeSet,
+    ) -> Result<Option<Ledger>> {
+        let Some(mut ledger) = commit_log.ledger(records)? else { return Ok(None) };
+        ledger.overwrite(discards);
+        let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
+        self.dependencies.repaired = repairs::find(&**job, sources, &ledger, &bad, state)?;
+        resume::check(state, ledger, &self.dependencies).map(Some)
     }
 }
 
@@ -70,7 +76,7 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
     let records = commit_log.count()?;
     let mut history = History::read(&commit_log, records)?;
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
-    if let Some(sealed) = history.sealed.as_ref().filter(|it| output::locate(it).0) {
+    if let Some((_, sealed)) = history.finished.as_ref().filter(|(_, it)| output::locate(it).0) {
         output::finish_for_leader(state, &commit_log, sealed)?;
         history = History::read(&commit_log, records)?;
     }
@@ -80,21 +86,17 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
         Err(refusal)
     })?;
     let mut planned = plan(spec)?;
-    let discard = voters.map(|_| overwrite::assess(spec, &commit_log, records, &history, &planned));
+    let discard = voters.map(|_| overwrite::assess(spec, &history, &planned));
     let discard = discard.transpose()?.flatten();
     ensure!(
-        history.sealed.is_none() || discard.is_some(),
+        history.finished.is_none() || discard.is_some(),
         "the job in {} is finished, but could not be checked: run the same command again",
         state.display()
     );
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
-    let out = out_folder(output, state)?;
-    let mut saved = None;
-    if let Some(mut ledger) = commit_log.ledger(records)? {
-        ledger.overwrite(&discards);
-        check_parts_are_in(&out, state, &ledger)?;
-        saved = Some(planned.resume(spec, ledger, &commit_log.bad_tasks(records)?)?);
-    }
+    let out = out_folder(output, anchor)?;
+    let saved = planned.resume(spec, &history, &discards)?;
+    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     let Planned { plan, dependencies, mut shared } = planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) }),
@@ -139,7 +141,7 @@ pub fn check_can_resume(spec: &JobSpec, launch: &Launch) -> Result<()> {
     let ours = settings(spec);
     let changed = resume::changed_settings(&launch.settings, &ours, |it| !it.last_reduce_only);
     let state = &spec.state;
-    if changed.is_empty() || !resume::has_saved_tasks(&CommitLog::open(state, "checker")?)? {
+    if changed.is_empty() || CommitLog::open(state, "checker").last_progress()?.saved_tasks == 0 {
         return Ok(());
     }
     check_build(spec, &launch.settings, |it| !it.last_reduce_only)?;
@@ -169,18 +171,28 @@ fn check_build(spec: &JobSpec, theirs: &[Setting], relevant: fn(&Setting) -> boo
 
 /// Makes sure that a sealed job is the one asked for, and puts its output in place. Gives false if
 /// that has been withdrawn.
-pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> {
+///
+/// A host that `has_taken_part` in the launch does not check the inputs again. It may have been
+/// excluded for not seeing them, and should still end as the others do.
+pub fn finish(
+    spec: &JobSpec,
+    launch: &Launch,
+    sealed: &Sealed,
+    has_taken_part: bool,
+) -> Result<bool> {
     if output::is_withdrawn(sealed) {
         return Ok(false);
     }
     let state = &spec.state;
-    let commit_log = CommitLog::open(state, "finisher")?;
+    let commit_log = CommitLog::open(state, "finisher");
     let publish = || output::finish_for_leader(state, &commit_log, sealed);
     // Keep the result of publishing out of the check's result. That is shared with other hosts as a
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
     let mut check_and_publish = || {
-        check_finished(spec, launch, &commit_log, &plan(spec)?)?;
+        if !has_taken_part {
+            check_finished(spec, launch.id, &commit_log, &plan(spec)?)?;
+        }
         // While this host was paused, the folder may have been withdrawn and another published.
         output::check_is_whole(sealed).or_else(|error| match commit_log.last_seal() {
             Ok(Some(last))
@@ -200,7 +212,7 @@ pub fn finish(spec: &JobSpec, launch: &Launch, sealed: &Sealed) -> Result<bool> 
         Ok(())
     };
     check_settings(spec, launch)?;
-    match logstep_launcher::host_number(&spec.options) {
+    match logstep_launcher::host_number(&spec.options).filter(|_| !has_taken_part) {
         Some(host) => rerun::check_once(state, host, check_and_publish)?,
         None => check_and_publish()?,
     }
@@ -261,11 +273,11 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
 /// Refuses any change to a job that `launch` has finished.
 fn check_finished(
     spec: &JobSpec,
-    launch: &Launch,
+    launch: u64,
     commit_log: &CommitLog,
     Planned { plan, dependencies, .. }: &Planned,
 ) -> Result<()> {
-    resume::check_finished(&spec.state, launch.id, dependencies)?;
+    resume::check_finished(&spec.state, launch, dependencies)?;
     if !plan.sources.is_empty() {
         let ledger = commit_log.ledger(commit_log.count()?)?;
         checks::all(&*spec.job, &plan.sources, ledger.as_ref(), &spec.state)?;
@@ -301,8 +313,8 @@ fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
 /// The folder in which the output is assembled. It is in the state folder if that is on the
 /// output's file system, so that a rename works, and otherwise it is a hidden folder beside the
 /// output.
-fn out_folder(output: &Path, state: &Path) -> Result<PathBuf> {
-    let parent = output.parent().unwrap_or(output);
+fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
+    let (parent, state) = (output.parent().unwrap_or(output), anchor.home());
     let volume = |dir: &Path| {
         let volume = fs::create_dir_all(dir).and_then(|()| fs::volume(dir));
         volume.with_context(|| format!("cannot create {}", dir.display()))
@@ -310,6 +322,8 @@ fn out_folder(output: &Path, state: &Path) -> Result<PathBuf> {
     if volume(parent)? == volume(state)? {
         return Ok(state.join("out"));
     }
+    // A wrong mount over the state folder looks like another file system too.
+    anchor.find(state)?;
     let job = xxhash_rust::xxh3::xxh3_64(state.as_os_str().as_encoded_bytes());
     Ok(parent
         .join(format!(".{}.logstep-{job:016x}", output.file_name().unwrap_or_default().display())))

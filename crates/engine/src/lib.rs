@@ -12,6 +12,7 @@ mod attempt;
 pub mod bench;
 mod date;
 mod dry_run;
+mod errors;
 mod host;
 mod job_spec;
 mod launch;

@@ -99,8 +99,10 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
             Some(ToNode::Loaded(loaded)) => {
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());
                 starting = Some(blocking(move || {
-                    start_work(&node_state, &runtime, loaded)
-                        .map_err(|error| node_state.uplink.fail(&error))
+                    let uplink = &node_state.uplink;
+                    start_work(&node_state, &runtime, loaded).map_err(|error| {
+                        uplink.tell_host(ToHost::CannotWork(uplink.describe(&error)))
+                    })
                 }));
             }
             Some(ToNode::History { epoch, failures, has_recovered }) => {
@@ -120,10 +122,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                     node_state.uplink.tell_host(ToHost::Tried(took.ok()));
                 });
             }
-            Some(ToNode::EpochDue(is_due)) => node_state.memory.lock().is_epoch_due = is_due,
-            Some(ToNode::StorageStalled(is_stalled)) => {
-                node_state.memory.lock().is_storage_stalled = is_stalled
-            }
+            Some(ToNode::Status(status)) => node_state.uplink.handle_host_status(status),
             Some(ToNode::Stop) => node_state.uplink.request_stop(),
             Some(ToNode::Answer { request_id, answer }) => {
                 node_state.uplink.handle_answer(request_id, answer)

@@ -139,8 +139,12 @@ pub fn stage(
     let names = named.iter().map(|(name, _)| &**name).chain(appended.iter().map(|it| &*it.name));
     let subfolders = named::subfolders(names.chain(finish.files.iter().map(|(name, _)| &**name)));
     let subfolders: Vec<_> = subfolders.into_iter().map(|it| folder.path().join(it)).collect();
+    // One level at a time, so that a leader that wakes after the clean-up makes no removed folder again.
     for path in &subfolders {
-        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+        // NFS may fail a call that it has carried out.
+        fs::create_dir(path)
+            .or_else(|error| if fs::exists(path) { Ok(()) } else { Err(error) })
+            .with_context(|| format!("cannot create {}", path.display()))?;
     }
     let files = finish.files.into_iter().map(|(name, bytes)| write_file(&folder, name, &bytes));
     let files: Vec<_> = files.collect::<Result<_>>()?;

@@ -7,18 +7,10 @@
 //! A program built with `panic = "abort"` cannot catch a panic. Its node crashes, and the attempt
 //! fails that way.
 
-use std::{
-    io,
-    panic::{self, AssertUnwindSafe},
-};
+use std::panic::{self, AssertUnwindSafe};
 
 use anyhow::{Result, anyhow};
 use logstep_io::thread;
-
-/// Starts a thread of the engine. Nobody joins it.
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(name.to_owned()).spawn(work)
-}
 
 /// Calls the job's method `name`, and turns a panic into an error.
 pub fn catch<T>(name: &str, call: impl FnOnce() -> Result<T>) -> Result<T> {

@@ -186,11 +186,11 @@ pub(crate) fn write(state: &Path, commit_log: &CommitLog, sealed: &Sealed) {
 /// The `reader` is kept from call to call, so that each record is read once.
 pub(crate) fn write_so_far(state: &Path, reader: &mut Reader) {
     let mut attempt = || {
-        let commit_log = CommitLog::open(state, "reporter")?;
+        let commit_log = CommitLog::open(state, "reporter");
         let page = html::page(&reader.report(state, &commit_log, None)?);
         replace(&state.join("report.html"), page.into_bytes())?;
         // The job may have ended meanwhile, and this page may have replaced its final one.
-        if let Record::Sealed(sealed) = commit_log.read(commit_log.count()?.saturating_sub(1))? {
+        if let Some(sealed) = commit_log.last_seal()? {
             write(state, &commit_log, &sealed);
         }
         anyhow::Ok(())

@@ -46,6 +46,10 @@ impl Workload for JobSpec {
         &self.state
     }
 
+    fn output(&self) -> Option<&Path> {
+        Some(&self.output)
+    }
+
     fn shared_bytes(&self) -> u64 {
         let sizes = self.job.shared_files().into_iter().flat_map(fs::metadata);
         sizes.map(|metadata| metadata.len()).sum()
@@ -67,7 +71,7 @@ impl Workload for JobSpec {
         launch::check_can_resume(self, launch)
     }
 
-    fn finish(&self, launch: &Launch, sealed: &Sealed) -> Result<bool> {
-        launch::finish(self, launch, sealed)
+    fn finish(&self, launch: &Launch, sealed: &Sealed, has_taken_part: bool) -> Result<bool> {
+        launch::finish(self, launch, sealed, has_taken_part)
     }
 }

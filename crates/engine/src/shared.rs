@@ -11,20 +11,20 @@ mod tests;
 use std::{
     collections::HashSet,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Host, HostId, View};
-use logstep_io::{fs, task, time::Instant};
+use logstep_io::{fs, task, thread, time::Instant};
 use logstep_launcher::resources::MemoryLimit;
 use logstep_net::{
     Endpoint,
     allgather::{Allgather, Peers, Replica, Tally},
 };
-use logstep_protocol::message::record::{Launch, Record, SharedFile};
+use logstep_protocol::message::record::{Launch, SharedFile};
 use logstep_store::anchor::Anchor;
 use tokio::sync::{oneshot, watch};
 
@@ -40,10 +40,14 @@ use crate::{
 #[derive(Debug)]
 pub struct SharedFiles {
     dir: PathBuf,
+    replica: ReplicaSlot,
     outcome: Option<oneshot::Receiver<Result<Loaded>>>,
     /// Dropping it ends the thread.
     _alive: oneshot::Sender<()>,
 }
+
+/// Where the loading thread puts the replica, once it has made room for it.
+type ReplicaSlot = Arc<OnceLock<Arc<Replica>>>;
 
 impl SharedFiles {
     /// Starts to load, and returns at once. Every later view of the launch must come through
@@ -62,9 +66,11 @@ impl SharedFiles {
         let peers = Peers { endpoint, me, launch: launch.id, views, patience: suspect_after };
         let (report, outcome) = oneshot::channel();
         let (alive, dropped) = oneshot::channel();
-        let work = load_and_serve(launch.shared.clone(), state.clone(), dir.clone(), peers, report);
+        let (files, replica) = (launch.shared.clone(), ReplicaSlot::default());
+        let work =
+            load_and_serve(files, state.clone(), dir.clone(), peers, replica.clone(), report);
 
-        crate::panics::spawn("allgather", move || {
+        thread::spawn("allgather", move || {
             // If the loop cannot start, the report is dropped, which tells the host.
             _ = task::run_event_loop(async {
                 tokio::select! {
@@ -73,7 +79,12 @@ impl SharedFiles {
                 }
             });
         })?;
-        Ok(Self { dir, outcome: Some(outcome), _alive: alive })
+        Ok(Self { dir, replica, outcome: Some(outcome), _alive: alive })
+    }
+
+    /// How much of the files has arrived.
+    pub fn percent(&self) -> u8 {
+        self.replica.get().map_or(0, |replica| replica.percent())
     }
 
     /// Waits until the files are in memory, or loading has failed. It returns once, and later calls
@@ -106,8 +117,7 @@ pub(crate) fn sweep(state: &Path, commit_log: &CommitLog, living: &[Host]) {
         |name: &str| name.split_once('-').is_some_and(|(host, _)| !living.contains(host));
     let stale = files::list(&state.join("hosts"), is_stale);
     // If the seal is still the last record, none of these links is of a launch with `--overwrite`.
-    let last = || commit_log.read(commit_log.count()?.saturating_sub(1));
-    if !stale.is_empty() && matches!(last(), Ok(Record::Sealed(_))) {
+    if !stale.is_empty() && matches!(commit_log.last_seal(), Ok(Some(_))) {
         parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));
     }
 }
@@ -117,13 +127,13 @@ async fn load_and_serve(
     state: Anchor,
     dir: PathBuf,
     peers: Peers,
+    slot: ReplicaSlot,
     report: oneshot::Sender<Result<Loaded>>,
 ) {
     let began = Instant::now();
-    match load(files.clone(), state, &dir, peers).await {
+    match load(files.clone(), state, &dir, peers, slot).await {
         Ok((mut allgather, replica, tally)) => {
-            let loaded =
-                Loaded { dir, took: began.elapsed(), storage_read_bytes: tally.read_bytes, tally };
+            let loaded = Loaded { dir, took: began.elapsed(), tally };
             // Go on supplying even a damaged file, so that the other hosts find that out too.
             _ = report.send(check(&files, &replica).map(|()| loaded));
             allgather.serve().await;
@@ -147,15 +157,17 @@ async fn load(
     state: Anchor,
     dir: &Path,
     peers: Peers,
+    slot: ReplicaSlot,
 ) -> Result<(Allgather, Arc<Replica>, Tally)> {
     let bytes = files.iter().fold(0, |sum, file| file.stamp.bytes.saturating_add(sum));
     MemoryLimit::of_this_machine().check_shared(bytes)?;
     let (memfds, paths): (_, Vec<_>) = files.iter().map(memory::create).collect::<Result<_>>()?;
     let replica = Arc::new(Replica::new(memfds)?);
+    _ = slot.set(Arc::clone(&replica));
 
     let links = memory::links(&files, paths)?;
-    let dir = dir.to_owned();
-    let naming = task::spawn_blocking(move || memory::name(&dir, &links));
+    let (anchor, dir) = (state.clone(), dir.to_owned());
+    let naming = task::spawn_blocking(move || memory::name(&anchor, &dir, &links));
 
     let originals = Originals::new(files.clone(), state);
     let mut allgather = Allgather::start(peers, Arc::clone(&replica), originals)?;

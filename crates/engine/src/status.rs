@@ -14,11 +14,11 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::record::{EpochRecord, ExcludedHost, Halt, Record, Sealed},
+    message::record::{EpochRecord, ExcludedHost, Halt, Sealed},
     saved::progress::{LongestRunning, Progress},
 };
 use logstep_store::{
-    log::{Log, Protocol},
+    log::Protocol,
     storage::{Folder, block_on},
 };
 use serde::Serialize;
@@ -27,7 +27,7 @@ use self::liveness::Life;
 use crate::{
     host::{epoch_log::EpochLog, messages::Ending},
     output,
-    state::heartbeat::Heartbeat,
+    state::{commit_log::CommitLog, heartbeat::Heartbeat},
 };
 
 pub use crate::rate::Rate;
@@ -189,7 +189,7 @@ impl LogTail {
         let (opened, sealed) = (epoch_log.opened(), epoch_log.sealed().cloned());
         let saved = match &sealed {
             Some(sealed) => sealed.progress.clone(),
-            None => last_saved(&Log::open(state, "status")?, opened.map_or(0, |it| it.position))?,
+            None => CommitLog::open(state, "status").last_progress()?,
         };
         let opening = opened.map(|opened| EpochRecord::clone(&opened.opening));
         Ok(Self { opening, ending: epoch_log.log_status(None).ending, sealed, saved, heartbeat })
@@ -229,18 +229,4 @@ impl LogTail {
             status.activity = Some(progress.activity.clone());
         }
     }
-}
-
-fn last_saved(log: &Log, at_least: u64) -> Result<Progress> {
-    for position in (0..log.len(at_least)?).rev() {
-        let Some(bytes) = log.read(position)? else { continue };
-        let foreign = || format!("{} is from another version", log.path(position).display());
-        match postcard::from_bytes(&bytes).with_context(foreign)? {
-            Record::Phase(phase) => return Ok(phase.progress),
-            // What is left shows with the launch's first phase.
-            Record::Epoch(opening) if !opening.launch.discards.is_empty() => break,
-            _ => {}
-        }
-    }
-    Ok(Progress::default())
 }

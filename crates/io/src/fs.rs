@@ -41,11 +41,6 @@ impl DirEntry {
     pub fn file_name(&self) -> OsString {
         self.0.file_name().unwrap_or_default().to_owned()
     }
-
-    /// Describes the entry, without following a symbolic link.
-    pub fn metadata(&self) -> io::Result<Metadata> {
-        symlink_metadata(&self.0)
-    }
 }
 
 /// Reads a whole file.

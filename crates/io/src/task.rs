@@ -78,19 +78,9 @@ impl<T> JoinHandle<T> {
         (report, Self { result, abort: AbortHandle { handle, finished } }, registration)
     }
 
-    /// Ends the task, the next time that its event loop turns.
-    pub fn abort(&self) {
-        self.abort.abort();
-    }
-
     /// The right to end the task, apart from its result.
     pub fn abort_handle(&self) -> AbortHandle {
         self.abort.clone()
-    }
-
-    /// Whether the task has ended.
-    pub fn is_finished(&self) -> bool {
-        self.abort.is_finished()
     }
 }
 
@@ -172,7 +162,7 @@ impl<T: Send + 'static, F: Future<Output = T> + Send + 'static> FromIterator<F> 
 
 impl<T> Drop for JoinSet<T> {
     fn drop(&mut self) {
-        self.0.iter().for_each(JoinHandle::abort);
+        self.0.iter().for_each(|task| task.abort.abort());
     }
 }
 

@@ -4,36 +4,10 @@ use std::{io, pin::pin, time::Duration};
 
 use crate::{machine, traits::Routine};
 
-/// Starts a thread, or says why it cannot.
-#[derive(Debug, Default)]
-pub struct Builder {
-    name: Option<String>,
-}
-
-impl Builder {
-    /// For a thread without a name.
-    pub fn new() -> Self {
-        Self::default()
-    }
-
-    /// Names the thread, for debuggers and `top`.
-    #[must_use]
-    pub fn name(self, name: String) -> Self {
-        Self { name: Some(name) }
-    }
-
-    /// Starts the thread. Nobody can wait for it, except through a channel.
-    pub fn spawn<T>(self, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
-        machine::current().threads.spawn(self.name, Box::new(|| drop(work())))
-    }
-}
-
-/// Starts a thread.
-///
-/// # Panics
-/// If the system has no more threads to give.
-pub fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) {
-    Builder::new().spawn(work).expect("cannot start a thread");
+/// Starts a thread, or says why it cannot. The name is for debuggers and `top`. Nobody can wait for
+/// the thread, except through a channel.
+pub fn spawn<T>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
+    machine::current().threads.spawn(name, Box::new(|| drop(work())))
 }
 
 /// Calls `work` on each item in a thread of its own, and gives the results in order. The caller

@@ -38,11 +38,6 @@ pub fn age(then: SystemTime) -> Duration {
     date().duration_since(then).unwrap_or_default()
 }
 
-/// The time since the machine started, which all its processes agree on.
-pub fn uptime() -> Duration {
-    machine::current().clock.uptime()
-}
-
 /// The processor time that this thread has used.
 pub fn thread_time() -> Duration {
     machine::current().clock.thread_time()
@@ -91,16 +86,6 @@ impl Instant {
     pub fn elapsed(&self) -> Duration {
         Self::now() - *self
     }
-
-    /// The time since `earlier`, or zero if that is later.
-    pub fn saturating_duration_since(&self, earlier: Self) -> Duration {
-        *self - earlier
-    }
-
-    /// A later time, if the clock can show it.
-    pub fn checked_add(&self, time: Duration) -> Option<Self> {
-        self.0.checked_add(time).map(Self)
-    }
 }
 
 impl Interval {
@@ -129,6 +114,7 @@ impl AddAssign<Duration> for Instant {
     }
 }
 
+/// The difference is zero if the second is the later.
 impl Sub for Instant {
     type Output = Duration;
 

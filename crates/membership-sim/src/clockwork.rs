@@ -80,8 +80,7 @@ impl NodeSide for Clockwork {
             ToNode::Stop => _ = world.nodes.stopping.insert(pid),
             ToNode::Loaded(_)
             | ToNode::Answer { .. }
-            | ToNode::EpochDue(_)
-            | ToNode::StorageStalled(_)
+            | ToNode::Status(_)
             | ToNode::History { .. }
             | ToNode::Trial { .. } => {}
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logstep_engine::internals::messages::Ending;
+use logstep_engine::internals::messages::{Ending, ToHost};
 use logstep_membership_sim::{Clockwork, Command, Fault, Machine, Network, Setup, World, scale};
 use logstep_protocol::message::record::Halt;
 
@@ -133,6 +133,23 @@ fn a_host_cut_from_several_is_the_one_to_go_even_if_it_leads() {
         world.inject(Fault::Cut(vec![victim], [1, 3, 4].map(|gap| (victim + gap) % 8).into()));
         expect_work(world, 7, SUSPECT_AFTER + SOON);
         assert!(!members(world).contains(&victim));
+    });
+}
+
+#[test]
+fn of_two_hosts_that_fall_out_the_one_with_more_timeouts_goes_even_if_it_is_senior() {
+    each_victim(8, |world, sick| {
+        let [sound, second, third] = [4, 2, 5].map(|gap| (sick + gap) % 8);
+        let view = world.witness.openings().next_back().expect("an epoch").view.clone();
+        world.inject(Fault::Cut(vec![sick], vec![sound]));
+        for (from, to) in [(sound, sick), (sick, second), (sick, third)] {
+            let to = world.hosts[world.process_on(to).expect("a host")].id;
+            let peer = view.node_ids().find(|node| node.host == to).expect("a node");
+            let broken = ToHost::LinkBroken { epoch: view.epoch, peer, timed_out: true };
+            world.tell_host(world.process_on(from).expect("a host"), broken);
+        }
+        expect_work(world, 7, SUSPECT_AFTER + SOON);
+        assert!(!members(world).contains(&sick));
     });
 }
 

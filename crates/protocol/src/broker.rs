@@ -19,6 +19,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::handover::BrokerReply;
 
+/// There are at most two to the power of this many shards, so that their folder stays small.
+const MOST_SHARD_BITS: u32 = 10;
+
 /// The sequences that one node brokers.
 pub struct Broker {
     cursors: BTreeMap<(SequenceId, u64), Cursor>,
@@ -61,14 +64,29 @@ struct Outlook {
     is_in_line: bool,
 }
 
-/// The node that brokers a sequence. It stays the same for as long as it is a member, unless a
-/// newcomer happens to hash higher.
+/// Sequences are divided into about as many *shards* as there are hosts, and the cursors of a shard
+/// are stored together. This gives the number of bits in a shard's name.
+pub fn shard_bits(hosts: usize) -> u32 {
+    hosts.next_power_of_two().ilog2().min(MOST_SHARD_BITS)
+}
+
+/// The shard of a sequence, unless there cannot be so many `bits`.
+pub fn shard_of(SequenceId(id): SequenceId, bits: u32) -> Option<u64> {
+    Some(xxh3_64(&id.to_le_bytes()).unbounded_shr(u64::BITS.checked_sub(bits)?))
+}
+
+/// The node that brokers a sequence. A shard's brokers are all on one host, so that no two hosts write
+/// its files. A broker stays the same for as long as it is a member, unless a newcomer happens to hash
+/// higher or the number of shards changes.
 pub fn broker_of(sequence: SequenceId, view: &View) -> Option<Rank> {
-    let score = |(rank, node): (u32, logstep_collective::view::NodeId)| {
-        let words = [sequence.0 as u64, node.host.0, node.serial.into()].map(u64::to_le_bytes);
-        (xxh3_64(words.as_flattened()), rank)
-    };
-    (0..).zip(view.node_ids()).map(score).max().map(|(_, rank)| Rank(rank))
+    let score = |words: [u64; 2]| xxh3_64(words.map(u64::to_le_bytes).as_flattened());
+    let bits = shard_bits(view.hosts.len());
+    // When shards are split or joined, half of them keep this key, and so their host.
+    let key = shard_of(sequence, bits)? << (MOST_SHARD_BITS - bits);
+    let host = view.hosts.iter().max_by_key(|host| score([key, host.id.0]))?;
+    let nodes = (0..).zip(view.node_ids()).filter(|(_, node)| node.host == host.id);
+    let broker = nodes.max_by_key(|(_, node)| score([sequence.0 as u64, node.serial.into()]));
+    broker.map(|(rank, _)| Rank(rank))
 }
 
 impl Broker {

@@ -20,6 +20,7 @@ mod commits;
 mod damage;
 mod effect;
 mod health;
+mod host_status;
 mod map;
 mod memory;
 mod pacing;
@@ -41,6 +42,7 @@ use damage::Repairs;
 pub use effect::{Effect, Outcome, OutputOutcome};
 use health::Health;
 pub use health::Renewal;
+pub use host_status::HostStatus;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
@@ -84,8 +86,7 @@ pub struct Coordinator {
     commits: Commits,
     health: Health,
     course: Course,
-    /// Whether hosts wait to join, so that no wave is to start.
-    is_epoch_due: bool,
+
     levels: Levels,
     next: NextOrders,
 }
@@ -152,7 +153,7 @@ impl Coordinator {
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
-            is_epoch_due: false,
+
             levels: Levels::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
@@ -175,14 +176,9 @@ impl Coordinator {
         }
     }
 
-    /// Takes whether storage has stopped answering the leader's host.
-    pub fn handle_storage_stall(&mut self, is_stalled: bool) {
-        self.health.is_storage_stalled = is_stalled;
-    }
-
-    /// Takes whether the hosts are about to open a new epoch.
-    pub fn handle_epoch_due(&mut self, is_due: bool) {
-        self.is_epoch_due = is_due;
+    /// Takes the status of the leader's host.
+    pub fn handle_host_status(&mut self, status: HostStatus) {
+        self.health.host_status = status;
     }
 
     /// Takes the sum of the reports that have come in time.
@@ -232,7 +228,7 @@ impl Coordinator {
         if self.is_stopping() {
             self.health.withdraw_renewal_unless_stalled();
         } else {
-            self.health.consult_judge(self.is_busy(), &self.map.scheduler, &self.members, now);
+            self.health.consult_judge(self.is_busy(), &self.members, now);
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();

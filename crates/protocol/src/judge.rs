@@ -14,7 +14,9 @@
 
 mod failing;
 mod gauges;
+mod loading;
 mod setbacks;
+mod silences;
 mod speeds;
 mod streaks;
 #[cfg(test)]
@@ -110,6 +112,11 @@ impl Judge {
         self.setbacks.handle_failure(failure);
     }
 
+    /// Takes the keys at which the stages that are reduced in part go on.
+    pub fn handle_next_keys(&mut self, keys: Vec<Vec<u8>>) {
+        self.setbacks.next_keys = keys;
+    }
+
     /// Takes a fault that needs no more evidence.
     pub(crate) fn handle_fault(&mut self, host: HostId, fault: Fault) {
         self.proven.insert(host, fault);
@@ -131,23 +138,26 @@ impl Judge {
         self.speeds.is_crawling()
     }
 
-    /// Calls for a new epoch, if one is needed, and gives the hosts to exclude from it. There may be
-    /// none, if it is enough to do some work again. `sample` gives some tasks that have succeeded.
+    /// Whether a new epoch is needed, to exclude hosts or just to do some work again.
+    pub fn wants_an_epoch(&self, members: &Members, milestone: Milestone) -> bool {
+        // A host that is alone has nobody to be compared with, or to leave the job to.
+        members.hosts().len() > 1
+            && (self.speeds.is_worth_an_epoch() || !self.faults(members, milestone).is_empty())
+    }
+
+    /// The hosts to exclude from the next epoch, whatever it is opened for. `sample` gives some tasks
+    /// that have succeeded.
     pub fn verdict(
-        &self,
+        &mut self,
         members: &Members,
         milestone: Milestone,
         sample: impl Fn() -> Range<u64>,
-    ) -> Option<Vec<Exclusion>> {
-        // A host that is alone has nobody to be compared with, or to leave the job to.
+    ) -> Vec<Exclusion> {
         if members.hosts().len() == 1 {
-            return None;
+            return Vec::new();
         }
-        let mut faults = self.proven.clone();
-        faults.extend(self.setbacks.faults(milestone, members));
-        let slow = self.speeds.too_costly();
-        let is_needed = !faults.is_empty() || !slow.is_empty();
-        for (party, case) in slow {
+        let mut faults = self.faults(members, milestone);
+        for (party, case) in self.speeds.debtors() {
             if let Party::Host(host) = party
                 && !self.speeds.deserves_another_chance(party, case)
             {
@@ -155,15 +165,16 @@ impl Judge {
                 faults.entry(host).or_insert(Fault { reason, trial });
             }
         }
+        self.speeds.close_cases();
         let exclusion = |(host, Fault { reason, trial })| {
             Some(Exclusion { address: members.host(host)?.address, reason, trial })
         };
-        is_needed.then(|| faults.into_iter().filter_map(exclusion).collect())
+        faults.into_iter().filter_map(exclusion).collect()
     }
 
-    /// Notes that the verdict has been acted on.
-    pub fn close_cases(&mut self) {
-        self.speeds.close_cases();
+    /// The hosts on which work fails or stalls.
+    fn faults(&self, members: &Members, milestone: Milestone) -> BTreeMap<HostId, Fault> {
+        self.proven.clone().into_iter().chain(self.setbacks.faults(milestone, members)).collect()
     }
 }
 

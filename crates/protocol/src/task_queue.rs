@@ -1,21 +1,18 @@
 //! A node's side of the map: its queue, its running batches, and its claims. No I/O.
 //!
 //! The queue outlives epochs, which is how surviving nodes keep their work through a failure.
-//!
-//! Every assignment brings a *reserve*: tasks that the leader will deal last. A node whose orders
-//! stop coming, because the leader or a node between them is silent, works through its reserve, and
-//! says so in its next report.
 
+mod reserve;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{
-    BATCH_TIME, DEFERENCE, EPOCH_COST, ROUND, STALL, STRAGGLING, UNTIMED_STRAGGLING,
-};
+use logstep_timing::{BATCH_TIME, DEFERENCE, ROUND, STALL, STRAGGLING, UNTIMED_STRAGGLING};
 
+use self::{reserve::Reserve, stopwatch::Stopwatch};
 use crate::{
     ages::Ages,
     message::{
@@ -30,12 +27,7 @@ use crate::{
 pub struct TaskQueue {
     threads: u64,
     queue: RangeSet,
-    reserve: RangeSet,
-    /// How long the reserve should last.
-    reserve_time: Duration,
-    /// How many threads may work on the reserve, once the node is out of touch.
-    reserve_threads: u64,
-    is_out_of_touch: bool,
+    reserve: Reserve,
     /// Failed tasks to try again. They run before those in the queue.
     retries: VecDeque<Retry>,
     /// Tasks that are not to be batched.
@@ -52,19 +44,10 @@ pub struct TaskQueue {
     ages: Ages,
     /// For the next report.
     news: Claims,
-    /// Moving sums of the tasks run and the seconds they took, which give this node's recent mean
-    /// task time.
-    timed: (f64, f64),
-    /// The tasks that are being timed for the judge.
-    sample: Sample,
-    /// Whether the judge finds its tasks slow.
-    is_slow: bool,
-    /// Whether it is to ask for no tasks, since they keep failing on its host.
-    is_drained: bool,
+    stopwatch: Stopwatch,
+    standing: Standing,
     /// When the latest batch began.
     last_start: Duration,
-    /// Whether this node is slow, but has waited in vain for faster nodes to run the last tasks.
-    has_waited_enough: bool,
     pace: Pace,
     last_assignment: Duration,
     tick: Duration,
@@ -90,13 +73,17 @@ struct Running {
     revoked: RangeSet,
 }
 
-/// A measurement of the node's task time. Tasks that are dealt together are neighbours, and may all
-/// be large. So each sample has only tasks that were dealt after the last was taken.
-#[derive(Default)]
-struct Sample {
-    timed: Timed,
-    since: Duration,
-    dealt_before: RangeSet,
+/// Which tasks a node may ask for, given what the judge thinks of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// Any.
+    Sound,
+    /// Its tasks seem slow, so it leaves the last ones to faster nodes.
+    Slow,
+    /// It is slow, but has waited in vain for the faster nodes, whose threads may all be hung.
+    SlowButNeeded,
+    /// None, since they keep failing on its host.
+    Drained,
 }
 
 impl Running {
@@ -113,10 +100,7 @@ impl TaskQueue {
         Self {
             threads: threads as u64,
             queue: RangeSet::default(),
-            reserve: RangeSet::default(),
-            reserve_time: suspect_after + suspect_after / 4 + EPOCH_COST + ROUND,
-            reserve_threads: 0,
-            is_out_of_touch: false,
+            reserve: Reserve::new(threads as u64, suspect_after),
             retries: VecDeque::new(),
             watched: RangeSet::default(),
             running: Vec::new(),
@@ -126,12 +110,9 @@ impl TaskQueue {
             held: RangeSet::default(),
             ages: Ages::default(),
             news: Claims::default(),
-            timed: (0.0, 0.0),
-            sample: Sample::default(),
-            is_slow: false,
-            is_drained: false,
+            stopwatch: Stopwatch::default(),
+            standing: Standing::Sound,
             last_start: Duration::ZERO,
-            has_waited_enough: false,
             pace: Pace::default(),
             last_assignment: Duration::ZERO,
             tick: Duration::ZERO,
@@ -181,13 +162,13 @@ impl TaskQueue {
     pub fn handle_epoch(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.retries.clear();
-        (self.is_slow, self.is_drained) = (false, false);
+        self.standing = Standing::Sound;
         self.news = Claims { inherited: self.unfinished(), ..Claims::default() };
     }
 
     /// Orders are overdue, so the reserve is to be used until the next come.
     pub fn handle_silence(&mut self) {
-        self.is_out_of_touch = true;
+        self.reserve.handle_silence();
     }
 
     /// The claims for this node's next report. It asks for more tasks only if it is `hungry`.
@@ -195,6 +176,7 @@ impl TaskQueue {
         self.claimed = mem::take(&mut self.finished);
         self.ages.prune(|tasks| tasks.meets(&self.claimed) || tasks.meets(&self.held));
         let oldest = self.ages.oldest(now).filter(|(tasks, _)| tasks.meets(&self.claimed));
+        let waited = oldest.map_or(Duration::ZERO, |(_, waited)| waited);
         let overdue = self.overdue(now).filter(|running| running.counts());
         let overdue: RangeSet = overdue.map(|running| &running.batch.tasks).collect();
         // A retry must not wait behind an overdue task, which may never end. Return it to the
@@ -207,31 +189,22 @@ impl TaskQueue {
                 .add(&counting.map(|retry| retry.task..retry.task.saturating_add(1)).collect());
             self.retries.retain(|retry| retry.mode == Mode::Trial);
         }
-        // A slow node leaves the last tasks to faster ones, but not for ever: their threads may all
-        // be hung.
-        let defers = self.is_slow && self.pace.supply != Supply::Plenty;
-        let deference = DEFERENCE.max(self.task_time().unwrap_or_default().saturating_mul(2));
-        let waited = now.saturating_sub(self.last_start);
-        self.has_waited_enough = defers && (self.has_waited_enough || waited > deference);
-        let wanted = hungry && !self.is_drained && (!defers || self.has_waited_enough);
+        let wanted = self.may_ask_for_tasks(now) && hungry;
+        let task_time = self.stopwatch.task_time().or(self.pace.task_time).unwrap_or(BATCH_TIME);
         Claims {
             finished: self.claimed.clone(),
-            waited: oldest.map_or(Duration::ZERO, |(_, waited)| waited),
+            waited,
             overdue,
             outstanding: self.outstanding(),
             demand: if wanted { self.demand() } else { Demand::default() },
-            reserve: self.wanted_reserve(),
+            reserve: self.reserve.wanted(task_time),
             ..mem::take(&mut self.news)
         }
     }
 
     /// How long its tasks have taken lately, at most once a round.
     pub fn poll_sample(&mut self, now: Duration) -> Option<Timed> {
-        (self.sample.timed.amount > 0 && now >= self.sample.since + ROUND).then(|| {
-            let next =
-                Sample { timed: Timed::default(), since: now, dealt_before: self.unfinished() };
-            mem::replace(&mut self.sample, next).timed
-        })
+        self.stopwatch.has_sample(now).then(|| self.stopwatch.take_sample(self.unfinished(), now))
     }
 
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
@@ -260,9 +233,9 @@ impl TaskQueue {
         // Skip tasks that were taken from the reserve since the last report. The leader has not
         // heard of that yet, and may have dealt them.
         self.queue.add(&assignment.now.plus(&assignment.ahead).minus(&self.news.inherited));
-        self.reserve = assignment.reserve.minus(&self.news.inherited);
         let limit = if self.pace.throttled { self.outstanding() } else { u64::MAX };
-        (self.reserve_threads, self.is_out_of_touch) = (limit.min(self.threads), false);
+        let reserve = assignment.reserve.minus(&self.news.inherited);
+        self.reserve.handle_assignment(reserve, limit.min(self.threads));
         mem::take(&mut self.claimed).minus(&accepted)
     }
 
@@ -292,10 +265,14 @@ impl TaskQueue {
     ) {
         self.retries.extend(retries);
         self.watched = standing.watched.clone();
-        (self.is_slow, self.is_drained) =
-            (standing.slow.contains(rank), standing.drained.contains(rank));
-        if self.is_drained {
-            self.reserve = RangeSet::default();
+        self.standing = match self.standing {
+            _ if standing.drained.contains(rank) => Standing::Drained,
+            _ if !standing.slow.contains(rank) => Standing::Sound,
+            Standing::SlowButNeeded => Standing::SlowButNeeded,
+            _ => Standing::Slow,
+        };
+        if self.standing == Standing::Drained {
+            self.reserve.tasks = RangeSet::default();
             self.news.returned.add(&mem::take(&mut self.queue));
         }
     }
@@ -308,7 +285,7 @@ impl TaskQueue {
             self.news.returned.add(&running.batch.tasks.take(1));
             // Drop the reserve. Otherwise a broken node that is out of touch would fail every task
             // in it.
-            self.reserve = RangeSet::default();
+            self.reserve.tasks = RangeSet::default();
         }
     }
 
@@ -322,7 +299,7 @@ impl TaskQueue {
             return None;
         }
         if self.queue.is_empty() && self.retries.is_empty() && self.may_use_reserve() {
-            self.queue = self.reserve.take(self.tasks_in(BATCH_TIME));
+            self.queue = self.reserve.tasks.take(self.stopwatch.tasks_in(BATCH_TIME));
             self.news.inherited.add(&self.queue);
         }
         let (tasks, mode, is_watched) = match self.next_retry() {
@@ -334,7 +311,7 @@ impl TaskQueue {
                 let share = self.queue.len().div_ceil(self.free_threads().max(1));
                 let first_watched = self.queue.within(&self.watched).first().unwrap_or(u64::MAX);
                 let unwatched = self.queue.within(&(0..first_watched).into()).len();
-                let count = self.tasks_in(BATCH_TIME).min(share).min(unwatched);
+                let count = self.stopwatch.tasks_in(BATCH_TIME).min(share).min(unwatched);
                 (self.queue.take(count), Mode::Shared, false)
             }
         };
@@ -365,12 +342,7 @@ impl TaskQueue {
         if !done.is_empty() {
             let (tasks, time) = (done.len(), now - since);
             self.news.timed = (self.news.timed.0 + tasks, self.news.timed.1 + time);
-            if !done.meets(&self.sample.dealt_before) {
-                self.sample.timed.add(Timed { amount: tasks, took: time });
-            }
-            let kept = 1.0 / (1.0 + time.as_secs_f64() / 2.0);
-            self.timed =
-                (self.timed.0 * kept + tasks as f64, self.timed.1 * kept + time.as_secs_f64());
+            self.stopwatch.handle_batch(done, time);
         }
         let rest = batch.tasks.minus(done).minus(&revoked);
         match self.pace.supply {
@@ -400,16 +372,16 @@ impl TaskQueue {
     }
 
     fn overdue(&self, now: Duration) -> impl Iterator<Item = &Running> {
-        let limit = self.pace.task_time.map_or(UNTIMED_STRAGGLING, |usual| match self.is_slow {
-            true => usual.max(BATCH_TIME),
-            false => STRAGGLING.max(2 * usual),
+        let limit = self.pace.task_time.map_or(UNTIMED_STRAGGLING, |usual| match self.standing {
+            Standing::Slow | Standing::SlowButNeeded => usual.max(BATCH_TIME),
+            Standing::Sound | Standing::Drained => STRAGGLING.max(2 * usual),
         });
         self.running.iter().filter(move |running| now - running.since > limit)
     }
 
     fn revoke(&mut self, tasks: &RangeSet) {
         self.queue.remove(tasks);
-        self.reserve.remove(tasks);
+        self.reserve.tasks.remove(tasks);
         self.retries.retain(|retry| retry.mode == Mode::Trial || !tasks.contains(retry.task));
         for running in self.running.iter_mut().filter(|running| running.counts()) {
             running.revoked.add(&running.batch.tasks.within(tasks));
@@ -418,22 +390,33 @@ impl TaskQueue {
 
     fn demand(&self) -> Demand {
         let (free, queued) = (self.free_threads(), self.queue.len() + self.retries.len() as u64);
-        let ahead = self.threads * self.tasks_in(3 * self.tick.max(self.pace.pause));
+        let ahead = self.threads * self.stopwatch.tasks_in(3 * self.tick.max(self.pace.pause));
         Demand {
             now: free.saturating_sub(queued),
             ahead: ahead.saturating_sub(queued.saturating_sub(free)),
         }
     }
 
-    fn wanted_reserve(&self) -> u64 {
-        let task_time = self.task_time().or(self.pace.task_time).unwrap_or(BATCH_TIME);
-        self.threads.saturating_mul(self.reserve_time.div_duration_f64(task_time).ceil() as u64)
+    fn may_ask_for_tasks(&mut self, now: Duration) -> bool {
+        let is_plenty = self.pace.supply == Supply::Plenty;
+        let deference =
+            DEFERENCE.max(self.stopwatch.task_time().unwrap_or_default().saturating_mul(2));
+        self.standing = match self.standing {
+            Standing::Slow | Standing::SlowButNeeded if is_plenty => Standing::Slow,
+            Standing::Slow if now.saturating_sub(self.last_start) > deference => {
+                Standing::SlowButNeeded
+            }
+            unchanged => unchanged,
+        };
+        match self.standing {
+            Standing::Sound | Standing::SlowButNeeded => true,
+            Standing::Slow => is_plenty,
+            Standing::Drained => false,
+        }
     }
 
     fn may_use_reserve(&self) -> bool {
-        self.is_out_of_touch
-            && !self.reserve.is_empty()
-            && self.outstanding() < self.reserve_threads
+        self.reserve.is_open(self.outstanding())
     }
 
     /// The tasks that are queued, or running and still wanted.
@@ -449,19 +432,5 @@ impl TaskQueue {
 
     fn free_threads(&self) -> u64 {
         self.threads.saturating_sub(self.running.len() as u64)
-    }
-
-    /// This node's recent mean task time, once enough has been measured to trust it.
-    fn task_time(&self) -> Option<Duration> {
-        let (tasks, seconds) = self.timed;
-        Duration::try_from_secs_f64(seconds / tasks).ok().filter(|_| seconds >= 0.5)
-    }
-
-    /// How many tasks a thread gets through in `time`, and at least one. A few quick tasks say
-    /// little about the next ones, so the estimate is at most 16 times the number of tasks
-    /// measured.
-    fn tasks_in(&self, time: Duration) -> u64 {
-        let (tasks, seconds) = self.timed;
-        ((time.as_secs_f64() * tasks / seconds).min(16.0 * tasks) as u64).max(1)
     }
 }

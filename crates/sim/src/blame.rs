@@ -38,7 +38,9 @@ thread_local!(static RECORD: RefCell<Record> = RefCell::default());
 pub fn observe(event: Event<'_>) {
     RECORD.with_borrow_mut(|record| match event {
         Event::Printed(pid, line) => record.printed(machines::of(pid), line),
-        Event::Exited(pid, Exit::Status(1)) if processes::is_command(pid) => record.failed(),
+        Event::Exited(pid, Exit::Status(1)) if processes::is_command(pid) => {
+            record.failed(machines::of(pid))
+        }
         _ => {}
     });
 }
@@ -50,17 +52,22 @@ impl Record {
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
         }
         self.was_refused |= line.contains("is too large");
-        if line.contains("this host is excluded") && !excuses::allow_exclusion(machine) {
+        if line.contains("this host is excluded") && !excuses::allow_exclusion(machine, line) {
             violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
         }
     }
 
-    fn failed(&mut self) {
+    fn failed(&mut self, failed: MachineId) {
         let epochs = std::mem::take(&mut self.epochs);
         match struck()[..] {
             [(Fault::FailingTasks, machine)] if !self.was_alone && !self.was_refused => {
                 violation(format!(
                     "tasks failed on machine {machine} alone, and that failed the job"
+                ));
+            }
+            [(Fault::BadMount(_), machine)] if machine != failed && !self.was_refused => {
+                violation(format!(
+                    "machine {machine} alone had a wrong mount, and that ended the command on {failed}"
                 ));
             }
             [(Fault::BadTask(_), _)] if epochs > EPOCHS => {

@@ -27,12 +27,13 @@ use crate::{
     executor::Pid,
     fake::{
         event::{Call, Event},
-        machines, processes,
+        machines::{self, MachineId},
+        processes,
         storage::server,
     },
     fault,
     job::{
-        Spec, attempts, reducers,
+        Spec, attempts,
         reference::{self, Output},
     },
     saved_work::SavedWork,
@@ -57,9 +58,10 @@ pub struct Checker {
     pub complaints: Vec<String>,
     /// The process that reads the log for the checker, and so is no command of the user's.
     pub log_reader: Option<Pid>,
+    /// Whether a stall has been reported, and excused.
+    has_stalled: bool,
     tasks: u64,
     answer: Output,
-    keys: reducers::Keys,
     /// The output's files when it appeared.
     committed: Option<BTreeMap<PathBuf, Vec<u8>>>,
     /// The attempt whose pairs are in it, for each task that has any.
@@ -72,7 +74,6 @@ pub struct Checker {
 pub struct EpochSize {
     number: usize,
     pub nodes: usize,
-    pub hosts: usize,
 }
 
 thread_local!(static CHECKER: RefCell<Checker> = RefCell::default());
@@ -85,12 +86,7 @@ pub fn checker<T>(use_it: impl FnOnce(&mut Checker) -> T) -> T {
 impl Checker {
     /// For a job that has not started.
     pub fn new(job: &Spec) -> Self {
-        Self {
-            tasks: job.tasks,
-            answer: reference::answer(job),
-            keys: reducers::Keys::of(job),
-            ..Self::default()
-        }
+        Self { tasks: job.tasks, answer: reference::answer(job), ..Self::default() }
     }
 
     /// Whether the output has appeared.
@@ -214,24 +210,35 @@ impl Checker {
         }
     }
 
+    fn check_output_shows_on(&self, machine: MachineId) {
+        let is_hidden = server(|server| server.is_cached_as_absent(machine, OUTPUT.as_ref()));
+        if is_hidden && !self.output_is_taken && !excuses::allow_stale_name(machine) {
+            violation(format!(
+                "machine {machine} exited with status 0, and does not see the output"
+            ));
+        }
+    }
+
     fn printed(&mut self, pid: Pid, line: &str) {
         if line.contains("remove the state folder") {
             violation(format!("the user is told to throw sound work away: {line}"));
         }
         // The engine gets past a stall by itself, which would hide a hang of its own making.
-        // The reason for an exclusion only repeats a stall that has been judged here already.
-        if line.contains("made no progress") && !line.contains(" is excluded") {
-            trace::count("stalls", 1);
-            if !excuses::allow_stall(line) {
+        // The reason for an exclusion may repeat a stall that has been judged here already.
+        if line.contains("made no progress") {
+            let is_repeated = line.contains(" is excluded") && self.has_stalled;
+            trace::count("stalls", (!is_repeated).into());
+            self.has_stalled = true;
+            if !is_repeated && !excuses::allow_stall(line) {
                 violation(format!("hang: nothing was held up there, and yet {line}"));
             }
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             trace::count("epochs", 1);
             let mut numbers = epoch.split([' ', ':']).filter_map(|word| word.parse().ok());
-            let [number, nodes, hosts] = [(); 3].map(|()| numbers.next().unwrap_or_default());
+            let [number, nodes] = [(); 2].map(|()| numbers.next().unwrap_or_default());
             // A host that wakes may announce an epoch that is long over.
-            self.epoch = self.epoch.max(EpochSize { number, nodes, hosts });
+            self.epoch = self.epoch.max(EpochSize { number, nodes });
         }
         if line.contains("this host is excluded") {
             trace::count("hosts excluded", 1);
@@ -258,10 +265,11 @@ impl Checker {
             (0, _) => {
                 self.has_succeeded = true;
                 self.check_output_is_unchanged();
+                self.check_output_shows_on(machine);
             }
             (STOPPED, _) if excuses::allow_stop() => trace::count("commands that stopped", 1),
             (1, Some(cause))
-                if excuses::allow_failure(pid, &cause) || self.is_true_anyway(&cause) =>
+                if excuses::allow_failure(pid, &cause) || names_an_unlucky_task(&cause) =>
             {
                 trace::count("commands that failed with a cause", 1);
                 self.complaints.push(cause);
@@ -272,14 +280,13 @@ impl Checker {
             )),
         }
     }
+}
 
-    /// Whether a failure's cause holds though its faults have passed: a call has gone wrong too often.
-    fn is_true_anyway(&self, cause: &str) -> bool {
-        let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
-        let is_unlucky = attempts::unlucky_tasks().iter().any(is_named)
-            || reducers::names_an_unlucky_one(cause, &self.keys);
-        excuses::needed("a call that went wrong four times was given up", is_unlucky)
-    }
+/// Whether a failure's cause holds though its faults have passed: a task has gone wrong too often.
+fn names_an_unlucky_task(cause: &str) -> bool {
+    let is_named = |task: &TaskId| cause.contains(&format!("task {task} failed"));
+    let is_unlucky = attempts::unlucky_tasks().iter().any(is_named);
+    excuses::needed("a task that went wrong four times was given up", is_unlucky)
 }
 
 /// The phase and the saved tasks of a line such as `saved phase 3: 10 of 20 tasks`.

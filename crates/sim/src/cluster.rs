@@ -15,6 +15,7 @@ use crate::{
     trace::note,
 };
 
+pub const INPUTS: &str = "/data";
 pub const OUTPUT: &str = "/shared/out";
 pub const STATE: &str = "/shared/out.state";
 

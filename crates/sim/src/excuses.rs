@@ -11,8 +11,12 @@ use std::{
 };
 
 use crate::{
+    check::announcement,
     executor::{self, Pid},
-    fake::machines::{self, MachineId},
+    fake::{
+        event::Event,
+        machines::{self, MachineId},
+    },
     site::Term,
     trace,
 };
@@ -20,6 +24,9 @@ use crate::{
 /// How long after a fault its effects may still show. The log is retried for ten seconds, and a wave
 /// is tried in three epochs.
 const AFTERMATH: Duration = Duration::from_secs(60);
+
+/// How long before its exit a command may have made its last call for the output's name.
+const LAST_CALL: Duration = Duration::from_secs(5);
 
 /// Starts the name of the count that says that a seed has needed an excuse.
 pub const NEEDED: &str = "excuse: ";
@@ -37,6 +44,10 @@ pub enum Excuse {
     StalledCommit,
     /// A host is excluded.
     Exclusion,
+    /// A host is excluded because its reducers were killed.
+    ExclusionForKills,
+    /// A command exits while its machine's cache still hides the output.
+    StaleName,
 }
 
 /// The machines that an excuse is for.
@@ -58,6 +69,16 @@ enum End {
     With(Term),
     /// When a stall is first put down to it.
     Noticed,
+    /// When the next epoch has run a reducer, and saved a phase after that.
+    Redone(Redo),
+}
+
+/// How far it has come with a wave that a kill has spoilt.
+#[derive(Clone, Copy)]
+enum Redo {
+    Spoilt,
+    Due,
+    Begun,
 }
 
 thread_local! {
@@ -94,7 +115,7 @@ impl Grant {
     fn held_within(&self, time: Duration) -> bool {
         match self.until {
             End::At(end) => executor::now() <= end + time,
-            End::With(_) | End::Noticed => true,
+            End::With(_) | End::Noticed | End::Redone(_) => true,
         }
     }
 }
@@ -104,6 +125,33 @@ pub fn grant_one_stall(machine: MachineId) {
     let grant =
         Grant { excuse: Excuse::Stall, whom: Whom::Only(vec![machine]), until: End::Noticed };
     GRANTS.with_borrow_mut(|grants| grants.push(grant));
+}
+
+/// Allows for a node's kill to be held against its host. The engine does that only once the node's
+/// reducers have succeeded elsewhere, which may be much later.
+pub fn grant_until_redone(machine: MachineId) {
+    let (whom, until) = (Whom::Only(vec![machine]), End::Redone(Redo::Spoilt));
+    GRANTS
+        .with_borrow_mut(|all| all.push(Grant { excuse: Excuse::ExclusionForKills, whom, until }));
+}
+
+/// Follows the work that is done again after a kill.
+pub fn observe(event: Event<'_>) {
+    GRANTS.with_borrow_mut(|grants| {
+        for Grant { until, .. } in grants {
+            let End::Redone(redo) = *until else { continue };
+            *until = match (redo, event) {
+                (Redo::Spoilt, Event::Printed(_, line)) if line.starts_with("logstep: epoch ") => {
+                    End::Redone(Redo::Due)
+                }
+                (Redo::Due, Event::ReduceStarted(_)) => End::Redone(Redo::Begun),
+                (Redo::Begun, Event::Printed(_, line)) if announcement(line).is_some() => {
+                    End::At(executor::now())
+                }
+                _ => continue,
+            };
+        }
+    });
 }
 
 /// Takes in that a command wakes. For it, no time has passed since it was paused.
@@ -122,7 +170,9 @@ pub fn lapse(term: Term) {
 
 /// Forgets the faults that have ended, since no process is left that could know of them.
 pub fn forget_the_past() {
-    let goes_on = |it: &Grant| it.held_within(Duration::ZERO) && !matches!(it.until, End::Noticed);
+    let goes_on = |it: &Grant| {
+        it.held_within(Duration::ZERO) && !matches!(it.until, End::Noticed | End::Redone(_))
+    };
     GRANTS.with_borrow_mut(|grants| grants.retain(goes_on));
     CAUSES.take();
 }
@@ -156,12 +206,26 @@ pub fn allow_stop() -> bool {
     needed("a command stopped on request", any(|grant| grant.excuse == Excuse::Stop))
 }
 
-/// Whether a machine may be excluded now.
-pub fn allow_exclusion(machine: MachineId) -> bool {
-    let explains = |grant: &Grant| {
-        grant.excuse == Excuse::Exclusion && grant.is_for(machine) && grant.held_within(AFTERMATH)
+/// Whether a command may exit before its machine sees the output. It asks storage once, and waits only
+/// so long for the answer.
+pub fn allow_stale_name(machine: MachineId) -> bool {
+    let explains = |it: &Grant| {
+        it.excuse == Excuse::StaleName && it.is_for(machine) && it.held_within(LAST_CALL)
     };
-    needed("a host that a fault had struck was excluded", any(explains))
+    needed("a cache hid the output, since storage was out of reach at the exit", any(explains))
+}
+
+/// Whether a machine may be excluded now, for the reason in this line.
+pub fn allow_exclusion(machine: MachineId, line: &str) -> bool {
+    let has = |excuse: Excuse| {
+        any(|it| it.excuse == excuse && it.is_for(machine) && it.held_within(AFTERMATH))
+    };
+    let names_kills = line.contains("work fails there") && line.contains("killed by signal 9");
+    needed("a host that a fault had struck was excluded", has(Excuse::Exclusion))
+        || needed(
+            "a host whose reducers had been killed was excluded once they were redone",
+            names_kills && has(Excuse::ExclusionForKills),
+        )
 }
 
 /// Whether a line such as `a save on 10.0.0.2 is done again, since it made no progress for 20 s`

@@ -74,6 +74,10 @@ pub enum Fault {
     SlowStorage,
     /// A machine's next write never returns.
     StuckWrite,
+    /// Its next write takes seconds, so that later ones overtake it.
+    LateWrite,
+    /// None of its writes returns, though it can read.
+    ChokedWrites,
     /// Calls fail, though half of them take effect.
     StorageErrors,
     DiskFull,
@@ -112,7 +116,10 @@ impl Fault {
         let everyone = site(|site| site.machines());
         let others = everyone.iter().copied().filter(|&other| other != machine).collect();
         match self {
-            Self::KillProcess if !processes::is_command(victim) => processes::kill(victim),
+            Self::KillProcess if !processes::is_command(victim) => {
+                excuses::grant_until_redone(machine);
+                processes::kill(victim);
+            }
             Self::KillProcess => {
                 processes::end(victim, KILLED, chance::among([0, 3]) * Duration::from_secs(1));
                 lose_command(machine, term);
@@ -141,12 +148,15 @@ impl Fault {
             Self::Isolate => cut_both_ways(vec![machine], others, term),
             Self::Partition => {
                 let (one, other) = everyone.iter().partition(|_| chance::one_in(2));
+                Excuse::Exclusion.grant(Whom::Only(everyone), term);
                 cut_both_ways(one, other, term);
             }
             Self::OneWayCut if chance::one_in(3) => cut(others, vec![machine], term),
             Self::OneWayCut => cut(vec![machine], others, term),
             Self::CutOneLink => {
-                cut_both_ways(vec![machine], Vec::from_iter(chance::choose(others)), term)
+                let other = Vec::from_iter(chance::choose(others));
+                Excuse::Exclusion.grant(Whom::Only(other.clone()), term);
+                cut_both_ways(vec![machine], other, term);
             }
             Self::SlowLink => {
                 let rate = chance::among([20_000, 200_000]);
@@ -168,6 +178,11 @@ impl Fault {
                 sicken(machine, term, |it| &mut it.storage_delay, Duration::from_millis(200));
             }
             Self::StuckWrite => machines::change(machine, |health| health.next_write_hangs = true),
+            Self::LateWrite => {
+                let delay = chance::up_to(Duration::from_millis(chance::among([300, 3000])));
+                machines::change(machine, |health| health.next_write_delay = delay);
+            }
+            Self::ChokedWrites => sicken(machine, term, |it| &mut it.writes_hang, true),
             Self::StorageErrors => {
                 afflict_server(term, |it| &mut it.error_rate, chance::among([0.02, 0.2]));
             }
@@ -185,31 +200,23 @@ impl Fault {
     fn is_stall(self) -> bool {
         matches!(
             self,
-            Self::StuckWrite | Self::MapMishap(Mishap::Hangs) | Self::ReduceMishap(Mishap::Hangs)
+            Self::StuckWrite
+                | Self::ChokedWrites
+                | Self::MapMishap(Mishap::Hangs)
+                | Self::ReduceMishap(Mishap::Hangs)
         )
     }
 
     /// Around the time after which a host is given up, since that is where the races are.
     fn draw_term(self, machine: MachineId) -> Term {
-        use Fault::{
-            FailingTasks, Isolate, LossyLink, PauseHost, SlowLink, SlowProcessor, SlowStorage,
-            StorageCut,
-        };
-        let can_last = matches!(
-            self,
-            PauseHost
-                | Isolate
-                | SlowLink
-                | LossyLink
-                | SlowProcessor
-                | FailingTasks
-                | StorageCut
-                | SlowStorage
-        );
+        let can_last = schedule::SICKNESSES.contains(&self)
+            || matches!(self, Self::PauseHost | Self::Isolate | Self::StorageCut);
         site(|site| {
-            let has_healthy_peer = site.clusters[0].machines.len() > 1;
-            if can_last && has_healthy_peer && site.invalid.is_none() && chance::one_in(4) {
-                site.invalid = Some(machine);
+            // Most hosts stay sound, or one of two.
+            let hosts = site.clusters[0].machines.len();
+            let has_room = hosts > 1 && site.invalids.len() < ((hosts - 1) / 2).max(1);
+            if can_last && has_room && (site.is_epidemic || chance::one_in(4)) {
+                site.invalids.insert(machine);
                 return Term::UntilCommitted;
             }
             let percent = chance::among([10, 50, 100, 120, 150, 250, 600]);
@@ -269,7 +276,7 @@ fn launch_again() {
 }
 
 fn pause(victims: Vec<Pid>, term: Term) {
-    victims.iter().copied().for_each(executor::pause);
+    victims.iter().copied().for_each(processes::pause);
     let since = executor::now();
     cure_after(term, move || {
         for victim in victims {
@@ -282,8 +289,6 @@ fn pause(victims: Vec<Pid>, term: Term) {
 }
 
 fn cut(from: Vec<MachineId>, to: Vec<MachineId>, term: Term) {
-    // Either end of a cut may be taken for the bad one.
-    Excuse::Exclusion.grant(Whom::Only([&from[..], &to].concat()), term);
     let cut = Cut { from, to };
     network::cut(cut.clone());
     cure_after(term, move || network::heal(&cut));

@@ -4,7 +4,6 @@
 //! between reducers. Each value also names the attempt that made it.
 
 pub mod attempts;
-pub mod reducers;
 pub mod reference;
 mod sequences;
 mod sources;
@@ -70,9 +69,10 @@ impl Job for Spec {
         if self.has_sequences {
             sequences::pass_cursor(self, task, cx)?;
         }
-        attempts::work(Call::Map(task), self.time_of(task), cx, || ())?;
+        attempts::work(Call::Map(task), self.time_of(task), cx)?;
         let (path, offset) = self.input_of(task);
-        let input = read_word(&File::open(path)?, offset)?;
+        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        let input = read_word(&file, offset)?;
         let table = cx.shared_dir().join(SHARED_FILE);
         let shared = match (self.shared_bytes > 0).then(|| File::open(&table)) {
             // Like a pipeline whose first command has failed, it succeeds with nothing to show.
@@ -107,9 +107,7 @@ impl Job for Spec {
         out: &mut dyn Emit,
         cx: &Context,
     ) -> Result<()> {
-        attempts::work(Call::Reduce, self.reduce_time, cx, || {
-            reducers::note_mishap(self, stage.0, self.first_key(pairs));
-        })?;
+        attempts::work(Call::Reduce, self.reduce_time, cx)?;
         while let Some((key, items)) = self.next_key(pairs)? {
             if let Some((name, line)) = self.appended(stage.0, key, &items) {
                 cx.append_output(&name, line.as_bytes())?;
@@ -122,7 +120,7 @@ impl Job for Spec {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let mut keys = Vec::new();
+        let mut keys = 0u64;
         while let Some((key, items)) = self.next_key(pairs)? {
             out.write_all(spec::line(key, &items).as_bytes())?;
             if let Some((name, text)) = self.named_output(key, &items) {
@@ -130,12 +128,10 @@ impl Job for Spec {
                 file.write_all(text.as_bytes())?;
                 file.finish()?;
             }
-            keys.push((key, items[0]));
+            keys += 1;
         }
-        out.note = (keys.len() as u64).to_le_bytes().into();
-        attempts::work(Call::Reduce, self.reduce_time, cx, || {
-            reducers::note_mishap(self, self.stages - 1, keys);
-        })
+        out.note = keys.to_le_bytes().into();
+        attempts::work(Call::Reduce, self.reduce_time, cx)
     }
 
     fn header(&self, _cx: &Context) -> Result<Vec<u8>> {
@@ -156,11 +152,6 @@ impl Job for Spec {
 impl Spec {
     fn emit(&self, key: u64, order: u64, item: Item, out: &mut dyn Emit) -> Result<()> {
         out.emit_ordered(&self.encode_key(key), order, &self.encode(item))
-    }
-
-    fn first_key(&self, pairs: &mut Pairs) -> Option<(u64, Item)> {
-        let pair = pairs.next_pair().ok()??;
-        self.decode_key(pair.key).zip(self.decode(pair.value))
     }
 
     fn next_key(&self, pairs: &mut Pairs) -> Result<Option<(u64, Vec<Item>)>> {

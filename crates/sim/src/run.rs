@@ -50,6 +50,7 @@ pub fn seed(seed: u64) -> ! {
     event::observe(|event| {
         checker(|checker| checker.observe(event));
         blame::observe(event);
+        excuses::observe(event);
         schedule::observe(event);
     });
     while !checker(|checker| checker.is_committed()) && !was_refused(&job) {
@@ -100,14 +101,14 @@ fn launch() {
     for machine in machines {
         site::cure_after(Term::For(chance::up_to(spread)), move || site::start(machine));
     }
-    let invalid = || site(|site| site.invalid);
+    let is_invalid = |machine| site(|site| site.invalids.contains(&machine));
     wait_until("the job has not ended", || {
-        let is_gone = |machine| Some(machine) == invalid() || site::command_on(machine).is_none();
+        let is_gone = |machine| is_invalid(machine) || site::command_on(machine).is_none();
         !site(|site| site.awaits_a_cure()) && (0..2 * MAX_HOSTS).all(is_gone)
     });
     site::cure_all(Term::UntilRelaunch);
     // The next allocation may be another one.
-    if invalid().is_none() && chance::one_in(2) {
+    if site(|site| site.invalids.is_empty()) && chance::one_in(2) {
         site(|site| site.clusters = vec![Cluster::draw(&site.job, 0, site.suspect_after)]);
     }
 }
@@ -124,7 +125,7 @@ fn was_refused(job: &Spec) -> bool {
 /// Mends what is still wrong, and holds the finished job to what the interface says of one.
 fn finish(job: &Spec) {
     site::cure_all(Term::UntilCommitted);
-    site(|site| site.invalid = None);
+    site(|site| site.invalids.clear());
     let has_commands = || (0..2 * MAX_HOSTS).any(|machine| site::command_on(machine).is_some());
     wait_until("a command has not ended", || !has_commands() && !site(|it| it.awaits_a_cure()));
     if !executor::run_until(CLEAN_UP, || site::all_processes().is_empty()) {
@@ -172,7 +173,7 @@ fn ask_for_status() {
 fn read_log() {
     server(Server::drop_caches);
     let program = || {
-        check_losses().unwrap_or_else(|error| violation(format!("there is no log: {error:#}")));
+        check_records().unwrap_or_else(|error| violation(format!("there is no log: {error:#}")));
         ExitCode::SUCCESS
     };
     machines::change(0, |health| health.is_off = false);
@@ -180,13 +181,15 @@ fn read_log() {
     checker(|checker| checker.log_reader = Some(reader));
 }
 
-/// Judges each record that has given work up.
-fn check_losses() -> anyhow::Result<()> {
-    let log = CommitLog::open(STATE.as_ref(), "checker")?;
+/// Judges each record that has saved work or given it up.
+fn check_records() -> anyhow::Result<()> {
+    let log = CommitLog::open(STATE.as_ref(), "checker");
     for position in 0..log.count()? {
-        if let Record::Phase(SavedPhase { entry: Entry::Discarded(loss), .. }) =
-            log.read(position)?
-        {
+        let Record::Phase(SavedPhase { entry, .. }) = log.read(position)? else { continue };
+        if let Some(manifest) = entry.manifest() {
+            checker(|checker| checker.saved_work.check_save(manifest));
+        }
+        if let Entry::Discarded(loss) = entry {
             let after = log.ledger(position + 1)?.context("a phase has left no ledger")?;
             let before = log.ledger(position)?.unwrap_or_else(|| after.clone());
             checker(|checker| checker.saved_work.check_loss(&loss, &before, &after));
@@ -211,20 +214,15 @@ fn wait_until(complaint: &str, mut done: impl FnMut() -> bool) {
 }
 
 /// Nothing but `--task-timeout` can tell a hung task from a long one, so the engine only runs it again
-/// on another thread. If the job cannot do without the hung thread, the user has to step in.
+/// on another thread. If the cluster has no other, the user has to step in.
 fn replace_the_only_thread() -> bool {
     let Some(node) = site(|site| site.hung) else { return false };
     let machine = machines::of(node);
     let cluster = site(|it| it.clusters.iter().find(|it| it.machines.contains(&machine)).cloned());
-    let Some(cluster) = cluster.filter(Cluster::hangs_with_its_task) else { return false };
     let nodes_on = |it| processes::on(it).into_iter().filter(|&pid| !processes::is_command(pid));
-    let able = cluster.machines.filter(|&it| !machines::health(it).fails_tasks);
-    let epoch = checker(|checker| checker.epoch);
-    // A task is not called bad before it has failed on three hosts, or on all.
-    let awaits_its_word = epoch.hosts <= 3
-        && (attempts::has_bad_task() || site(|site| site.job.oversized_task.is_some()));
-    let is_needed = nodes_on(machine).eq([node])
-        && (epoch.nodes == 1 || able.flat_map(nodes_on).eq([node]) || awaits_its_word);
+    let is_needed = cluster.is_some_and(|it| it.hangs_with_its_task())
+        && checker(|checker| checker.epoch.nodes) == 1
+        && nodes_on(machine).eq([node]);
     if excuses::needed("the only thread hung, and the user killed its node", is_needed) {
         site(|site| site.last_fault = executor::now());
         processes::kill(node);

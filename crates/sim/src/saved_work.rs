@@ -11,7 +11,7 @@ use std::{
 
 use logstep_protocol::saved::{
     entry::Loss,
-    files::AppendedFile,
+    files::{AppendedFile, SavedPart, SavedPiece},
     ledger::Ledger,
     manifest::{Directory, Manifest},
 };
@@ -45,6 +45,8 @@ pub struct SavedWork {
     parts: Vec<PathBuf>,
     /// The sealed folders that were withdrawn, and the parts whose only names they held.
     withdrawn: Vec<PathBuf>,
+    /// The files that records have given up.
+    given_up: BTreeSet<String>,
     /// How many saved tasks each phase gave up, with good cause.
     losses: BTreeMap<u64, u64>,
     /// When each machine was excluded, and so tried old tasks to see whether it was mended.
@@ -124,6 +126,7 @@ impl SavedWork {
     /// Judges a record that gave work up, between the ledgers before and after it.
     pub fn check_loss(&mut self, loss: &Loss, before: &Ledger, after: &Ledger) {
         trace::count("repairs", 1);
+        self.given_up.extend(loss.files.iter().cloned());
         let is_among = |paths: &[PathBuf], file: &str| paths.iter().any(|it| it.ends_with(file));
         for file in &loss.files {
             let is_lost =
@@ -140,11 +143,13 @@ impl SavedWork {
                 violation(format!("{file} was given up, though no fault had damaged it"));
             }
         }
-        let damaged: Vec<_> = loss.files.iter().filter(|it| is_among(&self.damaged, it)).collect();
         for (stage, lost) in before.shape().stages().zip(&loss.units) {
             let mut hit = RangeSet::default();
             for manifest in before.manifests(stage) {
-                damaged.iter().for_each(|file| hit.add(&self.units_in(file, manifest)));
+                let mut files = self.files_in(manifest);
+                files
+                    .retain(|(file, _)| loss.files.contains(file) && is_among(&self.damaged, file));
+                files.iter().for_each(|(_, units)| hit.add(&units.within(&manifest.units)));
             }
             if lost.within(&hit) != *lost {
                 violation(format!(
@@ -153,35 +158,31 @@ impl SavedWork {
                 ));
             }
         }
+        let mut parts = before.parts().iter().flat_map(|it| self.files_in(it));
+        if loss.parts && !parts.any(|(file, _)| loss.files.contains(&file)) {
+            violation(format!("{:?} cost the parts, and held none", loss.files));
+        }
         let saved = |ledger: &Ledger| ledger.progress(Default::default()).saved_tasks;
         let tasks = saved(before).saturating_sub(saved(after));
         excuses::needed("the saved tasks in a damaged file ran again", tasks > 0);
         self.losses.insert(after.phases(), tasks);
     }
 
-    /// The units of a manifest that may lie in a file. A part or a section holds one group's at most.
-    /// A pack's name tells its phase, and only a phase with loose files can have named any other.
-    fn units_in(&self, file: &str, manifest: &Manifest) -> RangeSet {
-        match file.rsplit_once('.') {
-            Some((_, "part" | "section")) if manifest.has_appended => {
-                let Some(appended) = self.appended_in(manifest) else {
-                    violation(format!("{} was saved, but not synced whole", manifest.file()))
-                };
-                let own = appended.iter().find(|it| it.content.file == file);
-                own.map(|it| manifest.units.within(&it.group.into())).unwrap_or_default()
-            }
-            Some((_, "spill" | "large")) if manifest.loose_files > 0 => manifest.units.clone(),
-            Some((_, "part" | "section" | "spill" | "large")) => RangeSet::default(),
-            _ if manifest.owns(file) => manifest.units.clone(),
-            _ => RangeSet::default(),
+    /// Judges a record that has saved work. A save may have been under way when a file was given up.
+    pub fn check_save(&self, manifest: &Manifest) {
+        if let Some((file, _)) =
+            self.files_in(manifest).iter().find(|it| self.given_up.contains(&it.0))
+        {
+            violation(format!("{file} was saved after it had been given up"));
         }
     }
 
-    fn appended_in(&self, manifest: &Manifest) -> Option<Vec<AppendedFile>> {
-        let bytes = self.manifests.get(&manifest.file())?;
-        let at = |it: Extent| bytes.get(it.offset as usize..(it.offset + it.bytes) as usize);
-        let directory: Directory = postcard::from_bytes(at(manifest.directory)?).ok()?;
-        postcard::from_bytes(at(directory.appended)?).ok()
+    /// Each file that a manifest named when it was synced, with the units that have pairs in it.
+    fn files_in(&self, manifest: &Manifest) -> Vec<(String, RangeSet)> {
+        let files = self.manifests.get(&manifest.file()).and_then(|it| list_files(manifest, it));
+        files.unwrap_or_else(|| {
+            violation(format!("{} was saved, but not synced whole", manifest.file()))
+        })
     }
 
     /// Holds each announcement against all that has happened since. `counted` has the attempts whose
@@ -219,6 +220,23 @@ impl SavedWork {
         let covers = |span: &Range<_>| (span.start..=span.end).contains(&attempt.began);
         self.exclusions.iter().any(|(it, span)| *it == machine && covers(span))
     }
+}
+
+/// The engine's own reader is not used, since it is part of what is checked.
+fn list_files(manifest: &Manifest, bytes: &[u8]) -> Option<Vec<(String, RangeSet)>> {
+    let at = |it: Extent| bytes.get(it.offset as usize..(it.offset + it.bytes) as usize);
+    let directory: Directory = postcard::from_bytes(at(manifest.directory)?).ok()?;
+    let mut files: Vec<(String, RangeSet)> = postcard::from_bytes(at(directory.large)?).ok()?;
+    for page in directory.pages {
+        let pieces: Vec<SavedPiece> = postcard::from_bytes(at(page)?).ok()?;
+        files.extend(pieces.into_iter().map(|it| (it.run.file, it.units)));
+    }
+    let appended: Vec<AppendedFile> = postcard::from_bytes(at(directory.appended)?).ok()?;
+    files.extend(appended.into_iter().map(|it| (it.content.file, it.group.into())));
+    let parts: Vec<SavedPart> = postcard::from_bytes(at(directory.parts)?).ok()?;
+    let of_parts = parts.iter().flat_map(SavedPart::files);
+    files.extend(of_parts.map(|file| (file.clone(), RangeSet::default())));
+    Some(files)
 }
 
 fn count_tasks<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> u64 {

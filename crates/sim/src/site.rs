@@ -1,6 +1,10 @@
 //! The machines that a job has been given, and the faults that are in force on them.
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use crate::{
     chance,
@@ -17,8 +21,10 @@ pub struct Site {
     pub suspect_after: Duration,
     /// Where the job was last launched. A second launch beside it comes second.
     pub clusters: Vec<Cluster>,
-    /// The one machine whose fault may last until the output is committed.
-    pub invalid: Option<MachineId>,
+    /// The machines whose faults last until the output is committed.
+    pub invalids: BTreeSet<MachineId>,
+    /// Whether faults last that long whenever they can.
+    pub is_epidemic: bool,
     /// When a fault last began or ended.
     pub last_fault: Duration,
     /// Whether some work has been made to hang.
@@ -59,7 +65,8 @@ pub fn open(job: Spec) {
         clusters: vec![Cluster::draw(&job, 0, suspect_after)],
         job,
         suspect_after,
-        invalid: None,
+        invalids: BTreeSet::new(),
+        is_epidemic: false,
         last_fault: Duration::ZERO,
         has_stalled: false,
         hung: None,

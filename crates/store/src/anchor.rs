@@ -46,6 +46,15 @@ struct Inner {
     alarm: Alarm,
 }
 
+/// What one look for a name has shown.
+pub(crate) enum Sight {
+    Found(File),
+    /// The shared storage has no such name.
+    Absent,
+    /// It has the name, but a cache or a mount is in the way.
+    Hidden,
+}
+
 type Alarm = Arc<dyn Fn(&WrongMount) + Send + Sync>;
 
 impl WrongMount {
@@ -109,7 +118,9 @@ impl Anchor {
         {
             return Ok(());
         }
-        Err(self.refuse(path))
+        // Until the witness has been seen nothing is admitted, though the wrong mount may be over it alone.
+        let unseen = self.0.witness.get().filter(|_| self.place().is_none());
+        Err(self.refuse(unseen.map_or(path, PathBuf::as_path)))
     }
 
     /// Opens a file or a folder to read it, if it is on the shared storage.
@@ -126,19 +137,36 @@ impl Anchor {
     /// Opens a file or a folder below the home. It gives nothing only if the shared storage has no
     /// such name, whereas [`Self::open`] may be looking at another mount when it finds none.
     pub fn find(&self, path: &Path) -> io::Result<Option<File>> {
-        let look = || {
-            match self.open(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                opened => return opened.map(|file| Some(Some(file))),
-            }
-            let below_home = path.parent().zip(path.file_name()).filter(|_| path != self.home());
-            let (parent, name) = below_home.ok_or_else(|| self.refuse(path))?;
-            // Ask the open folder and not the path, since a mount may come and go at any moment. If
-            // it has the name after all, a cache or a mount was in the way, so look again.
-            let is_there = self.find(parent)?.map_or(Ok(false), |folder| folder.holds(name))?;
-            Ok((!is_there).then_some(None))
-        };
-        until_seen(look)?.ok_or_else(|| self.refuse(path))
+        self.until_clear(path, || self.look(path))
+    }
+
+    /// One look for a name below the home.
+    pub(crate) fn look(&self, path: &Path) -> io::Result<Sight> {
+        match self.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            opened => return opened.map(Sight::Found),
+        }
+        let below_home = path.parent().zip(path.file_name()).filter(|_| path != self.home());
+        let (parent, name) = below_home.ok_or_else(|| self.refuse(path))?;
+        // Ask the open folder and not the path, since a mount may come and go at any moment.
+        Ok(match self.look(parent)? {
+            Sight::Found(folder) if folder.holds(name)? => Sight::Hidden,
+            Sight::Found(_) => Sight::Absent,
+            parents => parents,
+        })
+    }
+
+    /// Looks again while a name is hidden. A cache soon lets go, so what lasts is a wrong mount.
+    pub(crate) fn until_clear(
+        &self,
+        path: &Path,
+        look: impl Fn() -> io::Result<Sight>,
+    ) -> io::Result<Option<File>> {
+        let clear = || look().map(|it| Some(it).filter(|it| !matches!(it, Sight::Hidden)));
+        match until_seen(clear)?.ok_or_else(|| self.refuse(path))? {
+            Sight::Found(file) => Ok(Some(file)),
+            _ => Ok(None),
+        }
     }
 
     /// Whether the home has been deleted from the shared storage, as opposed to hidden.

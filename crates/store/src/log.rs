@@ -74,8 +74,8 @@ pub enum LogError {
 
 impl Log {
     /// Touches nothing until it is used. No two processes may give the same `writer`.
-    pub fn open(state_dir: &Path, writer: &str) -> io::Result<Self> {
-        Ok(Self::anchored(&Anchor::new(&std::path::absolute(state_dir)?), writer))
+    pub fn open(state_dir: &Path, writer: &str) -> Self {
+        Self::anchored(&Anchor::new(state_dir), writer)
     }
 
     /// As [`Self::open`], for a process that already knows which state folder is the shared one.

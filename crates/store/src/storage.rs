@@ -13,6 +13,7 @@ use logstep_io::{
     fs::{self, File},
     thread,
 };
+use logstep_timing::UNSEEN;
 
 use crate::{
     anchor::Anchor,
@@ -204,13 +205,27 @@ pub(crate) fn sync(file: &File) -> io::Result<()> {
 /// Looks for something that is known to have been written. A client may go on saying "not found"
 /// for a while after another host has made the name.
 pub fn until_seen<T, E>(look: impl Fn() -> Result<Option<T>, E>) -> Result<Option<T>, E> {
-    for pause_ms in [10, 100, 1000, 3000] {
+    for pause in UNSEEN.pauses() {
         if let Some(found) = look()? {
             return Ok(Some(found));
         }
-        thread::sleep(Duration::from_millis(pause_ms));
+        thread::sleep(pause);
     }
     look()
+}
+
+/// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.
+/// A failure counts as "no".
+pub fn is_listed(path: &Path) -> bool {
+    try_is_listed(path).unwrap_or(false)
+}
+
+pub(crate) fn try_is_listed(path: &Path) -> io::Result<bool> {
+    let Some((folder, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        names => names?.try_fold(false, |found, it| Ok(found | (it?.file_name() == name))),
+    }
 }
 
 /// Makes one empty round trip to the server, by asking for a name that no cache can know.

@@ -29,7 +29,7 @@ impl Patience {
         write: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<Option<T>> {
         let (done, result) = mpsc::channel();
-        thread::Builder::new().spawn(move || done.send(write()))?;
+        thread::spawn("write", move || done.send(write()))?;
         let limit = STUCK_WRITE.after(self.abandoned.fetch_add(1, Relaxed));
         let result = result.recv_timeout(limit).ok();
         result.inspect(|_| self.abandoned.store(0, Relaxed)).transpose()

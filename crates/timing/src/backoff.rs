@@ -19,6 +19,11 @@ impl Backoff {
         self.first.saturating_mul(self.factor.saturating_pow(earlier)).min(self.limit)
     }
 
+    /// The pauses between the tries of a call that is given up once they reach the limit.
+    pub fn pauses(self) -> impl Iterator<Item = Duration> {
+        (0..).map(move |earlier| self.after(earlier)).take_while(move |&pause| pause < self.limit)
+    }
+
     /// The pause for a loop that keeps no count, and has waited so long already. Such pauses grow by a
     /// quarter each.
     pub fn having_waited(self, waited: Duration) -> Duration {
@@ -38,5 +43,6 @@ mod tests {
             [0, 1, 2, 3, u32::MAX].map(|n| backoff.after(n)),
             [1, 4, 16, 60, 60].map(seconds)
         );
+        assert!(backoff.pauses().eq([1, 4, 16].map(seconds)));
     }
 }

@@ -91,6 +91,10 @@ pub const STUCK_WRITE: Backoff = Backoff { first: seconds(10), factor: 2, limit:
 /// up at the limit, after about ten seconds in all.
 pub const LOG_RETRY: Backoff = Backoff { first: milliseconds(10), factor: 2, limit: seconds(6) };
 
+/// The pause between looks for a name that another host has made, and that a cache may be hiding. They
+/// end at the limit, after four seconds in all.
+pub const UNSEEN: Backoff = Backoff { first: milliseconds(10), factor: 7, limit: seconds(4) };
+
 /// For how long storage may fail, as opposed to hang, before a starting host gives up.
 pub const STORAGE_WAIT: Duration = seconds(30);
 

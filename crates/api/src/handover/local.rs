@@ -56,6 +56,11 @@ impl Handover for LocalHandover {
         }
     }
 
+    fn has_come(&mut self) -> bool {
+        let has_it = |it: &Sequence| it.cursors.contains_key(&self.position);
+        self.position == 0 || self.all.lock().get(&self.sequence).is_some_and(has_it)
+    }
+
     fn publish(&mut self, cursor: &Cursor) {
         self.all.update(self.sequence, |sequence| {
             sequence.cursors.insert(cursor.position, cursor.clone());

@@ -1,5 +1,5 @@
-//! Writes a named output for each of twenty keys, slowly enough for a fault to strike meanwhile. Its
-//! reducers do not return while there is a file `hold`.
+//! Writes a named output for each of twenty keys, slowly enough for a fault to strike meanwhile. While
+//! there is a file `hold`, each reducer waits before it finishes its last file, and leaves a file `held-*`.
 
 use std::{fs, io::Write, path::PathBuf, process::ExitCode, thread, time::Duration};
 
@@ -39,6 +39,7 @@ impl Job for FilePerKey {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+        let mut open = None;
         while let Some(mut values) = pairs.next_key()? {
             let key = values.key()[0];
             writeln!(out, "{key}")?;
@@ -48,12 +49,17 @@ impl Job for FilePerKey {
                 file.write_all(value)?;
                 thread::sleep(Duration::from_millis(20));
             }
-            if !self.forget_to_finish {
-                file.finish()?;
+            if let Some((_, earlier)) = open.replace((key, file)) {
+                earlier.finish()?;
             }
         }
+        let Some((key, last)) = open else { return Ok(()) };
         while fs::exists("hold")? && !cx.is_cancelled() {
+            fs::write(format!("held-{key}"), "")?;
             thread::sleep(Duration::from_millis(20));
+        }
+        if !self.forget_to_finish {
+            last.finish()?;
         }
         Ok(())
     }

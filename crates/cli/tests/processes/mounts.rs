@@ -1,6 +1,6 @@
 //! A host whose mount goes wrong in mid-job saves nothing that counts, and is named.
 
-use std::thread;
+use std::{fs::File, io::Write, thread};
 
 use crate::harness::{Host, Job, machine, wait_until};
 
@@ -25,7 +25,7 @@ fn start(job: &Job, options: &str) -> Vec<Host> {
 
 /// Runs a script among a host's own mounts.
 fn on_host(job: &Job, host: &Host, script: &str) {
-    let pid = host.nodes()[0].parent;
+    let pid = host.pid();
     job.sh(&format!("nsenter --target {pid} --mount --wd sh -c '{script}'"));
 }
 
@@ -123,6 +123,58 @@ fn parts_count_only_in_the_shared_folder_on_whichever_file_system_that_is() {
         let log = job.sh(&format!("cat host-{sick}.log"));
         assert!(log.contains("excluded") && log.contains("that the job shares"), "{log}");
     }
+}
+
+#[test]
+fn a_mount_that_goes_wrong_during_planning_leaves_nothing_beside_the_output() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::new().args(["logstep", "stream", "--input", "@list"]);
+    job.sh("echo line >in; mkfifo list");
+    let host = job.start_under(&["unshare", "--mount"], "");
+    // This returns once the host is planning.
+    let mut list = File::create(job.path("list")).unwrap();
+    on_host(&job, &host, &copy("out.state"));
+    writeln!(list, "in").unwrap();
+    drop(list);
+    host.wait().assert_refused(&["not on the storage that the job shares"]);
+    assert_eq!(job.sh("find . -name '.out.logstep-*'"), "");
+}
+
+#[test]
+fn a_host_that_has_lost_its_links_to_the_shared_files_resigns_and_makes_them_again() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let hosts = start(&job, "");
+    let node = &hosts[2].nodes()[0];
+    job.sh(&format!("find out.state/hosts -lname '/proc/{}/*' -delete", node.parent));
+    job.sh(&format!("kill -9 {}", node.pid));
+    wait_until("it is excluded", || !job.excluded().is_empty());
+    job.assert_excluded(2, "cannot read the plan");
+    wait_until("it is back", || job.excluded().is_empty() && job.count("live_nodes") == 3);
+    job.sh("touch go end");
+    job.finish(hosts);
+}
+
+#[test]
+fn the_last_member_leaves_the_job_to_a_host_that_is_mended() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(TASKS, GATES, "");
+    let mut hosts = start(&job, "");
+    hosts.remove(2).kill();
+    on_host(&job, &hosts[1], &empty("out.state/runs"));
+    job.write("go", "");
+    wait_until("one host is left", || job.count("live_nodes") == 1);
+    on_host(&job, &hosts[1], "umount -l out.state/runs");
+    on_host(&job, &hosts[0], &empty("out.state/runs"));
+    job.write("end", "");
+    hosts.remove(1).wait().assert_success();
+    job.assert_answer();
 }
 
 #[test]

@@ -25,7 +25,8 @@ fn a_killed_reducers_files_do_not_count() {
     job.write("hold", "");
     let mut hosts = job.start_hosts(&[1, 1, 1], "--threads 1");
     let files = || job.sh("find out.state -name '*.part' 2>/dev/null || true").lines().count();
-    wait_until("reducers have written files", || files() > 6);
+    let held = || job.sh("ls").lines().filter(|it| it.starts_with("held-")).count();
+    wait_until("each reducer has finished files, and an open one", || held() == 3 && files() > 6);
     hosts.remove(0).kill();
     job.sh("rm hold");
     hosts.into_iter().for_each(|host| host.wait().assert_success());

@@ -2,7 +2,7 @@
 
 use std::{fs, thread};
 
-use crate::harness::{Host, Job, Signal, wait_until};
+use crate::harness::{Host, Job, Signal, machine, wait_until};
 
 const ONE: &str = "--threads 1";
 const AGAIN: &str = "--threads 1 --overwrite";
@@ -156,6 +156,18 @@ fn no_old_output_is_left_when_a_killed_run_is_itself_replaced() {
     assert_eq!(job.sh("find out.state -name 'part-*'"), "");
 }
 
+/// The old output's grave keeps its folder there for good, so a late node can still write in that.
+#[test]
+fn a_rerun_deletes_what_a_late_node_has_left_beside_a_grave() {
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    change(&mut job, "new");
+    job.finish([job.start(AGAIN)]);
+    job.sh("cd out.state/out; mkdir -p 1/late; echo >1/late/1-late.0-1.part");
+    job.finish([job.start(ONE)]);
+    assert_eq!(job.sh("find out.state -name '*.part'"), "");
+}
+
 /// The paused run is itself replacing an output, so it has every means to do harm.
 #[test]
 fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
@@ -225,6 +237,21 @@ fn a_host_that_starts_after_the_first_vote_can_second_it() {
     let has_voted = || !job.sh("find out.state -path '*/overwrite-*' -type f || true").is_empty();
     wait_until("the first host has voted", has_voted);
     job.finish([first, start(1), last]);
+}
+
+#[test]
+fn two_hosts_overwrite_though_the_first_cannot_plan() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    change(&mut job, "new");
+    let hosts = Job::loopback_hosts(3);
+    let options = |index| format!("{hosts} --host-index {index} {AGAIN}");
+    let hide = r#"mount -t tmpfs none in && ln -s nowhere in/0 && exec "$@""#;
+    let _first = job.start_under(&["unshare", "--mount", "sh", "-c", hide, "sh"], &options(0));
+    job.finish([1, 2].map(|index| job.start(&options(index))));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! What one host sees, or fails to write, never costs saved work or the output.
 
-use crate::harness::{Host, Job, MIB, data, machine, wait_until};
+use std::{fs, thread, time::Instant};
+
+use crate::harness::{Host, Job, MIB, data, machine, ms, wait_until};
 
 const TASKS: usize = 60;
 
@@ -56,14 +58,16 @@ fn an_output_that_shows_late_is_waited_for_and_no_deletion_is_advised() {
     let job = Job::grouping(b"a\n");
     job.finish([job.start("")]);
     job.sh("mv out hidden");
-    let exit = job.run("");
+    let (began, exit) = (Instant::now(), job.run(""));
+    assert!(began.elapsed() > ms(2000), "it did not wait");
     exit.assert_refused(&["out", "--overwrite"]);
     assert!(!exit.stderr.contains("remove "), "{}", exit.stderr);
 
+    // On a local disk it waits only those two seconds, and a busy machine can take as long to start `mv`.
     let mut host = job.start("");
-    std::thread::sleep(crate::harness::ms(500));
+    thread::sleep(ms(500));
     assert!(!host.has_exited());
-    job.sh("mv hidden out");
+    fs::rename(job.path("hidden"), job.path("out")).unwrap();
     job.finish([host]);
 }
 
@@ -73,7 +77,11 @@ fn a_report_that_cannot_be_written_does_not_hold_back_the_output() {
     job.allow(0);
     let host = job.start("--nodes 2");
     wait_until("a task runs", || !job.attempts().is_empty());
-    job.sh("cd out.state; until mkdir report.html; do rm report.html; done");
+    let report = job.state().join("report.html");
+    wait_until("a folder has the report's name", || {
+        _ = fs::remove_file(&report);
+        fs::create_dir(&report).is_ok()
+    });
     job.allow_all();
     let exit = host.wait();
     exit.assert_success();

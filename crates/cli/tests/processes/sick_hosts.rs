@@ -69,15 +69,15 @@ fn some_seconds_in_which_every_task_fails_exclude_nobody() {
 
 #[test]
 fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed() {
-    // Late tasks keep the job running, but only wait once the host is excluded. A node may take one
-    // early, from its reserve, and the sound hosts must stay free to retry what has failed. A task
-    // that has succeeded never waits, since it may be the excluded host's trial.
-    let hold = "if [ $LOGSTEP_TASK -ge 30 ] && [ ! -e go ] && [ ! -e done-$LOGSTEP_TASK ]; then
-        sleep 2; while [ -e excluded ] && [ ! -e go ]; do sleep 0.1; done; touch done-$LOGSTEP_TASK; fi";
-    let job = Job::numbered(60, &format!("{}; {hold}", on_host(1, MISSING_LIBRARY)), "");
+    // Once host 1 has failed three tasks, the others may run 30, and must have excluded it by then.
+    // Further tasks wait, and so keep the job running. A retry or a trial never waits.
+    let sick = on_host(1, &format!("touch failed-$LOGSTEP_TASK; {MISSING_LIBRARY}"));
+    let hold = r"until [ $(ls | grep -c ^failed-) -ge 3 ]; do sleep 0.1; done; sleep 0.1
+        if [ ! -e failed-$LOGSTEP_TASK ] && [ $(grep -vc ' 1$' ran) -gt 30 ]; then
+            until [ -e go ]; do sleep 0.1; done; fi";
+    let job = Job::numbered(60, &format!("{sick}; {hold}"), "");
     let hosts = job.start_numbered(3, "--threads 1");
     wait_until("it is excluded", || !job.excluded().is_empty());
-    job.write("excluded", "");
     let epoch = job.count("epoch");
     std::thread::sleep(ms(5000));
     assert_eq!((job.count("epoch"), job.count("live_nodes")), (epoch, 2));

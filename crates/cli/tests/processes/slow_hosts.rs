@@ -70,11 +70,34 @@ fn so_is_the_leader_and_one_host_of_two() {
 #[test]
 fn a_host_whose_writes_are_slow_or_never_return_is_excluded() {
     for kilobytes in [100, 0] {
-        let Some(scene) = Scene::new(4, "--save-every 100ms") else { return };
+        // A write can only be judged against others, so every host must have a task in the first save.
+        let Some(scene) = Scene::new(4, "--save-every 2s") else { return };
         scene.rig.act(&format!("choke {kilobytes} 1"));
         scene.await_exclusion(1, "its storage is slow");
         scene.finish();
     }
+}
+
+/// With saves this frequent, the choked host may be the only one that writes in the first.
+#[test]
+fn the_job_finishes_even_if_such_a_host_has_nobody_to_be_compared_with() {
+    for kilobytes in [100, 0] {
+        let Some(scene) = Scene::new(4, "--save-every 100ms") else { return };
+        scene.rig.act(&format!("choke {kilobytes} 1"));
+        scene.job.allow_all();
+        scene.finish();
+    }
+}
+
+/// The leader's host can no longer open an epoch, and neither can the next in seniority.
+#[test]
+fn the_job_finishes_though_no_write_of_the_first_two_hosts_returns() {
+    let Some(scene) = Scene::new(5, "--save-every 100ms --suspect-after 2s") else { return };
+    scene.rig.act("choke 0 0");
+    scene.rig.act("choke 0 1");
+    scene.job.allow_all();
+    wait_until("a reducer runs", || scene.job.path("reducing").exists());
+    scene.finish();
 }
 
 #[test]

@@ -65,8 +65,9 @@ pub(super) struct Timing {
     /// A roll call that has brought no news for this long is over. That leaves time for even a
     /// minority of the hosts to propose a view.
     pub stale: Duration,
-    /// How long the heartbeat must stand still before outsiders take over. It outlasts the
-    /// replacement of a silent leader.
+    /// How long the heartbeat must stand still before outsiders take over, and how long a member
+    /// has to open an epoch before the next in seniority does. It outlasts the replacement of a
+    /// silent leader.
     pub takeover: Duration,
     /// If a host's membership or an epoch lasts less than this, the last fault has probably not
     /// gone away.

@@ -77,9 +77,11 @@ pub enum Local<E> {
     Probation(bool),
     /// The nodes need a new epoch, even one with the same members.
     Renew,
-    /// A member, which may be this host, is to be left out of the next view. Or this host, while it
-    /// plans a launch, has taken so long that another had better plan too.
+    /// A member, which may be this host, is to be left out of the next view.
     Exclude(Exclusion),
+    /// This host has been planning a launch for so long that another had better plan too. If that
+    /// one is much quicker, its launch excludes this host.
+    SlowToPlan,
     /// The leader found a record in the log that it did not write.
     Fenced,
     /// The user wants the job to save and stop.

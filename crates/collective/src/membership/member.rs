@@ -17,16 +17,18 @@ use super::{
 };
 use crate::view::{Exclusion, HostId, View};
 
-/// Each broken link between nodes earns the other host strikes, and at [`FLAKY_STRIKES`] it is
-/// accused. A timeout counts for more than a close, which may only follow from another failure.
+/// Each broken link between nodes earns the other host strikes. A host that has given out
+/// [`FLAKY_STRIKES`] over several epochs accuses all that it has struck, so the one whose own link is
+/// bad ends up in the most conflicts. A timeout counts for more than a close, which may only follow
+/// from another failure.
 const SILENT_STRIKES: u32 = 3;
 const CLOSED_STRIKES: u32 = 2;
 const FLAKY_STRIKES: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct Member {
-    /// Since when some member has stood accused.
-    accused_since: Option<Duration>,
+    /// Since when a new epoch has been called for, while storage has answered this host.
+    called_for_since: Option<Duration>,
     /// Whether the leader, if it is here, lets hosts join.
     admission: Admission,
     /// What it said last, other than [`Admission::Closed`].
@@ -39,7 +41,8 @@ pub(super) struct Member {
     neighbours: Vec<Watched>,
     /// Hosts to which a node's link has timed out. They are pinged until they answer.
     doubted: BTreeMap<HostId, Watched>,
-    /// Strikes against other hosts, from this epoch's broken links and from earlier ones.
+    /// Strikes against other hosts: from this epoch's broken links, and from those of the epochs just
+    /// before that were futile.
     strikes: BTreeMap<HostId, u32>,
     old_strikes: BTreeMap<HostId, u32>,
     /// How many epochs in a row have ended early with no node lost.
@@ -69,7 +72,7 @@ impl Member {
             host_state.links.beat(neighbour.seat, host_state.now + host_state.timing.suspect_after);
         }
         Self {
-            accused_since: None,
+            called_for_since: None,
             admission: Default::default(),
             between_waves: Admission::OnlyMany,
             is_epoch_due: false,
@@ -99,13 +102,15 @@ impl Member {
     ) -> Self {
         let mut next = Self::new(host_state, view, index, take(&mut self.past));
         next.joined = self.joined;
+        // The leader has yet to say more, and until then one latecomer must not end the new epoch.
+        next.admission = Admission::OnlyMany;
         for (id, doubt) in take(&mut self.doubted) {
             next.doubted.extend(place(view, id).map(|index| (id, Watched { index, ..doubt })));
         }
-        let futile = self.broken_at.is_some() && view.hosts == before.hosts;
-        if futile && host_state.now < self.epoch_start + host_state.timing.brief {
-            next.futile_epochs = self.futile_epochs + 1;
-            next.old_strikes = self.strikes.keys().map(|&id| (id, self.strikes_of(id))).collect();
+        if view.hosts == before.hosts && host_state.now < self.epoch_start + host_state.timing.brief
+        {
+            next.futile_epochs = self.futile_epochs + u32::from(self.broken_at.is_some());
+            next.old_strikes = self.all_strikes();
         }
         next
     }
@@ -113,11 +118,9 @@ impl Member {
     /// What to remember after being left out of the view that follows this one.
     pub fn evict(&mut self, host_state: &HostState, view: &View) -> Past {
         let mut rivals = BTreeSet::new();
-        for (by, says) in host_state.roll.member_statements() {
-            for &(accused, _) in &says.accused {
-                if by == self.index || accused == self.index {
-                    rivals.insert(if by == self.index { accused } else { by });
-                }
+        for (by, accused, _) in host_state.roll.accusations() {
+            if by == self.index || accused == self.index {
+                rivals.insert(if by == self.index { accused } else { by });
             }
         }
         rivals.extend(self.doubted.values().map(|doubt| doubt.index));
@@ -167,9 +170,13 @@ impl Member {
             host_state.links.ping(doubt.seat, keep_until);
         }
         self.speak(host_state, view);
-        let is_accused = host_state.roll.member_statements().any(|(_, it)| !it.accused.is_empty());
-        self.accused_since = is_accused.then(|| self.accused_since.unwrap_or(host_state.now));
-        let verdict = |admission| ViewPlanner::new(host_state, view).verdict(self.index, admission);
+        let is_called_for = host_state.roll.calls_for_an_epoch()
+            && host_state.probe.has_been_sound(host_state.now, Duration::ZERO);
+        self.called_for_since =
+            is_called_for.then(|| self.called_for_since.unwrap_or(host_state.now));
+        let turn = self.turn(host_state);
+        let verdict =
+            |admission| ViewPlanner::new(host_state, view).verdict(self.index, turn, admission);
         self.is_epoch_due = self.index == 0 && verdict(self.between_waves).is_some();
         may_propose.then(|| verdict(self.admission)).flatten().map(Intent::Propose)
     }
@@ -198,11 +205,23 @@ impl Member {
         if self.index == 0 {
             return Some(FALTERING);
         }
-        self.accused_since.filter(|&since| now > since + SECOND_OPINION).map(|_| SECOND_OPINION)
+        self.called_for_since.filter(|&since| now > since + SECOND_OPINION).map(|_| SECOND_OPINION)
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {
-        if self.index < 3 { host_state.timing.probe_often } else { host_state.timing.probe_rarely }
+        let may_propose_soon = self.index < 3 + self.turn(host_state);
+        if may_propose_soon {
+            host_state.timing.probe_often
+        } else {
+            host_state.timing.probe_rarely
+        }
+    }
+
+    /// How many of the most senior members have had their time to open the epoch that is called
+    /// for. Such a member may be alive and yet unable to, as when its writes never return.
+    fn turn(&self, host_state: &HostState) -> usize {
+        let waited = self.called_for_since.map_or(Duration::ZERO, |since| host_state.now - since);
+        waited.div_duration_f64(host_state.timing.takeover) as usize
     }
 
     /// Updates this member's notice, and starts or answers a roll call.
@@ -222,6 +241,9 @@ impl Member {
             self.wants_renewal || !in_doubt && self.broken_at.is_some_and(|at| now >= at + delay);
 
         let roll = &mut host_state.roll;
+        let timeouts = self.all_strikes().into_values().filter(|&it| it >= SILENT_STRIKES).count();
+        let is_accused = || roll.accusations().any(|(_, accused, _)| accused == self.index);
+        let must_answer_for_itself = timeouts > 0 && is_accused();
         let standing = roll.statement(author);
         // A new accusation of a host that has answered this call needs a new call, since it may
         // have answered just before it died.
@@ -236,13 +258,14 @@ impl Member {
         if renew {
             roll.raise_renew();
         }
-        if has_news || has_spoken {
+        if has_news || has_spoken || must_answer_for_itself {
             let (host, excludes) = (host_state.entry.clone(), self.excludes.clone());
             let says = Statement {
                 host,
                 ready: !host_state.settling,
                 stalled,
                 accused,
+                timeouts,
                 excludes,
                 yields_launch: false,
             };
@@ -254,8 +277,11 @@ impl Member {
     fn accusations(&mut self, host_state: &HostState, view: &View) -> Vec<(usize, Suspicion)> {
         // Stronger suspicions come later, and replace weaker ones.
         let mut suspicions = BTreeMap::new();
-        for &id in self.strikes.keys().filter(|&&id| self.strikes_of(id) >= FLAKY_STRIKES) {
-            suspicions.extend(place(view, id).map(|index| (index, Suspicion::Flaky)));
+        let strikes = self.all_strikes();
+        let is_recurring = !self.strikes.is_empty() && !self.old_strikes.is_empty();
+        if is_recurring && strikes.values().sum::<u32>() >= FLAKY_STRIKES {
+            let struck = strikes.into_keys().filter_map(|id| place(view, id));
+            suspicions.extend(struck.map(|index| (index, Suspicion::Flaky)));
         }
         for doubt in self.doubted.values() {
             if host_state.now > doubt.since + host_state.timing.quiet {
@@ -280,8 +306,10 @@ impl Member {
         suspicions.into_iter().collect()
     }
 
-    fn strikes_of(&self, id: HostId) -> u32 {
-        [&self.strikes, &self.old_strikes].into_iter().filter_map(|strikes| strikes.get(&id)).sum()
+    fn all_strikes(&self) -> BTreeMap<HostId, u32> {
+        let mut all = self.old_strikes.clone();
+        self.strikes.iter().for_each(|(&id, strikes)| *all.entry(id).or_default() += strikes);
+        all
     }
 }
 

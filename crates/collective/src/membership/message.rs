@@ -79,6 +79,9 @@ pub(super) struct Statement {
     pub stalled: bool,
     /// Members that it cannot work with, by their places in the view.
     pub accused: Vec<(usize, Suspicion)>,
+    /// With how many hosts its nodes' links have lately timed out. An accusation does not say which
+    /// end is at fault, and this decides between them.
+    pub timeouts: usize,
     /// Hosts that have been found unfit. Unlike an accusation, this needs no second opinion.
     pub excludes: Vec<Exclusion>,
     /// Whether an applicant leaves the launch of the job to another.

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeSet, mem::take, time::Duration};
 
-use logstep_timing::{Backoff, FALTERING, LOOK_OFTEN};
+use logstep_timing::{Backoff, FALTERING, LOOK_OFTEN, OVERDUE, ROUND};
 
 use super::{
     HostState, Intent, Seat, Waiting,
     message::{Author, Statement},
 };
-use crate::view::{Epoch, Exclusion, Host, HostId, View};
+use crate::view::{Epoch, Exclusion, Host, HostId, Trial, View};
 
 /// How many members are tested for refused connections before all are taken for dead. A wrong guess
 /// costs only unsaved work.
@@ -22,16 +22,32 @@ pub(super) struct Outsider {
     halted: bool,
     heartbeat_watch: HeartbeatWatch,
     knock: Knock,
-    approached: bool,
-    loaded: bool,
-    yields_launch: bool,
-    /// Why, if the other's launch is to exclude this host.
-    own_exclusion: Option<Exclusion>,
+    shared_files: SharedFiles,
+    launching: Launching,
     /// A few members to gossip with, in case none of this seat's usual peers is one, and the roll
     /// call that they were drawn for.
     sponsors: (u32, Vec<Seat>),
     /// Those of [`Past::rivals`] that are in the view. It is computed once.
     rivals: Option<Vec<(Seat, HostId)>>,
+}
+
+/// How far this host is with the shared files of the latest epoch, which it needs to join.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum SharedFiles {
+    /// It has yet to reach a member that could let it in.
+    #[default]
+    Unasked,
+    Loading,
+    Loaded,
+}
+
+#[derive(Debug, Default)]
+enum Launching {
+    /// It launches the job if it is the first applicant and no member is left.
+    #[default]
+    Willing,
+    /// It leaves that to the next applicant, whose launch may be told to exclude it.
+    Yielded(Option<Exclusion>),
 }
 
 /// What a host remembers of its evictions.
@@ -90,15 +106,28 @@ impl Outsider {
 
     /// Leaves the launch to the next applicant.
     pub fn yield_launch(&mut self, exclusion: Option<Exclusion>) {
-        (self.yields_launch, self.own_exclusion) = (true, exclusion);
+        self.launching = Launching::Yielded(exclusion);
+    }
+
+    /// Lets the next applicant plan too, unless there is none or a second is at it already.
+    pub fn handle_slow_planning(&mut self, host_state: &HostState) {
+        let roll = &host_state.roll;
+        if roll.able_applicants().nth(1).is_some() && roll.failed_launchers().next().is_none() {
+            let reason =
+                "its link is slow, or its storage: another host planned the job far sooner";
+            let (address, trial) = (host_state.entry.address, Trial::Send { within: ROUND });
+            self.yield_launch(Some(Exclusion { address, reason: reason.into(), trial }));
+        }
     }
 
     pub fn resume_launching(&mut self) {
-        (self.yields_launch, self.own_exclusion) = (false, None);
+        self.launching = Launching::Willing;
     }
 
     pub fn handle_loaded(&mut self) {
-        self.loaded = self.approached;
+        if self.shared_files == SharedFiles::Loading {
+            self.shared_files = SharedFiles::Loaded;
+        }
     }
 
     pub fn handle_knock(&mut self, all_gone: bool, now: Duration) {
@@ -134,8 +163,10 @@ impl Outsider {
         }
         self.apply(host_state, live_view);
         if host_state.roll.has_able_member() {
-            return (!self.halted && !std::mem::replace(&mut self.approached, true))
-                .then_some(Intent::Approach);
+            return (!self.halted && self.shared_files == SharedFiles::Unasked).then(|| {
+                self.shared_files = SharedFiles::Loading;
+                Intent::Approach
+            });
         }
         if !self.is_first_applicant(host_state) {
             return None;
@@ -150,15 +181,11 @@ impl Outsider {
             let hosts =
                 host_state.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
             let epoch = view.map_or(Epoch(0), |view| view.epoch).next();
-            Intent::Propose(View {
-                epoch,
-                hosts,
-                excluded: host_state
-                    .roll
-                    .failed_launchers()
-                    .flat_map(|says| says.excludes.clone())
-                    .collect(),
-            })
+            // A planner that this host overtakes is not slow if storage has held up all hosts.
+            let is_calm = host_state.probe.has_been_sound(host_state.now, 4 * OVERDUE);
+            let excluded = host_state.roll.failed_launchers().flat_map(|says| &says.excludes);
+            let excluded = excluded.filter(|it| is_calm || !matches!(it.trial, Trial::Send { .. }));
+            Intent::Propose(View { epoch, hosts, excluded: excluded.cloned().collect() })
         })
     }
 
@@ -178,7 +205,7 @@ impl Outsider {
             host_state.config.roster.size().saturating_sub(host_state.roll.applicants().count());
         match self.knock {
             _ if host_state.is_on_probation => Some(Waiting::Recovery),
-            _ if self.approached => Some(Waiting::Admission),
+            _ if self.shared_files != SharedFiles::Unasked => Some(Waiting::Admission),
             Knock::Unproven { .. } => Some(Waiting::OtherSide),
             _ if self.heartbeat_watch.has_moved => Some(Waiting::OtherSide),
             _ => (missing > 0 && !host_state.settling).then_some(Waiting::Arrivals(missing)),
@@ -217,8 +244,8 @@ impl Outsider {
         // An excluded host may fail its trials for days, and each application sets off a
         // roll call of all members. So it does not apply, unless it lacks the shared files or the
         // members seem to have died.
-        let is_needed =
-            self.heartbeat_watch.still_for >= FALTERING / 2 || !self.loaded && !self.approached;
+        let is_needed = self.heartbeat_watch.still_for >= FALTERING / 2
+            || self.shared_files == SharedFiles::Unasked;
         if is_listed
             && !is_fit
             && !is_needed
@@ -226,13 +253,21 @@ impl Outsider {
         {
             return;
         }
+        let (yields_launch, exclusion) = match &self.launching {
+            Launching::Willing => (false, None),
+            Launching::Yielded(exclusion) => (true, exclusion.clone()),
+        };
         let says = Statement {
             host: host_state.entry.clone(),
-            ready: self.loaded && is_fit && !host_state.settling && self.may_rejoin(host_state),
+            ready: self.shared_files == SharedFiles::Loaded
+                && is_fit
+                && !host_state.settling
+                && self.may_rejoin(host_state),
             stalled: host_state.is_stalled(),
             accused: Vec::new(),
-            excludes: self.own_exclusion.iter().cloned().collect(),
-            yields_launch: self.yields_launch,
+            timeouts: 0,
+            excludes: exclusion.into_iter().collect(),
+            yields_launch,
         };
         if !host_state.roll.is_open(host_state.now, &host_state.timing) {
             host_state.roll.call_again(host_state.now);

@@ -139,6 +139,14 @@ impl RollCall {
         self.renew
     }
 
+    /// Whether some member has given a reason to end this epoch.
+    pub fn calls_for_an_epoch(&self) -> bool {
+        let complains = |says: &Statement| {
+            says.stalled || !says.accused.is_empty() || !says.excludes.is_empty()
+        };
+        self.renew || self.member_statements().any(|(_, says)| complains(says))
+    }
+
     pub fn stop(&self) -> bool {
         self.stop
     }
@@ -173,6 +181,13 @@ impl RollCall {
     /// What members have said, whether they have answered this call or not.
     pub fn member_statements(&self) -> impl Iterator<Item = (usize, &Statement)> {
         self.member_notices.iter().map(|(&index, notice)| (index, &notice.says))
+    }
+
+    /// Which member accuses which of what.
+    pub fn accusations(&self) -> impl Iterator<Item = (usize, usize, Suspicion)> {
+        self.member_statements().flat_map(|(by, says)| {
+            says.accused.iter().map(move |&(accused, suspicion)| (by, accused, suspicion))
+        })
     }
 
     /// The applicants that have answered this call and could do work, in the roster's order.

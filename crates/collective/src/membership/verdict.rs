@@ -1,7 +1,6 @@
 //! From the answers to a roll call to the next view.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -61,9 +60,13 @@ impl<'a> ViewPlanner<'a> {
     }
 
     /// The next view, if it is time for one and the member at `me` is the one to propose it.
-    pub fn verdict(&self, me: usize, admission: Admission) -> Option<View> {
+    ///
+    /// That is the most senior member that stays. With each `turn` one more may go ahead, and then
+    /// leaves out the seniors that have failed to propose.
+    pub fn verdict(&self, me: usize, turn: usize, admission: Admission) -> Option<View> {
         let HostState { roll, timing, now, probe, .. } = self.host_state;
-        if !roll.is_open(*now, timing) || (0..me).any(|senior| self.is_sure_to_stay(senior)) {
+        let mut seniors = (0..me).filter(|&senior| self.is_sure_to_stay(senior));
+        if !roll.is_open(*now, timing) || seniors.nth(turn).is_some() {
             return None;
         }
         let size = self.view.hosts.len();
@@ -96,15 +99,20 @@ impl<'a> ViewPlanner<'a> {
                 return None;
             }
         }
-        if stay.first() != Some(&me) || *now < roll.last.of_members + wait {
+        let is_my_turn = stay.iter().take(turn + 1).any(|&index| index == me);
+        if !is_my_turn || *now < roll.last.of_members + wait {
             return None;
+        }
+        let urgent = stay.len() < size || lost_nodes || roll.renew();
+        if urgent {
+            stay.retain(|&index| index >= me);
         }
 
         let joiners = roll.able_applicants().filter(|(_, says)| says.ready);
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(joiners.map(|(_, says)| &says.host)).collect();
-        let urgent = stay.len() < size || lost_nodes || roll.renew();
         let grows = || match admission {
+            _ if me > 0 => false,
             Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),
             Admission::OnlyMany => {
                 4 * hosts.len() >= 5 * size
@@ -166,8 +174,8 @@ impl<'a> ViewPlanner<'a> {
         })
     }
 
-    /// Evicts the member that is party to the most accusations, and the later in the view among
-    /// equals. Returns whether there was one.
+    /// Evicts the member that is party to the most accusations. Among equals that is the one whose
+    /// links to the most hosts have timed out, and then the later in the view. Returns whether there was one.
     fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Suspicion) -> bool) -> bool {
         let conflicts: BTreeSet<_> = self
             .accusations()
@@ -178,7 +186,8 @@ impl<'a> ViewPlanner<'a> {
         for index in conflicts.into_iter().flat_map(<[usize; 2]>::from) {
             *degrees.entry(index).or_default() += 1;
         }
-        let worst = degrees.into_iter().min_by_key(|&(index, degree)| Reverse((degree, index)));
+        let timeouts = |index| self.statement(index).map_or(0, |says| says.timeouts);
+        let worst = degrees.into_iter().max_by_key(|&(at, degree)| (degree, timeouts(at), at));
         worst.is_some_and(|(index, _)| stay.remove(&index))
     }
 
@@ -207,11 +216,8 @@ impl<'a> ViewPlanner<'a> {
         self.statement(by).is_some_and(|says| says.accused.iter().any(names))
     }
 
-    /// Who accuses whom of what.
     fn accusations(&self) -> impl Iterator<Item = (usize, usize, Suspicion)> {
-        self.host_state.roll.member_statements().flat_map(|(by, says)| {
-            says.accused.iter().map(move |&(accused, suspicion)| (by, accused, suspicion))
-        })
+        self.host_state.roll.accusations()
     }
 
     fn entry(&self, index: usize) -> &'a Host {

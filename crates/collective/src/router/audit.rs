@@ -46,6 +46,21 @@ impl Audit {
     }
 }
 
+/// The tally of several nodes has the peers of the one with the most.
+impl Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            sent: self.sent + other.sent,
+            received: self.received + other.received,
+            messages: self.messages + other.messages,
+            wire_bytes: self.wire_bytes + other.wire_bytes,
+            peers: self.peers.max(other.peers),
+        }
+    }
+}
+
 impl Add for Audit {
     type Output = Self;
 

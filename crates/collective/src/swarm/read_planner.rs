@@ -1,5 +1,7 @@
 //! Deals the chunks out to readers, each one once.
 
+use std::collections::BTreeSet;
+
 use super::Chunk;
 
 /// It does not track what becomes of a lease. Readers make up for chunks that fail to appear.
@@ -25,6 +27,14 @@ impl ReadPlanner {
     /// chunks have appeared by the time that it comes to them.
     pub fn successor(chunks: u32) -> Self {
         Self { undealt: (0..chunks).rev().map(Chunk).collect() }
+    }
+
+    /// A host has been lost, perhaps with a lease. What has been dealt so far is dealt again at the
+    /// end, if it is still missing then. Left to themselves, all readers would read the same few.
+    pub fn handle_loss(&mut self, chunks: u32) {
+        let undealt: BTreeSet<_> = self.undealt.iter().copied().collect();
+        let dealt = (0..chunks).map(Chunk).filter(|chunk| !undealt.contains(chunk));
+        self.undealt.splice(..0, dealt);
     }
 
     pub fn has_undealt(&self) -> bool {

@@ -119,9 +119,8 @@ fn late_hosts_pull_from_peers_and_never_from_storage() {
 
 #[test]
 fn only_what_was_lost_with_a_reader_or_the_dealer_is_read_again() {
-    // The read planner, a busy reader and a lesser one, with the least that each has read.
-    // Host 3, the busiest, would miss the bound below: see journal/independent-reading.md.
-    for (lost, least_read) in [(0, 50), (2, 50), (15, 10)] {
+    // The read planner, the two busiest readers and a lesser one, with the least that each has read.
+    for (lost, least_read) in [(0, 50), (2, 50), (3, 50), (15, 10)] {
         let mut cluster = Cluster::new(16, 1_000);
         cluster.run_for(CHUNK_TIME * 400);
         cluster.hosts[lost].silent = true;

@@ -2,15 +2,14 @@
 
 mod traffic;
 
-use std::{ops::Add, process::ExitCode, time::Duration};
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use logstep_collective::view::Rank;
 use logstep_io::time::Instant;
 use logstep_launcher::options::ClusterOptions;
-use logstep_net::{Audit, Mesh, Tree};
+use logstep_net::{Mesh, Tally, Tree};
 use logstep_protocol::budget::Budget;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::mpsc;
 
@@ -33,17 +32,6 @@ pub fn shuffle(exchanges: &Exchanges, options: &ClusterOptions) -> ExitCode {
     super::run(&format!("{exchanges:?}"), None, options, async |bench_node| {
         measure(bench_node, exchanges, options).await
     })
-}
-
-/// The measurements of one exchange on one node, or their sum over many.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Outcome {
-    slowest: Duration,
-    sent: Audit,
-    received: Audit,
-    messages: u64,
-    wire_bytes: u64,
-    max_peers: u32,
 }
 
 async fn measure(
@@ -70,9 +58,9 @@ async fn measure(
             let traffic = Traffic { noise, nodes, bytes_per_pair, skew: exchanges.skew, number };
             outcomes.push(exchange(&mut mesh, tree, *me, traffic).await?);
         }
-        let all_seconds: Vec<_> = outcomes.iter().map(|it| it.slowest.as_secs_f64()).collect();
-        outcomes.sort_by_key(|outcome| outcome.slowest);
-        let median = outcomes[outcomes.len() / 2];
+        let all_seconds: Vec<_> = outcomes.iter().map(|(took, _)| took.as_secs_f64()).collect();
+        outcomes.sort_by_key(|&(took, _)| took);
+        let (took, median) = outcomes[outcomes.len() / 2];
         let plan = mesh.topology().plan_for(bytes_per_pair);
         let line = json!({
             "nodes": nodes,
@@ -80,11 +68,11 @@ async fn measure(
             "bytes_per_pair": bytes_per_pair,
             "skew": exchanges.skew,
             "radix": plan.to_string(),
-            "seconds": median.slowest.as_secs_f64(),
+            "seconds": took.as_secs_f64(),
             "all_seconds": all_seconds,
             "connect_seconds": connecting.as_secs_f64(),
             "rounds": plan.rounds(),
-            "max_peers": median.max_peers,
+            "max_peers": median.peers,
             "messages": median.messages,
             "delivered_bytes": median.received.bytes,
             "wire_bytes": median.wire_bytes,
@@ -94,13 +82,14 @@ async fn measure(
     Ok(lines.join("\n"))
 }
 
-/// Times one exchange. Summing its outcome over the tree is also the barrier before the next.
+/// Gives the slowest node's time for one exchange, and all nodes' tally. Summing those over the tree
+/// is also the barrier before the next.
 async fn exchange(
     mesh: &mut Mesh,
     tree: &mut Tree,
     me: Rank,
     traffic: Traffic<'_>,
-) -> Result<Outcome> {
+) -> Result<(Duration, Tally)> {
     let ((feed, source), (sink, arrivals)) = (mpsc::channel(1), mpsc::channel(1));
     let first = mesh.topology().first_destination(me);
     let start = Instant::now();
@@ -109,32 +98,10 @@ async fn exchange(
         traffic.send(me, first, feed),
         traffic.check(me, arrivals),
     );
-    let (slowest, tally) = (start.elapsed(), tally?);
+    let (took, tally) = (start.elapsed(), tally?);
     checked?;
-    let own = Outcome {
-        slowest,
-        sent: tally.sent,
-        received: tally.received,
-        messages: tally.messages,
-        wire_bytes: tally.wire_bytes,
-        max_peers: tally.peers,
-    };
-    let all = tree.all_reduce(own, Outcome::add).await?;
+    let add = |(a, ours): (Duration, Tally), (b, theirs)| (a.max(b), ours + theirs);
+    let (slowest, all) = tree.all_reduce((took, tally), add).await?;
     ensure!(all.sent == all.received, "{:?} was sent, but {:?} arrived", all.sent, all.received);
-    Ok(all)
-}
-
-impl Add for Outcome {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            slowest: self.slowest.max(other.slowest),
-            sent: self.sent + other.sent,
-            received: self.received + other.received,
-            messages: self.messages + other.messages,
-            wire_bytes: self.wire_bytes + other.wire_bytes,
-            max_peers: self.max_peers.max(other.max_peers),
-        }
-    }
+    Ok((slowest, all))
 }

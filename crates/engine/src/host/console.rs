@@ -8,6 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use logstep_io::{
     process,
     sync::mpsc,
+    thread,
     time::{self, Instant},
 };
 use logstep_protocol::saved::progress::Progress;
@@ -15,7 +16,7 @@ use logstep_timing::{FAREWELL, PROGRESS};
 use tokio::sync::oneshot;
 
 use super::recorder::Recorder;
-use crate::{panics, rate::Rate};
+use crate::rate::Rate;
 
 #[derive(Clone)]
 pub(super) struct Console {
@@ -48,7 +49,7 @@ impl Console {
             rate: Rate::default(),
         };
         let show = move || queue.into_iter().for_each(|note| screen.show(note));
-        panics::spawn("console", show)?;
+        thread::spawn("console", show)?;
         Ok(Self { notes, quiet, recorder })
     }
 

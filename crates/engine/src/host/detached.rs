@@ -8,8 +8,6 @@ pub(super) fn detached<T: Send + 'static>(
     call: impl FnOnce() -> T + Send + 'static,
 ) -> oneshot::Receiver<T> {
     let (result, receiver) = oneshot::channel();
-    thread::spawn(|| {
-        drop(result.send(call()));
-    });
+    thread::spawn("detached", || result.send(call())).expect("a host cannot do without threads");
     receiver
 }

@@ -1,22 +1,31 @@
 //! The host's one loop. It connects membership to links, storage, nodes and the user.
 
-use std::{net::SocketAddr, ops::ControlFlow, sync::Arc};
+use std::{
+    ops::ControlFlow,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
-    membership::{Action, Config, Local, LogStatus, Membership, Reply, Seat},
-    view::{Epoch, Exclusion, HostId, Trial},
+    membership::{Action, Config, Local, LogStatus, Membership, Seat},
+    view::{Epoch, HostId},
 };
 use logstep_io::{
-    process::{Signal, Signals},
+    process::{self, Signal, Signals},
     time::{Instant, interval, sleep_until, timeout},
 };
+use logstep_launcher::Placement;
 use logstep_net::Endpoint;
-use logstep_protocol::message::{
-    health::{Cause, Failure},
-    record::{EpochRecord, Halt},
+use logstep_protocol::{
+    coordinator::HostStatus,
+    message::{
+        health::{Cause, Failure},
+        record::{EpochRecord, Halt},
+    },
 };
-use logstep_timing::{FAREWELL, OVERDUE, ROUND};
+use logstep_store::{anchor::WrongMount, storage::refresh};
+use logstep_timing::FAREWELL;
 use tokio::sync::{
     mpsc::{UnboundedReceiver, unbounded_channel},
     oneshot,
@@ -25,6 +34,7 @@ use tokio::sync::{
 use super::{
     Workload,
     console::Console,
+    detached::detached,
     epoch_log::LoggedEpoch,
     event::Event,
     failure,
@@ -38,40 +48,25 @@ use super::{
     recorder::Recorder,
     signals::{Stop, StopSignals},
     storage_threads::{LogClient, LogRequest, Sign, StorageThreads},
-    supervisor::{ProcessCommand, ReapLock, Supervisor},
+    supervisor::{ProcessCommand, Supervisor},
     watchdog::alive_period,
     witness::Witness,
 };
-
-/// What start-up hands to the event loop.
-pub(super) struct Parts {
-    pub workload: Arc<dyn Workload>,
-    pub config: Config,
-    pub log_status: LogStatus<LoggedEpoch, Ending>,
-    pub log_client: LogClient,
-    pub reap_lock: ReapLock,
-    pub endpoint: Endpoint,
-    pub node_config: NodeConfig,
-    pub nodes: u32,
-    pub host_names: HostNames,
-}
+use crate::errors::{is_not_found, wrong_mount_in};
 
 pub(super) struct EventLoop {
     workload: Arc<dyn Workload>,
     id: HostId,
     seat: Seat,
+    /// Whether the roster names other hosts too.
+    has_company: bool,
     started: Instant,
     events: UnboundedReceiver<Event>,
     membership: Membership<LoggedEpoch, Ending>,
     /// The latest epoch that this host has entered.
     entered: Option<LoggedEpoch>,
-    /// Whether this host has proposed a launch that others could plan too.
-    is_launching: bool,
-    address: SocketAddr,
-    /// What the nodes were last told.
-    is_storage_stalled: bool,
-    stopping: bool,
-    interrupted: bool,
+    /// Set once the job is to save and stop. It is [`Stop::CtrlC`] if that was pressed on this host.
+    stop: Option<Stop>,
     nodes: Nodes,
     peers: Peers,
     files: Files,
@@ -87,18 +82,16 @@ pub(super) struct EventLoop {
 type Flow = ControlFlow<Ending>;
 
 impl EventLoop {
-    pub fn new(parts: Parts) -> Result<Self> {
-        let Parts {
-            workload,
-            config,
-            log_status,
-            log_client,
-            reap_lock,
-            endpoint,
-            node_config,
-            nodes,
-            host_names,
-        } = parts;
+    pub fn new(
+        config: Config,
+        log_client: LogClient,
+        log_status: LogStatus<LoggedEpoch, Ending>,
+        placement: Placement,
+        endpoint: Endpoint,
+        node_config: NodeConfig,
+    ) -> Result<Self> {
+        let (workload, reap_lock) = (log_client.workload.clone(), log_client.reap_lock.clone());
+        let host_names = HostNames::new(placement.roster.into_iter().zip(placement.names));
         let (id, seat, patience) = (config.host.id, config.seat, config.suspect_after);
         let (sender, events) = unbounded_channel();
         let recorder = Recorder::start(workload.state(), id, &node_config.host_name)?;
@@ -113,20 +106,18 @@ impl EventLoop {
         Ok(Self {
             id,
             seat,
+            has_company: node_config.has_company,
             started,
             events,
             membership: Membership::new(config, started.elapsed(), log_status),
             entered: None,
-            is_launching: false,
-            address,
-            is_storage_stalled: false,
-            stopping: false,
-            interrupted: false,
+
+            stop: None,
             fitness: Fitness::new(address, witness, sender.clone(), console.clone()),
             storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
             peers: Peers::start(endpoint.clone(), id, roster, patience, sender.clone()),
             nodes: Nodes::start(
-                nodes,
+                placement.nodes,
                 node_config,
                 patience,
                 supervisor.clone(),
@@ -148,10 +139,15 @@ impl EventLoop {
         let ending = self.turn(signals).await;
         self.peers.close().await;
         self.supervisor.kill_all().await;
-        if let Err(error) = &ending {
+        // A wrong mount is no reason to end the launch: hosts outside the view may take it over.
+        if let Err(error) = &ending
+            && wrong_mount_in(error).is_none()
+        {
             self.record_if_last(Halt::Failed(format!("{error:#}"))).await;
         }
-        self.files.close().await;
+        let is_complete = matches!(ending, Ok(Ending::Complete));
+        let output = self.workload.output().filter(|_| is_complete).map(Path::to_owned);
+        tokio::join!(self.files.close(), refresh_name(output));
         match &ending {
             Ok(Ending::Complete) if self.progress_reporter.is_leading() => {
                 let seconds = self.started.elapsed().as_secs_f64();
@@ -207,16 +203,11 @@ impl EventLoop {
         if let Some((nodes, settling)) = self.nodes.take_change(self.membership.is_member()) {
             self.tell(Local::Nodes { nodes, settling });
         }
-        let was_due = self.membership.is_epoch_due();
         self.membership.handle_timeout(self.started.elapsed());
-        if self.membership.is_epoch_due() != was_due {
-            self.nodes.tell_all(&ToNode::EpochDue(!was_due));
+        self.tell_status();
+        if self.storage_threads.is_planning_overdue() {
+            self.tell(Local::SlowToPlan);
         }
-        let is_stalled = self.membership.is_storage_stalled();
-        if std::mem::replace(&mut self.is_storage_stalled, is_stalled) != is_stalled {
-            self.nodes.tell_all(&ToNode::StorageStalled(is_stalled));
-        }
-        self.share_slow_planning();
         self.start_trial();
         let speaks =
             self.progress_reporter.is_leading() || (self.entered.is_none() && self.seat == Seat(0));
@@ -244,13 +235,10 @@ impl EventLoop {
                 self.membership.handle_link(now, id.0, event);
             }
             Event::Link(..) => {}
-            Event::Reply(reply) => {
-                self.is_launching &= matches!(reply, Reply::Probed { .. } | Reply::Knocked { .. });
-                self.membership.handle_reply(now, reply);
-            }
+            Event::Reply(reply) => self.membership.handle_reply(now, reply),
             Event::Node(serial, event) => {
                 if let Some(message) = self.nodes.handle(serial, event)? {
-                    self.handle_node(message);
+                    self.handle_node(message)?;
                 }
                 if self.nodes.has_changed() {
                     self.membership.wake();
@@ -271,15 +259,12 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Has the next host plan too, if this one takes long. The log takes whichever plan comes first.
-    fn share_slow_planning(&mut self) {
-        if self.storage_threads.planning_time() > OVERDUE && std::mem::take(&mut self.is_launching)
-        {
-            let reason =
-                "its link is slow, or its storage: another host planned the job far sooner";
-            let (address, trial) = (self.address, Trial::Send { within: ROUND });
-            self.tell(Local::Exclude(Exclusion { address, reason: reason.into(), trial }));
-        }
+    fn tell_status(&mut self) {
+        self.nodes.tell_status(HostStatus {
+            is_epoch_due: self.membership.is_epoch_due(),
+            is_storage_stalled: self.membership.is_storage_stalled(),
+            loaded_percent: self.files.loaded_percent(),
+        });
     }
 
     fn start_trial(&mut self) {
@@ -296,9 +281,9 @@ impl EventLoop {
     }
 
     /// Takes an error of storage. `ending` is how the launch ends if this host is not at fault.
-    fn check_mount(&mut self, ending: Option<Ending>) {
+    fn check_mount(&mut self, ending: Option<Ending>, missed: Option<String>) {
         if let Some(epoch) = self.latest_epoch().filter(|_| self.membership.is_member()) {
-            self.fitness.handle_error(ending, &epoch);
+            self.fitness.handle_error(ending, missed, &epoch);
         }
     }
 
@@ -324,7 +309,7 @@ impl EventLoop {
         }
     }
 
-    fn handle_node(&mut self, message: ToHost) {
+    fn handle_node(&mut self, message: ToHost) -> Result<()> {
         match message {
             ToHost::LinkBroken { epoch, peer, timed_out } => {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
@@ -343,11 +328,12 @@ impl EventLoop {
             ToHost::Failed(Failure { attempt, host_name, cause: Cause::Crash { .. }, .. }) => {
                 self.console.warn(format!("warning: {attempt} was on {host_name} when that host was lost, and has been lost before"));
             }
-            ToHost::Failed(failure) if !failure.attempt.work.is_call() => self.check_mount(None),
-            ToHost::WrongMount(reason) if self.can_resign() => {
-                self.tell(self.fitness.resign(reason));
+            ToHost::Failed(failure) if !failure.attempt.work.is_call() => {
+                self.check_mount(None, None)
             }
-            ToHost::CannotRecord(halt) => self.check_mount(Some(Ending::Halted(halt))),
+            ToHost::WrongMount(path) if self.has_company => self.resign(WrongMount(path).into())?,
+            ToHost::CannotWork(cause) => self.handle_inability(cause),
+            ToHost::CannotRecord(halt) => self.check_mount(Some(Ending::Halted(halt)), None),
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, admission } => {
@@ -358,12 +344,27 @@ impl EventLoop {
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
             _ => {}
         }
+        Ok(())
     }
 
-    /// Whether this host is a member, and not the only one.
-    fn can_resign(&self) -> bool {
-        self.membership.is_member()
-            && self.entered.as_ref().is_some_and(|entered| entered.opening.view.hosts.len() > 1)
+    /// Leaves the job to the other members, for a fault that is surely this host's own. The last
+    /// member cannot be excluded, so it exits.
+    fn resign(&mut self, fault: Error) -> Result<()> {
+        if self.latest_epoch().is_none_or(|epoch| epoch.view.hosts.len() == 1) {
+            return Err(fault);
+        }
+        self.tell(self.fitness.resign(format!("{fault:#}")));
+        Ok(())
+    }
+
+    /// A node could not begin to work. If this host was paused, the job may have gone on without it and
+    /// swept its files away, so the last member looks at the log before it exits.
+    fn handle_inability(&mut self, cause: String) {
+        if let Err(fault) = self.resign(anyhow!(cause)) {
+            let epoch = self.entered_epoch().unwrap_or_default();
+            self.visit_log(LogRequest::FailIfLatest { epoch, fault });
+            self.tell(Local::Fenced);
+        }
     }
 
     fn entered_epoch(&self) -> Option<Epoch> {
@@ -375,13 +376,14 @@ impl EventLoop {
     fn handle_files(&mut self, loaded: Result<()>) -> Result<()> {
         match loaded {
             Ok(()) => self.offer_files(),
-            Err(error)
-                if self.can_resign() && crate::state::files::wrong_mount_in(&error).is_some() =>
-            {
-                self.handle_node(ToHost::WrongMount(format!("{error:#}")));
+            Err(error) if self.membership.is_member() && wrong_mount_in(&error).is_some() => {
+                self.resign(error)?;
             }
             Err(error) if self.membership.is_member() => {
-                self.check_mount(Some(failure(&error)));
+                let missed = is_not_found(&error).then(|| format!("{error:#}"));
+                // The other hosts repeat the ending, so it says where the error was met.
+                let error = error.context(format!("on host {}", process::machine_name()));
+                self.check_mount(Some(failure(&error)), missed);
             }
             Err(_) if self.fitness.is_on_probation() => {}
             Err(error) => return Err(error),
@@ -390,8 +392,7 @@ impl EventLoop {
     }
 
     fn handle_signal(&mut self, stop: Stop) -> Flow {
-        let insists = stop == Stop::CtrlC && std::mem::replace(&mut self.interrupted, true);
-        if insists {
+        if stop == Stop::CtrlC && self.stop == Some(Stop::CtrlC) {
             return Flow::Break(failure(&anyhow!("interrupted; work that was not saved is lost")));
         }
         if !self.membership.is_member() {
@@ -400,7 +401,7 @@ impl EventLoop {
         if stop == Stop::CtrlC {
             self.console.say("saving, then stopping; press Ctrl-C again to quit at once".into());
         }
-        self.stopping = true;
+        self.stop = self.stop.max(Some(stop));
         self.tell(Local::Stop);
         Flow::Continue(())
     }
@@ -413,23 +414,21 @@ impl EventLoop {
             Action::Knock(hosts) => self.peers.knock(hosts),
             Action::Probe => self.storage_threads.probe(),
             Action::Look => self.visit_log(LogRequest::Look),
-            Action::Propose(mut view) => {
-                // A planner that this host overtakes is not slow if storage has held up all hosts.
-                if !self.membership.is_member()
-                    && !self.membership.has_storage_been_sound(4 * OVERDUE)
-                {
-                    view.excluded.retain(|it| !matches!(it.trial, Trial::Send { .. }));
-                }
-                tracing::debug!(epoch = %view.epoch, hosts = view.hosts.len(), "proposing");
-                self.is_launching = !self.membership.is_member() && view.hosts.len() > 1;
+            Action::Propose(view) => {
+                let accusations = self.membership.accusations();
+                tracing::info!(epoch = %view.epoch, hosts = view.hosts.len(), ?accusations, "proposing");
                 self.visit_log(LogRequest::Propose(view));
             }
             Action::Enter(opened) => self.enter(opened)?,
-            Action::Leave if self.stopping => {
+            Action::Leave if self.stop.is_some() => {
                 return Ok(Flow::Break(Ending::Halted(Halt::Stopped)));
             }
             Action::Leave => {
                 self.progress_reporter.step_down();
+                if self.nodes.inability().is_some() {
+                    // The links to the shared files may have gone with a wrong mount.
+                    self.files.forget();
+                }
                 self.nodes.retire();
                 self.stand_outside();
                 if !self.fitness.is_on_probation() {
@@ -443,7 +442,7 @@ impl EventLoop {
                 self.follow(&opened)?;
             }
             Action::Stop => {
-                self.stopping = true;
+                self.stop.get_or_insert(Stop::Other);
                 self.nodes.tell_all(&ToNode::Stop);
             }
             Action::End(ending) => {
@@ -465,6 +464,7 @@ impl EventLoop {
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {
             let epoch = ToNode::Epoch { opening: Arc::clone(&opening), position };
             self.nodes.enter(&host.nodes, opening.view.hosts.len(), &epoch);
+            self.tell_status();
             if index == 0 {
                 self.progress_reporter.lead(self.entered.as_ref(), &opened);
             }
@@ -474,17 +474,18 @@ impl EventLoop {
             self.files.forget();
         }
         self.follow(&opened)?;
-        if self.stopping {
+        if self.stop.is_some() {
             self.nodes.tell_all(&ToNode::Stop);
         }
         self.fitness.handle_member(&opening);
         self.tell(Local::Probation(false));
         self.entered = Some(opened);
+        // A resignation lapses with the epoch in which it was asked for.
+        self.nodes.inability().into_iter().for_each(|cause| self.handle_inability(cause));
         Ok(())
     }
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
-        self.is_launching = false;
         self.workload.check_settings(&opened.opening.launch)?;
         self.files.follow(&opened.opening)?;
         self.offer_files();
@@ -517,5 +518,13 @@ impl EventLoop {
 
     fn tell(&mut self, local: Local<Ending>) {
         self.membership.handle_local(self.started.elapsed(), local);
+    }
+}
+
+/// This host found the output absent at the start, and an NFS client remembers that for up to a minute.
+/// Whatever runs after the command must see it, so have the client ask again, if storage answers in time.
+async fn refresh_name(output: Option<PathBuf>) {
+    if let Some(output) = output {
+        let _ = timeout(FAREWELL, detached(move || output.parent().map(refresh))).await;
     }
 }

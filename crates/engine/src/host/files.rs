@@ -60,6 +60,12 @@ impl Files {
         Ok(())
     }
 
+    /// How much of the files is here, until they are loaded.
+    pub fn loaded_percent(&self) -> Option<u8> {
+        let copy = self.copy.as_ref().filter(|copy| copy.loaded.is_none())?;
+        Some(copy.files.percent())
+    }
+
     pub fn has_failed(&self) -> bool {
         self.copy.as_ref().is_some_and(|copy| copy.has_failed)
     }

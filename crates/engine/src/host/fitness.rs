@@ -73,7 +73,12 @@ impl Fitness {
     }
 
     /// Takes a member's error of storage, and has its mount checked.
-    pub fn handle_error(&mut self, ending: Option<Ending>, epoch: &EpochRecord) {
+    pub fn handle_error(
+        &mut self,
+        ending: Option<Ending>,
+        missed: Option<String>,
+        epoch: &EpochRecord,
+    ) {
         match &mut self.mount {
             Mount::BeingChecked(first) | Mount::Bad(first) => *first = first.take().or(ending),
             Mount::Trusted => {
@@ -85,7 +90,7 @@ impl Fitness {
                     Event::MountChecked(if is_alone {
                         None
                     } else {
-                        witness.check_mount(chore, peers).await
+                        witness.check_mount(chore, missed, peers).await
                     })
                 });
             }
@@ -118,7 +123,7 @@ impl Fitness {
         if let Mount::Bad(ending) = &mut self.mount {
             let ending = ending.take();
             self.mount = Mount::Trusted;
-            self.handle_error(ending, epoch);
+            self.handle_error(ending, None, epoch);
         }
     }
 

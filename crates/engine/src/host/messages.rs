@@ -8,6 +8,7 @@ use logstep_collective::{
 };
 use logstep_net::Secret;
 use logstep_protocol::{
+    coordinator::HostStatus,
     message::{
         health::{Attempt, Failure},
         record::{EpochRecord, Halt},
@@ -25,6 +26,8 @@ pub struct NodeConfig {
     pub address: std::net::SocketAddr,
     /// The machine's name, for error messages.
     pub host_name: String,
+    /// Whether the roster names other hosts too.
+    pub has_company: bool,
     /// The job's secret.
     pub secret: Secret,
     /// The mount and the inode at which the host has found the state folder.
@@ -65,11 +68,8 @@ pub enum ToNode {
         /// Whether their time matters. Then every thread runs them, as it would in the job.
         is_timed: bool,
     },
-    /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
-    /// the leader started now.
-    EpochDue(bool),
-    /// Whether storage has stopped answering this host.
-    StorageStalled(bool),
+    /// The host's latest status. Only its first node is told.
+    Status(HostStatus),
     /// The user wants the job to save and stop.
     Stop,
     /// Answers [`ToHost::Ask`].
@@ -89,9 +89,7 @@ pub struct Loaded {
     pub dir: PathBuf,
     /// How long loading took.
     pub took: Duration,
-    /// What this host read from storage. Only one of its nodes is told; the others get 0.
-    pub storage_read_bytes: u64,
-    /// All that this host took in, for benchmarks.
+    /// What this host took in. Only one of its nodes is told, so that it is counted once.
     pub tally: logstep_net::allgather::Tally,
 }
 
@@ -124,8 +122,11 @@ pub enum ToHost {
     Tried(Option<Duration>),
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
-    /// The node has met something else in the place of the shared storage, which this describes.
-    WrongMount(String),
+    /// The node has met something else in the place of the shared storage, at this path.
+    WrongMount(PathBuf),
+    /// The node cannot begin to work, as when it cannot read its host's copy of the plan. None of the
+    /// job's code has run yet, so that is not the job's fault.
+    CannotWork(String),
     /// An attempt has failed. The host keeps the failure for later leaders.
     Failed(Failure),
     /// A call that is no longer wanted does not heed its cancellation, so the node must be replaced.
@@ -211,6 +212,7 @@ mod tests {
     #[test]
     fn a_node_config_does_not_show_the_secret() {
         let node_config = NodeConfig {
+            has_company: true,
             id: NodeId { host: HostId(1), serial: 0 },
             address: ([127, 0, 0, 1], 0).into(),
             host_name: String::new(),

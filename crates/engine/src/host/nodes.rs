@@ -11,6 +11,7 @@ use logstep_io::{
 };
 use logstep_protocol::{
     attempt_history::AttemptHistory,
+    coordinator::HostStatus,
     message::{health::Failure, record::Halt},
     probation::TrialId,
 };
@@ -48,6 +49,10 @@ pub(super) struct Nodes {
     changed: bool,
     /// The latest epoch that the nodes have been told of.
     epoch: Epoch,
+    /// What the first of them has been told in that epoch.
+    status: Option<HostStatus>,
+    /// Why a node could not begin to work. It stands until the nodes are retired.
+    inability: Option<String>,
     history: AttemptHistory,
     trial: Option<Trial>,
     write_coalescer: WriteCoalescer,
@@ -116,6 +121,8 @@ impl Nodes {
             last_loss: Duration::ZERO,
             changed: false,
             epoch: Epoch::default(),
+            status: None,
+            inability: None,
             history: AttemptHistory::default(),
             trial: None,
             write_coalescer: WriteCoalescer::start(),
@@ -178,6 +185,9 @@ impl Nodes {
                 self.history.handle_failure(failure.clone(), self.now);
                 return Ok(Some(ToHost::Failed(failure)));
             }
+            (NodeEvent::Said(ToHost::CannotWork(cause)), Lifecycle::Working { .. }) => {
+                return Ok(Some(ToHost::CannotWork(self.inability.insert(cause).clone())));
+            }
             (NodeEvent::Said(ToHost::Stuck), _) => self.kill(serial, Lifecycle::Retired),
             (NodeEvent::Said(message), Lifecycle::Working { .. }) => return Ok(Some(message)),
             (NodeEvent::Said(_), _) => {}
@@ -233,7 +243,7 @@ impl Nodes {
     /// Tells those of `members` that are still alive of their new epoch.
     pub fn enter(&mut self, members: &[Node], hosts: usize, epoch: &ToNode) {
         if let ToNode::Epoch { opening, .. } = epoch {
-            self.epoch = opening.view.epoch;
+            (self.epoch, self.status) = (opening.view.epoch, None);
         }
         // A trial may have begun since this host applied. Its nodes hold what may be an earlier
         // launch's plan, so they must never work as members.
@@ -260,7 +270,7 @@ impl Nodes {
 
     /// Replaces every node that may have been in a view.
     pub fn retire(&mut self) {
-        self.changed = true;
+        (self.changed, self.inability) = (true, None);
         for serial in self.serials(|process| process.port().is_some()) {
             self.kill(serial, Lifecycle::Retired);
         }
@@ -314,14 +324,25 @@ impl Nodes {
         }
     }
 
-    /// Tells each working node, once, that the shared files are loaded. Only the first is told the
-    /// bytes read from storage, so that they are counted once.
+    /// Tells each working node, once, that the shared files are loaded. Only the first gets the tally.
     pub fn share(&mut self, loaded: &mut Loaded) {
         for process in self.processes.values_mut().filter(|process| process.is_working()) {
             if !std::mem::replace(&mut process.has_files, true) {
                 process.send(&pipe::encode(&ToNode::Loaded(loaded.clone())));
-                loaded.storage_read_bytes = 0;
+                loaded.tally = Default::default();
             }
+        }
+    }
+
+    /// Why one of the working nodes cannot work, if one cannot.
+    pub fn inability(&self) -> Option<String> {
+        self.inability.clone()
+    }
+
+    /// Passes the host's status on, if it has changed.
+    pub fn tell_status(&mut self, status: HostStatus) {
+        if self.status.replace(status) != Some(status) {
+            self.tell_first(&ToNode::Status(status));
         }
     }
 
@@ -364,12 +385,12 @@ impl Nodes {
     /// Passes this host's failures, or its recovery from them, to a node that will report them to
     /// the leader.
     fn pass_on(&self, failures: Vec<Failure>, has_recovered: bool) {
+        self.tell_first(&ToNode::History { epoch: self.epoch, failures, has_recovered });
+    }
+
+    fn tell_first(&self, message: &ToNode) {
         if let Some(first) = self.processes.values().find(|process| process.is_working()) {
-            first.send(&pipe::encode(&ToNode::History {
-                epoch: self.epoch,
-                failures,
-                has_recovered,
-            }));
+            first.send(&pipe::encode(message));
         }
     }
 

@@ -11,6 +11,7 @@ use logstep_collective::view::HostId;
 use logstep_io::{
     fs,
     sync::mpsc,
+    thread,
     time::{self, Instant},
 };
 use logstep_timing::{FAREWELL, HEARTBEAT, PROGRESS};
@@ -19,7 +20,7 @@ use tokio::sync::oneshot;
 use crate::{
     date::unix_ms,
     logs::{Entry, Writer},
-    panics, report,
+    report,
 };
 
 const MOST_QUEUED: usize = 1024;
@@ -45,7 +46,7 @@ impl Recorder {
     pub fn start(state: &Path, host: HostId, host_name: &str) -> io::Result<Self> {
         let (requests, queue) = mpsc::sync_channel(MOST_QUEUED);
         let (state, writer) = (state.to_owned(), Writer::new(state, host));
-        panics::spawn("recorder", move || serve(&queue, state, writer))?;
+        thread::spawn("recorder", move || serve(&queue, state, writer))?;
         Ok(Self { requests, host_name: host_name.into() })
     }
 

@@ -13,7 +13,11 @@ use logstep_io::{
     thread,
 };
 use logstep_net::Secret;
-use logstep_store::{anchor::Anchor, storage::create_dir_durably, stuck::write_until_it_returns};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{create_dir_durably, is_listed},
+    stuck::write_until_it_returns,
+};
 use logstep_timing::{DATE_LAG, LOG_RETRY};
 
 use crate::state::files;
@@ -22,8 +26,7 @@ use crate::state::files;
 pub(crate) fn obtain(state: &Path) -> Result<Secret> {
     let path = state.join("secret");
     // "Not found" can be stale, even just after our own link found the name taken.
-    let pauses = (0..).map(|tries| LOG_RETRY.after(tries)).take_while(|it| *it < LOG_RETRY.limit);
-    for pause in [Duration::ZERO].into_iter().chain(pauses) {
+    for pause in [Duration::ZERO].into_iter().chain(LOG_RETRY.pauses()) {
         if let Some(secret) = find(state)? {
             return Ok(secret);
         }
@@ -31,7 +34,7 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
         match files::check_state_is_free(state) {
             Ok(()) => offer(state, Secret::new(random_bytes()?))?,
             // Another host has made the secret and much else meanwhile.
-            Err(_) if files::is_listed(&path) => {}
+            Err(_) if is_listed(&path) => {}
             // This host's cache may still show a folder that was removed a moment ago.
             Err(_) if pause < DATE_LAG / 2 => {}
             Err(refusal) => return find(state)?.ok_or(refusal),

@@ -11,10 +11,10 @@ pub(super) struct StopSignals {
     warning: Signals,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stop {
-    CtrlC,
     Other,
+    CtrlC,
 }
 
 impl StopSignals {

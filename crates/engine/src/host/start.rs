@@ -25,15 +25,13 @@ use super::{
     Workload,
     detached::detached,
     epoch_log::LoggedEpoch,
-    event_loop::{EventLoop, Parts},
-    host_names::HostNames,
+    event_loop::EventLoop,
     messages::{Ending, NodeConfig},
     secret,
     signals::StopSignals,
     storage_threads::{LogClient, may_pass},
-    supervisor::ReapLock,
 };
-use crate::{panics, state::files, status};
+use crate::{state::files, status};
 
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
@@ -51,12 +49,8 @@ struct Findings {
 pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
     let id = HostId(u64::from_le_bytes(process::random_bytes()?));
-    let reap_lock = ReapLock::default();
-    let log_client = LogClient::new(Arc::clone(&workload), id, Arc::clone(&reap_lock));
-    let consulting = detached({
-        let workload = Arc::clone(&workload);
-        move || consult_storage(&*workload, log_client)
-    });
+    let log_client = LogClient::new(Arc::clone(&workload), id);
+    let consulting = detached(move || consult_storage(log_client));
     let findings = tokio::select! {
         findings = consulting => findings??,
         _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
@@ -70,7 +64,7 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     };
 
     let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
-    let ending = take_part(Arc::clone(&workload), id, findings, reap_lock, signals).await;
+    let ending = take_part(&*workload, id, findings, signals).await;
     // Remove a state folder that this command made and never used, but only if the launch has
     // failed for all hosts. Otherwise the others need its secret.
     let has_failed = ending
@@ -84,39 +78,28 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
 }
 
 async fn take_part(
-    workload: Arc<dyn Workload>,
+    workload: &dyn Workload,
     id: HostId,
     findings: Findings,
-    reap_lock: ReapLock,
     signals: StopSignals,
 ) -> Result<Ending> {
     let Findings { log_client, log_status, placement, absent, secret, .. } = findings;
     check_room(&placement)?;
     let endpoint = listen(placement.address(), id.0, secret).await?;
-    let config = configure(&*workload, &placement, absent, id, endpoint.port());
+    let config = configure(workload, &placement, absent, id, endpoint.port());
     let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
         host_name: placement.host_name().to_owned(),
+        has_company: placement.roster.len() > 1,
         secret,
         state_place: log_client.anchor.place().map(|place| (place.mount.0, place.inode)),
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
     };
-    let nodes = placement.nodes;
-    let host_names = HostNames::new(placement.roster.into_iter().zip(placement.names));
-    let parts = Parts {
-        workload,
-        config,
-        log_status,
-        log_client,
-        reap_lock,
-        endpoint,
-        node_config,
-        nodes,
-        host_names,
-    };
-    EventLoop::new(parts)?.run(signals).await
+    EventLoop::new(config, log_client, log_status, placement, endpoint, node_config)?
+        .run(signals)
+        .await
 }
 
 /// Opens the port of a host or a node.
@@ -148,7 +131,8 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 }
 
 /// `None` if the job is finished already.
-fn consult_storage(workload: &dyn Workload, mut log_client: LogClient) -> Result<Option<Findings>> {
+fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
+    let workload = Arc::clone(&log_client.workload);
     let log_status = explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
     if log_status.ending == Some(Ending::Complete) {
         return Ok(None);
@@ -191,7 +175,7 @@ fn lost_by_previous_job(placement: &Placement) -> BTreeSet<Seat> {
 /// Says what a slow call to storage waits for, since there is no console yet.
 fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
     let (_calling, ended) = mpsc::channel::<()>();
-    let _ = panics::spawn("delay", move || {
+    let _ = thread::spawn("delay", move || {
         if ended.recv_timeout(NOTABLE_WAIT) == Err(RecvTimeoutError::Timeout) && !quiet {
             process::print_line("logstep: waiting for the file system to answer");
         }

@@ -1,8 +1,12 @@
 //! The host's file calls. Each kind has a thread, which may hang without harm to the others.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Error, Result, anyhow};
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, Trial, View},
@@ -10,15 +14,17 @@ use logstep_collective::{
 use logstep_io::{
     fs,
     sync::{Mutex, mpsc},
+    thread,
     time::Instant,
 };
 use logstep_launcher::Placement;
 use logstep_net::Secret;
 use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
 use logstep_store::{
-    anchor::Anchor,
+    anchor::{Anchor, WrongMount},
     log::{LogError, Protocol},
-    storage::{Folder, block_on, knock, refresh},
+    storage::{Folder, block_on, is_listed, knock, refresh},
+    stuck::Patience,
 };
 use logstep_timing::{FAREWELL, OVERDUE};
 use tokio::sync::oneshot;
@@ -35,20 +41,25 @@ use super::{
 };
 use crate::{
     date::unix_ms,
+    errors::wrong_mount_in,
     launch::overwrite::{Unconfirmed, Voters},
-    panics,
-    state::{
-        files::{is_listed, wrong_mount_in},
-        heartbeat::Heartbeat,
-        waiting::Waiting,
-    },
+    state::{heartbeat::Heartbeat, waiting::Waiting},
 };
 
 pub(super) enum LogRequest {
     Learn(LoggedEpoch),
     Look,
     Propose(View),
-    Halt { epoch: Epoch, halt: Halt, done: oneshot::Sender<()> },
+    Halt {
+        epoch: Epoch,
+        halt: Halt,
+        done: oneshot::Sender<()>,
+    },
+    /// End this host with the fault, unless the log shows a later epoch.
+    FailIfLatest {
+        epoch: Epoch,
+        fault: Error,
+    },
 }
 
 pub(super) struct StorageThreads {
@@ -66,12 +77,12 @@ pub(super) enum Sign {
 
 /// The log as one host uses it. Every call blocks.
 pub(super) struct LogClient {
-    workload: Arc<dyn Workload>,
+    pub workload: Arc<dyn Workload>,
     /// The state folder, as this host first found it.
     pub anchor: Anchor,
     me: HostId,
     epoch_log: EpochLog<Folder>,
-    reap_lock: ReapLock,
+    pub reap_lock: ReapLock,
     placement: Option<Placement>,
     /// The state folder's secret, once this host has read it.
     pub secret: Option<Secret>,
@@ -88,9 +99,15 @@ impl StorageThreads {
         let (signs, sign_queue) = mpsc::sync_channel(1);
 
         let (workload, replies) = (Arc::clone(&log_client.workload), events.clone());
+        // When the log's thread began the request that it is at.
+        let busy_since = Arc::new(Mutex::new(None::<Instant>));
+        let (since, patience) = (Arc::clone(&busy_since), Patience::default());
         serve("probe", probe_queue, move |()| {
             let asked = Instant::now();
-            let answered = knock(workload.state()).is_ok();
+            // A host that can read, but none of whose writes returns, must not go on holding the job.
+            let is_in_doubt = since.lock().is_some_and(|since| since.elapsed() > OVERDUE);
+            let answered = knock(workload.state()).is_ok()
+                && (!is_in_doubt || does_a_write_return(workload.state(), &patience));
             if !answered || asked.elapsed() > FAREWELL {
                 tracing::info!(answered, took = ?asked.elapsed(), "storage is slow");
             }
@@ -114,9 +131,12 @@ impl StorageThreads {
         })?;
         let planning_since = Arc::clone(&log_client.planning_since);
         serve("log", request_queue, move |request| {
-            let _ = events.send(match log_client.run(request) {
+            *busy_since.lock() = Some(Instant::now());
+            let reply = log_client.run(request);
+            *busy_since.lock() = None;
+            let _ = events.send(match reply {
                 Ok(None) => return,
-                Ok(Some(reply)) => Event::Reply(reply),
+                Ok(Some(event)) => event,
                 Err(error) if may_pass(&error) => {
                     console.warn(format!("{error:#}; trying again"));
                     Event::Reply(Reply::Looked(None))
@@ -131,9 +151,10 @@ impl StorageThreads {
         let _ = self.log_requests.send(request);
     }
 
-    /// How long the planning that is under way has taken. The log's calls before and after do not count.
-    pub fn planning_time(&self) -> Duration {
-        self.planning_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    /// Whether the planning that is under way has just become overdue. It says so only once. The
+    /// log's calls before and after the planning do not count.
+    pub fn is_planning_overdue(&self) -> bool {
+        self.planning_since.lock().take_if(|since| since.elapsed() > OVERDUE).is_some()
     }
 
     pub fn probe(&self) {
@@ -147,7 +168,7 @@ impl StorageThreads {
 }
 
 impl LogClient {
-    pub fn new(workload: Arc<dyn Workload>, me: HostId, reap_lock: ReapLock) -> Self {
+    pub fn new(workload: Arc<dyn Workload>, me: HostId) -> Self {
         let anchor = Anchor::new(workload.state());
         let folder = Folder::anchored(anchor.clone(), workload.state().join("log"));
         let log = Protocol::new(folder, &me.to_string(), 0);
@@ -157,7 +178,7 @@ impl LogClient {
             anchor,
             me,
             epoch_log,
-            reap_lock,
+            reap_lock: ReapLock::default(),
             placement: None,
             secret: None,
             planning_since: Arc::default(),
@@ -176,6 +197,11 @@ impl LogClient {
     pub fn first_look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
         let heartbeat = self.catch_up()?;
         let latest = self.epoch_log.opened().map(|opened| opened.opening.launch.id);
+        if latest.is_none() && self.anchor.place().is_some() {
+            // Under a wrong mount the log only seems empty. Once that was mended, an earlier launch's
+            // ending would pass for this one's.
+            self.check_log_mount()?;
+        }
         self.overwritable = latest.filter(|_| self.workload.options().overwrite);
         match self.log_status(heartbeat.as_ref()) {
             Err(error) if self.may_overwrite() && !may_pass(&error) => {
@@ -208,14 +234,19 @@ impl LogClient {
         self.log_status(heartbeat.as_ref())
     }
 
-    fn run(&mut self, request: LogRequest) -> Result<Option<Reply<LoggedEpoch, Ending>>> {
+    fn run(&mut self, request: LogRequest) -> Result<Option<Event>> {
         match request {
             LogRequest::Learn(opened) => self.epoch_log.learn(opened),
-            LogRequest::Look => return Ok(Some(Reply::Looked(Some(self.look()?)))),
-            LogRequest::Propose(view) => return self.propose(view).map(Some),
+            LogRequest::Look => return Ok(Some(Event::Reply(Reply::Looked(Some(self.look()?))))),
+            LogRequest::Propose(view) => return Ok(Some(Event::Reply(self.propose(view)?))),
             LogRequest::Halt { epoch, halt, done } => {
                 block_on(self.epoch_log.halt(epoch, halt))?;
                 let _ = done.send(());
+            }
+            LogRequest::FailIfLatest { epoch, fault } => {
+                let is_replaced = self.catch_up().is_ok()
+                    && self.epoch_log.opened().is_some_and(|it| it.as_ref().epoch > epoch);
+                return Ok((!is_replaced).then_some(Event::Fatal(fault)));
             }
         }
         Ok(None)
@@ -253,10 +284,8 @@ impl LogClient {
                         _ if refusal.is::<Unconfirmed>() => {
                             return Ok(Reply::CannotLaunch(failure(&refusal), None));
                         }
-                        _ if view.hosts.len() > 1 && refusal.root_cause().is::<io::Error>() => {
-                            return Ok(Reply::CannotLaunch(failure(&refusal), bad_mount(&refusal)));
-                        }
-                        _ => return Ok(Reply::Refused(failure(&refusal))),
+                        _ if view.hosts.len() == 1 => return Ok(Reply::Refused(failure(&refusal))),
+                        _ => return Ok(self.weigh_refusal(refusal)),
                     }
                 }
             },
@@ -294,6 +323,28 @@ impl LogClient {
         launch
     }
 
+    /// Another host gets to plan if this one may have refused only for what its own mounts show.
+    fn weigh_refusal(&self, refusal: Error) -> Reply<LoggedEpoch, Ending> {
+        use io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let refusal = self.check_log_mount().err().unwrap_or(refusal);
+        let is_setup = match refusal.root_cause().downcast_ref().map(io::Error::kind) {
+            _ if wrong_mount_in(&refusal).is_some() => true,
+            // An error that may pass, such as a full disk, says nothing about the host.
+            Some(kind) => matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem),
+            None => return Reply::Refused(failure(&refusal)),
+        };
+        let reason = format!("it cannot plan the job, and another host can: {refusal:#}");
+        Reply::CannotLaunch(failure(&refusal), is_setup.then_some(reason))
+    }
+
+    /// Fails only if a wrong mount hides the log's folder.
+    fn check_log_mount(&self) -> Result<()> {
+        match self.anchor.find(&self.anchor.home().join("log")) {
+            Err(error) if WrongMount::of(&error).is_some() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether this machine still takes the log for absent, though another has begun it.
     pub fn is_log_hidden(&self) -> bool {
         let log = self.workload.state().join("log");
@@ -322,7 +373,8 @@ impl LogClient {
         }
         if let Some(sealed) = self.epoch_log.sealed()
             && let Some(opened) = self.epoch_log.opened()
-            && !self.call(|workload| workload.finish(&opened.opening.launch, sealed)).or_else(
+            && let has_taken_part = self.is_named_in(opened.as_ref())
+            && !self.call(|it| it.finish(&opened.opening.launch, sealed, has_taken_part)).or_else(
                 |error| {
                     // If the state folder is no longer the shared one, that is the cause.
                     self.anchor.find(self.anchor.home())?;
@@ -333,6 +385,14 @@ impl LogClient {
             self.epoch_log.void_seal();
         }
         Ok(self.epoch_log.log_status(heartbeat))
+    }
+
+    /// Whether this host is a member of the view, or is excluded from it. A command that has just
+    /// started is neither, since it has yet to learn its address.
+    fn is_named_in(&self, view: &View) -> bool {
+        let address = self.placement.as_ref().map(Placement::address);
+        view.hosts.iter().any(|host| host.id == self.me)
+            || view.excluded.iter().any(|it| Some(it.address) == address)
     }
 
     /// Reads the heartbeat. A failed read is an error and not `None`, which could be taken for a
@@ -346,17 +406,7 @@ impl LogClient {
     }
 }
 
-/// What to hold against a host that cannot plan the job, should another be able to. An error that
-/// may pass, such as a full disk, says nothing about the host.
-fn bad_mount(error: &anyhow::Error) -> Option<String> {
-    use io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-    let kind = error.root_cause().downcast_ref::<io::Error>()?.kind();
-    (matches!(kind, NotFound | PermissionDenied | ReadOnlyFilesystem)
-        || wrong_mount_in(error).is_some())
-    .then(|| format!("it cannot plan the job, and another host can: {error:#}"))
-}
-
-pub(super) fn may_pass(error: &anyhow::Error) -> bool {
+pub(super) fn may_pass(error: &Error) -> bool {
     error.downcast_ref().is_some_and(LogError::may_pass)
 }
 
@@ -365,5 +415,16 @@ fn serve<T: Send + 'static>(
     queue: mpsc::Receiver<T>,
     handle: impl FnMut(T) + Send + 'static,
 ) -> io::Result<()> {
-    panics::spawn(name, || queue.into_iter().for_each(handle))
+    thread::spawn(name, || queue.into_iter().for_each(handle))
+}
+
+/// An error counts as a return. A host that has come as far as writing has made the folder of plans.
+fn does_a_write_return(state: &Path, patience: &Patience) -> bool {
+    let path = state.join(format!("plans/{:016x}.probe", fastrand::u64(..)));
+    let write = move || {
+        let mut file = fs::File::create(&path)?;
+        let written = file.write_all(b"\n").and_then(|()| file.sync_all());
+        fs::remove_file(&path).and(written)
+    };
+    !matches!(patience.wait_for(write), Ok(None))
 }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use logstep_io::{
     process::{self, Children},
     sync::{Mutex, mpsc},
-    time,
+    thread, time,
 };
 use logstep_timing::DYING;
 use tokio::sync::oneshot;
@@ -18,7 +18,6 @@ use super::{
     event::{Event, Events, NodeEvent},
     recorder::Recorder,
 };
-use crate::panics;
 
 /// Held while the job's own code runs in the host, since it may start and await commands.
 pub(super) type ReapLock = Arc<Mutex<()>>;
@@ -54,7 +53,7 @@ impl Supervisor {
         let (mut children, serials) = (process::children()?, BTreeMap::new());
         children.overhear(Box::new(move |lines| recorder.log(None, lines)))?;
         let nodes = NodeProcesses { children, serials, reap_lock, events };
-        panics::spawn("supervisor", move || nodes.serve(&queue))?;
+        thread::spawn("supervisor", move || nodes.serve(&queue))?;
         Ok(Self(commands))
     }
 

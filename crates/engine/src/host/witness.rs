@@ -68,13 +68,15 @@ impl Witness {
         witness
     }
 
-    /// Says what is wrong, if this host cannot do a chore that one of its `peers` can.
+    /// Says what is wrong, if this host cannot do a chore that one of its `peers` can. A shared
+    /// file that it has `missed` counts even if it is back, or its error would end the launch for all.
     pub async fn check_mount(
         self: Arc<Self>,
         chore: Chore,
+        missed: Option<String>,
         peers: Vec<SocketAddr>,
     ) -> Option<String> {
-        let mut error = self.try_chore(chore.clone()).await?.err()?;
+        let mut error = self.try_chore(chore.clone()).await?.err().or(missed.clone())?;
         let ask = |peer| {
             let (witness, request) = (Arc::clone(&self), Request::Try(chore.clone()));
             timeout(SECOND_OPINION, async move {
@@ -86,7 +88,7 @@ impl Witness {
         for _ in 0..2 {
             let mut answers: JoinSet<_> = peers.iter().copied().map(&ask).collect();
             while !matches!(answers.join_next().await?, Ok(Ok(Some(true)))) {}
-            error = self.try_chore(chore.clone()).await?.err()?;
+            error = self.try_chore(chore.clone()).await?.err().or(missed.clone())?;
         }
         Some(format!("{error}, unlike other hosts"))
     }

@@ -97,11 +97,12 @@ async fn serve(mut queue: UnboundedReceiver<(Share, Batching)>) {
         while let Some(path) = shares.first().map(|share| share.path.clone()) {
             let shares: Vec<_> = shares.extract_if(.., |share| share.path == path).collect();
             // A thread each time, so that a file which hangs holds up no other.
-            thread::spawn(move || {
+            thread::spawn("pack", move || {
                 let code = |error: io::Error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
                 let answer = write(&path, &shares).map_err(|error| code(error).raw_os_error());
                 shares.iter().for_each(|share| share.requester.answer(answer.map(|mount| mount.0)));
-            });
+            })
+            .expect("a host cannot do without threads");
         }
     }
 }

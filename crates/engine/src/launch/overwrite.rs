@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use logstep_collective::view::HostId;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::{
-    message::record::{Launch, OldOutput, Record, Sealed},
+    message::record::{EpochRecord, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::{
@@ -59,55 +59,53 @@ pub struct Voters {
 )]
 pub struct Unconfirmed(String);
 
-/// The end of a job's log.
-pub struct History {
-    /// The latest launch.
-    pub launch: Option<Launch>,
-    /// Its seal, unless that has been withdrawn.
-    pub sealed: Option<Sealed>,
+/// A job's log, as it was at one moment.
+pub struct History<'a> {
+    pub commit_log: &'a CommitLog,
+    /// How many records it had.
+    pub records: u64,
+    /// The id of the launch that has finished the job, and its seal, unless that has been withdrawn.
+    pub finished: Option<(u64, Sealed)>,
     /// The output that the job has made before, if it has made one.
     pub old_output: Option<OldOutput>,
 }
 
-impl History {
+impl<'a> History<'a> {
     /// As of the first `records`.
-    pub fn read(commit_log: &CommitLog, records: u64) -> Result<Self> {
+    pub fn read(commit_log: &'a CommitLog, records: u64) -> Result<Self> {
+        let mut history = Self { commit_log, records, finished: None, old_output: None };
         let mut sealed = None;
-        for position in (0..records).rev() {
-            match commit_log.read(position)? {
-                Record::Sealed(last) if position + 1 == records => {
+        for (later, record) in commit_log.backwards(records).enumerate() {
+            match record? {
+                Record::Sealed(last) if later == 0 => {
                     sealed = Some(last).filter(|it| !output::is_withdrawn(it));
                 }
-                Record::Epoch(opening) => {
-                    let epoch = opening.view.epoch;
-                    let latest = sealed.as_ref().map(|it| OldOutput { epoch, list: it.list });
-                    let old_output = latest.or(opening.launch.replaces);
-                    return Ok(Self { launch: Some(opening.launch), sealed, old_output });
+                Record::Epoch(EpochRecord { view, launch, .. }) => {
+                    let own =
+                        sealed.as_ref().map(|it| OldOutput { epoch: view.epoch, list: it.list });
+                    history.old_output = own.or(launch.replaces);
+                    history.finished = sealed.map(|it| (launch.id, it));
+                    break;
                 }
                 _ => {}
             }
         }
-        Ok(Self { launch: None, sealed, old_output: None })
+        Ok(history)
     }
 }
 
-/// The least that must be discarded for `planned` to go on from the first `records`, if anything.
-pub fn assess(
-    spec: &JobSpec,
-    commit_log: &CommitLog,
-    records: u64,
-    history: &History,
-    planned: &Planned,
-) -> Result<Option<Discard>> {
-    let Some((launch, sealed)) = history.launch.as_ref().zip(history.sealed.as_ref()) else {
-        return match commit_log.ledger(records)?.filter(Ledger::has_work) {
+/// The least that must be discarded for `planned` to go on from `history`, if anything.
+pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Option<Discard>> {
+    let History { commit_log, records, finished, .. } = history;
+    let Some((launch, sealed)) = finished else {
+        return match commit_log.ledger(*records)?.filter(Ledger::has_work) {
             Some(ledger) => {
-                assess_unfinished(spec, ledger, &commit_log.bad_tasks(records)?, planned)
+                assess_unfinished(spec, ledger, &commit_log.bad_tasks(*records)?, planned)
             }
             None => Ok(None),
         };
     };
-    let mut reasons = differences_in(check_finished(spec, launch, commit_log, planned))?;
+    let mut reasons = differences_in(check_finished(spec, *launch, commit_log, planned))?;
     if reasons.is_empty() {
         reasons.extend(output::what_is_lost(sealed)?);
     }

@@ -16,14 +16,20 @@ use std::{
 use anyhow::{Result, anyhow};
 use logstep_io::{fs, process, thread, time::Instant};
 use logstep_store::storage::{refresh, replace};
-use logstep_timing::{OVERDUE, POLL, VERDICT_LIFE};
+use logstep_timing::{Backoff, FOR_EVER, OVERDUE, POLL, VERDICT_LIFE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::state::files::{self, RERUNS};
+use crate::{
+    errors::system_errors,
+    state::files::{self, RERUNS},
+};
 
 /// A refusal counts once so many hosts have made it, since one may merely have a bad mount.
 const REFUSERS: u8 = 2;
+
+/// How long a verdict is awaited before another round begins.
+const PATIENCE: Backoff = Backoff { first: OVERDUE, factor: 2, limit: FOR_EVER };
 
 #[derive(Serialize, Deserialize)]
 enum Verdict {
@@ -84,19 +90,19 @@ pub fn check_once(state: &Path, host: u64, check: impl FnOnce() -> Result<()>) -
 impl Rounds {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
-        let (mut joined, mut refusals, mut patience) = (Vec::new(), 0, OVERDUE);
+        let (mut joined, mut refusals, mut overdue) = (Vec::new(), 0, 0);
         let (mut latest, mut refuser) = (self.latest(), None);
         if latest > 0 && self.sign(latest, self.host) && self.is_fresh(latest) {
             joined.push(latest);
         }
         loop {
-            match self.await_verdict(&mut joined, patience) {
+            match self.await_verdict(&mut joined, PATIENCE.after(overdue)) {
                 Some(Verdict::Refused { hosts, by, .. }) if hosts < REFUSERS => {
                     (refusals, refuser) = (hosts, Some(by));
                 }
                 Some(verdict) => return Ok(Turn::Accept(verdict)),
                 None if joined.is_empty() => {}
-                None => patience = patience.saturating_mul(2),
+                None => overdue += 1,
             }
             latest += 1;
             let made = fs::create_dir(self.path(latest));
@@ -164,8 +170,7 @@ impl Rounds {
 }
 
 fn is_storage_failure(error: &anyhow::Error) -> bool {
-    let cause = error.root_cause().downcast_ref::<io::Error>();
-    cause.is_some_and(|cause| cause.kind() != io::ErrorKind::NotFound)
+    system_errors(error).last().is_some_and(|cause| cause.kind() != io::ErrorKind::NotFound)
 }
 
 /// Tells apart commands that may have other inputs. It leaves out what differs from host to host.

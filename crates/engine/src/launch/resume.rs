@@ -10,11 +10,10 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{Input, Setting, Stage};
-use logstep_protocol::{message::record::Record, saved::ledger::Ledger};
+use logstep_protocol::saved::ledger::Ledger;
 use logstep_store::ranges::RangeSet;
 
 use crate::state::{
-    commit_log::CommitLog,
     plans::{self, Dependencies},
     refusal::{refusal, refuse},
 };
@@ -90,18 +89,6 @@ pub fn changed_settings(
             format!("{name} was {}, and is now {}", show(was.get(name)), show(is.get(name)))
         })
         .collect()
-}
-
-/// Whether the log's last phase left any task saved, and none has been discarded since.
-pub fn has_saved_tasks(commit_log: &CommitLog) -> Result<bool> {
-    for position in (0..commit_log.count()?).rev() {
-        match commit_log.read(position)? {
-            Record::Phase(phase) => return Ok(phase.progress.saved_tasks > 0),
-            Record::Epoch(opening) if !opening.launch.discards.is_empty() => break,
-            _ => {}
-        }
-    }
-    Ok(false)
 }
 
 /// Gives what is left of the saved work, or the differences that rule it out. Inputs that no saved

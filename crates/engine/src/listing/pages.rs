@@ -4,13 +4,13 @@
 
 use std::{iter, ops::Range, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use logstep_api::Item;
 use logstep_protocol::saved::listing::Listing;
 use logstep_store::{
     anchor::Anchor,
-    run::{Extent, Reader},
+    run::{Error, Extent, Folder, Reader},
 };
 
 use crate::state::files;
@@ -27,7 +27,7 @@ pub type Numbered = (Range<u64>, Item);
 pub type Page = Vec<Numbered>;
 
 /// The first task of each page, and where the page lies.
-pub type Directory = Vec<(u64, Extent)>;
+type Directory = Vec<(u64, Extent)>;
 
 /// Writes listings one after another.
 pub struct Writer {
@@ -39,10 +39,10 @@ pub struct Writer {
     compressor: Compressor,
 }
 
-/// Where a [`Writer`]'s bytes lie.
-pub enum Stored<'a> {
-    Memory(&'a [u8]),
-    File(Reader),
+/// Reads one listing, a page at a time.
+pub struct Pages {
+    file: Reader,
+    directory: Directory,
 }
 
 impl Writer {
@@ -97,40 +97,49 @@ impl Writer {
     }
 }
 
-impl Stored<'_> {
-    pub fn directory(&self, extent: Extent) -> Result<Directory> {
-        Ok(postcard::from_bytes(&self.read(extent)?)?)
+impl Pages {
+    /// Reads the directory of a listing that lies in `folder`.
+    pub fn open(listing: &Listing, folder: &Folder) -> Result<Self> {
+        let file = folder.open(&listing.batch.file()).map_err(unreadable)?;
+        Ok(Self { directory: read_directory(&file, listing)?, file })
     }
 
-    pub fn page(&self, extent: Extent) -> Result<Page> {
-        let bytes = self.read(extent)?;
-        let (size, packed): (usize, &[u8]) = postcard::from_bytes(&bytes)?;
-        ensure!(size <= MAX_PAGE_BYTES, "a page of a listing is malformed");
-        let mut plain = vec![0; size];
-        Decompressor::new().deflate_decompress(packed, &mut plain)?;
-        Ok(postcard::from_bytes(&plain)?)
-    }
-
-    fn read(&self, extent: Extent) -> Result<Vec<u8>> {
-        match self {
-            Self::Memory(bytes) => {
-                let bytes = bytes.get(extent.offset as usize..extent.end() as usize);
-                Ok(bytes.context("a listing is cut short")?.to_vec())
-            }
-            Self::File(file) => file.read(extent).map_err(unreadable),
-        }
+    /// The only page that may hold a task.
+    pub fn page_of(&self, task: u64) -> Result<Page> {
+        let before = &self.directory[..self.directory.partition_point(|&(first, _)| first <= task)];
+        before.last().map_or(Ok(Page::new()), |&(_, page)| read_page(&self.file, page))
     }
 }
 
-/// The items of a listing in the folder `state`, read a page at a time.
+/// The items of a listing in the folder `state`.
 pub fn items(listing: &Listing, state: &Path) -> impl Iterator<Item = Result<Numbered>> + use<> {
-    let open = || {
-        let file = files::listings(&Anchor::new(state)).open(&listing.batch.file());
-        let stored = Stored::File(file.map_err(unreadable)?);
-        let directory = stored.directory(listing.directory)?;
-        Ok(directory.into_iter().flat_map(move |(_, page)| each_of(stored.page(page))))
+    let items = |Pages { file, directory }| {
+        directory.into_iter().flat_map(move |(_, page)| each_of(read_page(&file, page)))
     };
-    each_of(open()).map(Result::flatten)
+    let pages = Pages::open(listing, &files::listings(&Anchor::new(state)));
+    each_of(pages.map(items)).map(Result::flatten)
+}
+
+/// The items of a listing whose batch's `file` is open already.
+pub fn items_in<'f>(
+    file: &'f Reader,
+    listing: &Listing,
+) -> impl Iterator<Item = Result<Numbered>> + use<'f> {
+    let pages = each_of(read_directory(file, listing)).map(|it| read_page(file, it?.1));
+    pages.flat_map(each_of)
+}
+
+fn read_directory(file: &Reader, listing: &Listing) -> Result<Directory> {
+    Ok(postcard::from_bytes(&file.read(listing.directory).map_err(unreadable)?)?)
+}
+
+fn read_page(file: &Reader, extent: Extent) -> Result<Page> {
+    let bytes = file.read(extent).map_err(unreadable)?;
+    let (size, packed): (usize, &[u8]) = postcard::from_bytes(&bytes)?;
+    ensure!(size <= MAX_PAGE_BYTES, "a page of a listing is malformed");
+    let mut plain = vec![0; size];
+    Decompressor::new().deflate_decompress(packed, &mut plain)?;
+    Ok(postcard::from_bytes(&plain)?)
 }
 
 /// Each of several things, or else the error that came in their place.
@@ -141,11 +150,9 @@ fn each_of<I: IntoIterator>(all: Result<I>) -> impl Iterator<Item = Result<I::It
 
 /// Turns damage to a listing into a plain error. Unlike a damaged run, it is not something that the
 /// leader can repair, but the next launch makes a new one.
-pub fn unreadable(error: logstep_store::run::Error) -> anyhow::Error {
+fn unreadable(error: Error) -> anyhow::Error {
     match error {
-        logstep_store::run::Error::Io { .. } => {
-            anyhow::Error::new(error).context("cannot read the list of inputs")
-        }
+        Error::Io { .. } => anyhow::Error::new(error).context("cannot read the list of inputs"),
         _ => anyhow::anyhow!(
             "cannot read the list of inputs: {error}; check this host's mount, and run the job again"
         ),

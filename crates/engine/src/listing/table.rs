@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
     sync::Arc,
 };
 
@@ -12,11 +11,11 @@ use logstep_io::{
     sync::{Condvar, Mutex},
     time::Instant,
 };
-use logstep_protocol::saved::listing::{BatchId, Listing};
-use logstep_store::run::{Extent, Folder};
+use logstep_protocol::saved::listing::Listing;
+use logstep_store::run::Folder;
 use logstep_timing::{OVERDUE, POLL};
 
-use super::pages::{self, Page, Stored};
+use super::pages::{Page, Pages};
 
 /// Tasks are dealt in ranges, so a node's next few are mostly on a page that it has just read.
 const CACHED_PAGES: usize = 8;
@@ -25,24 +24,9 @@ const CACHED_PAGES: usize = 8;
 pub struct ItemTable {
     folder: Folder,
     /// Each listing by its first task.
-    listings: Mutex<BTreeMap<u64, Location>>,
+    listings: Mutex<BTreeMap<u64, Listing>>,
     has_grown: Condvar,
     recent: Mutex<VecDeque<Arc<Page>>>,
-}
-
-/// Where one listing lies.
-#[derive(Clone)]
-struct Location {
-    /// The task after its last.
-    end: u64,
-    place: Place,
-    directory: Extent,
-}
-
-#[derive(Clone)]
-enum Place {
-    Memory(Arc<[u8]>),
-    File(BatchId),
 }
 
 impl ItemTable {
@@ -52,56 +36,25 @@ impl ItemTable {
         Self { folder, listings, has_grown, recent }
     }
 
-    /// Takes the serial run's listings, which lie in `pages`, each given by its tasks and its directory.
-    pub fn insert_in_memory(
-        &self,
-        pages: Vec<u8>,
-        listings: impl IntoIterator<Item = (Range<u64>, Extent)>,
-    ) {
-        let place = Place::Memory(pages.into());
-        for (tasks, directory) in listings {
-            self.insert(tasks, place.clone(), directory);
-        }
-    }
-
     /// Takes listings that nodes have made.
-    pub fn insert_stored(&self, listings: &[Listing]) {
-        for listing in listings {
-            self.insert(listing.task_range(), Place::File(listing.batch), listing.directory);
-        }
-    }
-
-    fn insert(&self, tasks: Range<u64>, place: Place, directory: Extent) {
-        self.listings.lock().insert(tasks.start, Location { end: tasks.end, place, directory });
+    pub fn insert(&self, listings: &[Listing]) {
+        self.listings.lock().extend(listings.iter().map(|it| (it.task_range().start, it.clone())));
         self.has_grown.notify_all();
     }
 
     /// Finds a task's listing, and waits briefly for it: a task may start just before the node has
     /// stored the listing that it belongs to.
-    fn await_location(&self, task: u64, cx: &Context) -> Result<Location> {
+    fn await_listing(&self, task: u64, cx: &Context) -> Result<Listing> {
         let mut listings = self.listings.lock();
         let began = Instant::now();
         while began.elapsed() < OVERDUE {
             match listings.range(..=task).next_back() {
-                Some((_, location)) if task < location.end => return Ok(location.clone()),
+                Some((_, it)) if task < it.task_range().end => return Ok(it.clone()),
                 _ => cx.check_wanted()?,
             }
             listings = self.has_grown.wait_timeout(listings, POLL.having_waited(began.elapsed()));
         }
         anyhow::bail!("task {task} is in no listing")
-    }
-
-    fn read_page(&self, task: u64, cx: &Context) -> Result<Page> {
-        let Location { place, directory, .. } = self.await_location(task, cx)?;
-        let stored = match &place {
-            Place::File(batch) => {
-                Stored::File(self.folder.open(&batch.file()).map_err(pages::unreadable)?)
-            }
-            Place::Memory(pages) => Stored::Memory(pages),
-        };
-        let directory = stored.directory(directory)?;
-        let before = &directory[..directory.partition_point(|&(first, _)| first <= task)];
-        before.last().map_or(Ok(Page::new()), |&(_, page)| stored.page(page))
     }
 }
 
@@ -114,7 +67,8 @@ impl Items for ItemTable {
         if let Some(found) = self.recent.lock().iter().find_map(find) {
             return Ok(found);
         }
-        let page = Arc::new(self.read_page(task, cx)?);
+        let page =
+            Arc::new(Pages::open(&self.await_listing(task, cx)?, &self.folder)?.page_of(task)?);
         let mut recent = self.recent.lock();
         recent.truncate(CACHED_PAGES - 1);
         recent.push_front(page.clone());

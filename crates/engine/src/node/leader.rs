@@ -100,14 +100,14 @@ impl Leader {
         self.advance();
         self.usage.add(mem::take(&mut report.usage));
         let now = self.started.elapsed();
-        let is_storage_stalled = self.node_state.memory.lock().is_storage_stalled;
+        let host_status = self.node_state.uplink.host_status();
         let (orders, renewal) = match &mut self.state {
             State::Loading(vigil, _) | State::Recovering(vigil, _) => {
-                vigil.handle_storage_stall(is_storage_stalled);
+                vigil.handle_host_status(host_status);
                 vigil.handle_report(report, now)
             }
             State::Leading(leading) => {
-                leading.coordinator.handle_storage_stall(is_storage_stalled);
+                leading.coordinator.handle_host_status(host_status);
                 leading.decide(report, &mut self.usage, &self.node_state, now)
             }
             State::Changing => unreachable!("a change of state was left unfinished"),
@@ -186,7 +186,7 @@ impl Leading {
         if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
             self.coordinator.handle_storage_delay(delay, now);
         }
-        self.coordinator.handle_epoch_due(node_state.memory.lock().is_epoch_due);
+
         self.coordinator.handle_report(report, now);
         let orders = self.coordinator.poll_orders(now);
         for failure in self.coordinator.poll_findings() {

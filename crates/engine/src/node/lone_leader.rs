@@ -40,8 +40,8 @@ impl LoneLeader {
         let (to_host, told) = HostLine::tapped();
         let node_state = Arc::new(NodeState::new(spec, config, &endpoint, to_host));
         node_state.enter(&opening.view);
-        let (took, storage_read_bytes, tally) = Default::default();
-        let loaded = Loaded { dir: shared, took, storage_read_bytes, tally };
+        let (took, tally) = Default::default();
+        let loaded = Loaded { dir: shared, took, tally };
         let runtime = RuntimeSlot::default();
         let _ = runtime.set(JobRuntime::open(&node_state, loaded)?);
         let leader = Leader::new(node_state, runtime, opening, position);

@@ -31,10 +31,10 @@ const NICENESS: i32 = 5;
 pub fn start_workers(runtime: &Arc<JobRuntime>) -> Result<()> {
     for _ in 0..runtime.node_state.budget.threads {
         let runtime = runtime.clone();
-        panics::spawn("map", move || Worker::new(&runtime).run())?;
+        thread::spawn("map", move || Worker::new(&runtime).run())?;
     }
     let runtime = runtime.clone();
-    Ok(panics::spawn("spill", move || spill_ahead_of_need(&runtime))?)
+    Ok(thread::spawn("spill", move || spill_ahead_of_need(&runtime))?)
 }
 
 /// Spills map output shortly before its memory is full, so that the mappers need not wait.

@@ -243,6 +243,8 @@ impl Member<'_> {
         let mut evidence = node_state.meter.report(self.me);
         if !loaded {
             evidence.loading = u64::from(self.me.0).into();
+            let percent = node_state.uplink.host_status().loaded_percent;
+            evidence.loaded_percent.extend(percent.map(|percent| (self.me, percent)));
         }
         let claims = node_state.mapper.with_task_queue(|task_queue, now| {
             if task_queue.is_wedged(now) {
@@ -294,7 +296,7 @@ impl Member<'_> {
                         self.lister.start(batch, self.node_state.clone(), self.runtime.clone());
                     }
                 }
-                Command::Listed(listings) => self.node_state.items.insert_stored(&listings),
+                Command::Listed(listings) => self.node_state.items.insert(&listings),
                 Command::Release(manifests) => self.node_state.files.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
                     let tasks = map_output.tasks_in(&files);
@@ -327,6 +329,9 @@ impl Member<'_> {
 
     fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {
         self.node_state.monitor.handle_milestone(standing.milestone);
+        if standing.stuck == Some(self.me) {
+            self.node_state.uplink.tell_host(ToHost::Stuck);
+        }
         let retries = retries.into_iter().map(|(_, retry)| retry);
         self.node_state.mapper.with_task_queue(|task_queue, _| {
             task_queue.handle_health(self.me.0.into(), retries, &standing);

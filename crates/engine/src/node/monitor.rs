@@ -22,7 +22,7 @@ use logstep_protocol::message::health::{
 use logstep_store::run::KeyRange;
 use logstep_timing::{BATCH_TIME, CANCELLATION, OVERDUE, ROUND, SHORTEST_TICK};
 
-use crate::attempt::origin_of;
+use crate::errors::origin_of;
 use crate::host::{
     HostLine,
     messages::{NodeConfig, ToHost},

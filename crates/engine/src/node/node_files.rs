@@ -30,7 +30,7 @@ impl NodeFiles {
     pub fn new(state: &Path, uplink: Arc<Uplink>) -> Self {
         let node = uplink.id;
         let anchor = Anchor::with_alarm(state, move |wrong| {
-            uplink.tell_host(ToHost::WrongMount(wrong.to_string()));
+            uplink.tell_host(ToHost::WrongMount(wrong.0.clone()));
         });
         let (own_pieces, traffic, epoch, made) = Default::default();
         Self { anchor, own_pieces, traffic, node, epoch, made }

@@ -7,7 +7,7 @@ use logstep_api::{Context, Job};
 use logstep_collective::view::Epoch;
 use logstep_protocol::{
     file_names::Own,
-    message::{orders::WriteId, usage::Usage},
+    message::{health::Work, orders::WriteId, usage::Usage},
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -76,6 +76,8 @@ impl JobRuntime {
         keys: &KeyRange,
         durability: Durability,
     ) -> Result<Piece, Error> {
+        let _watched =
+            (durability == Durability::Passing).then(|| self.node_state.monitor.watch(Work::Spill));
         let (file, owner) = self.folders.runs.create(self.node_state.files.new_name(Own::Spill))?;
         let run = StoredRun::write(&self.slices(pieces, keys)?, keys, &file)?;
         if durability == Durability::Synced {
@@ -123,7 +125,7 @@ impl JobRuntime {
 
     /// Reads the plan from the shared files.
     pub fn open(node_state: &Arc<NodeState>, loaded: Loaded) -> Result<Arc<Self>> {
-        let Loaded { dir, took, storage_read_bytes, .. } = loaded;
+        let Loaded { dir, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
         let folders =
             Folders::new(&node_state.files.anchor, &plan.out, node_state.files.traffic.clone());
@@ -151,7 +153,7 @@ impl JobRuntime {
         });
         node_state.uplink.usage().add(Usage {
             shared_load: took,
-            storage_read_bytes,
+            storage_read_bytes: tally.read_bytes,
             ..Usage::default()
         });
         Ok(runtime)

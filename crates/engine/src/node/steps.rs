@@ -31,7 +31,7 @@ use super::{
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
 };
-use crate::attempt::is_storage_error;
+use crate::errors::is_storage_error;
 use crate::{
     output::{
         assembly::{self, Site},

@@ -19,7 +19,7 @@ pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Du
     // Find the listings in the log, since no leader sends them to a node outside the view.
     let log = CommitLog::anchored(&node_state.files.anchor, "trial");
     if let Some(ledger) = log.ledger(log.count()?)? {
-        node_state.items.insert_stored(&ledger.listings().cloned().collect::<Vec<_>>());
+        node_state.items.insert(&ledger.listings().cloned().collect::<Vec<_>>());
     }
     let run_some = |_: &()| {
         let (cx, began, mut amount) = (runtime.context(), Instant::now(), 0);

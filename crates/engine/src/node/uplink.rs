@@ -10,7 +10,10 @@ use logstep_io::{
     process,
     sync::{Mutex, MutexGuard, mpsc},
 };
-use logstep_protocol::message::{health::Failure, record::Halt, usage::Usage};
+use logstep_protocol::{
+    coordinator::HostStatus,
+    message::{health::Failure, record::Halt, usage::Usage},
+};
 use tokio::sync::Notify;
 
 use crate::host::{
@@ -23,6 +26,8 @@ pub struct Uplink {
     pub id: NodeId,
     /// The process that holds the shared files.
     pub host_pid: u32,
+    /// Whether the roster names other hosts too.
+    pub has_company: bool,
     /// Tells the event loop that it may have something to report.
     pub news: Notify,
     host_name: String,
@@ -30,6 +35,7 @@ pub struct Uplink {
     next_request: AtomicU64,
     /// The requests that the host has yet to answer.
     requests: Mutex<HashMap<RequestId, mpsc::Sender<Result<u64, i32>>>>,
+    host_status: Mutex<HostStatus>,
     stop: AtomicBool,
     failure: Mutex<Option<String>>,
     usage: Mutex<Usage>,
@@ -40,11 +46,13 @@ impl Uplink {
         Self {
             id: node_config.id,
             host_pid: process::parent_id(),
+            has_company: node_config.has_company,
             news: Notify::new(),
             host_name: node_config.host_name.clone(),
             to_host,
             next_request: AtomicU64::new(0),
             requests: Mutex::default(),
+            host_status: Mutex::default(),
             stop: AtomicBool::new(false),
             failure: Mutex::default(),
             usage: Mutex::default(),
@@ -71,6 +79,14 @@ impl Uplink {
         if let Some(waiting) = self.requests.lock().remove(&request_id) {
             let _ = waiting.send(answer);
         }
+    }
+
+    pub fn handle_host_status(&self, status: HostStatus) {
+        *self.host_status.lock() = status;
+    }
+
+    pub fn host_status(&self) -> HostStatus {
+        *self.host_status.lock()
     }
 
     pub fn request_stop(&self) {

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::parallel;
-use logstep_io::{fs, thread};
+use logstep_io::{fs, thread, time::Instant};
 use logstep_store::{
     run::{Error, Flaw, Folder},
     storage::is_local,
@@ -106,15 +106,19 @@ pub fn check_sizes(output: &Path) -> Result<()> {
 
 /// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
 /// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
+///
+/// The job's last write to any of them was before `quiet_since`. A file server may be slow to show
+/// the date of such a write, so no date is looked at until [`DATE_LAG`] has passed since then.
 pub fn inspect(
     list: &List,
     folder: &Folder,
     trusted: &[SystemTime],
     bookmarks: &Bookmarks,
+    quiet_since: Instant,
 ) -> Result<()> {
     let trusted = if is_small(list) { &[] } else { trusted };
     if !trusted.is_empty() && !is_local(folder.path()) {
-        thread::sleep(DATE_LAG);
+        thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
     }
     let look = || dates(list, folder).into_iter().collect::<Result<Vec<_>, _>>();
     let mut seen = look()?;
@@ -244,8 +248,8 @@ mod tests {
         }
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
         let bookmarks = Bookmarks::new(dir.path());
-        let inspect =
-            || (inspect(&list, &folder, &[date], &bookmarks).is_ok(), traffic.read.load(Relaxed));
+        let is_sound = || inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_ok();
+        let inspect = || (is_sound(), traffic.read.load(Relaxed));
 
         assert_eq!(inspect(), (true, 0));
         fs::write(&path, "sound").unwrap();

@@ -16,7 +16,7 @@ use logstep_protocol::message::record::Sealed;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Error, Folder},
-    storage::{is_io_error, is_local, refresh, sync_dir, until_seen},
+    storage::{is_io_error, is_listed, is_local, refresh, sync_dir, until_seen},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 
@@ -31,7 +31,7 @@ use crate::{
     state::{
         cleanup,
         commit_log::CommitLog,
-        files::{self, Folders, is_listed},
+        files::{self, Folders},
     },
 };
 
@@ -88,14 +88,11 @@ pub fn remove_work(state: &Path, sealed: &Sealed) {
 
 /// Does whatever the leader that sealed the output may not have lived to do.
 pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
-    if is_in_place(sealed) && !fs::exists(state.join("runs")) {
-        // An error or a cache may be hiding `runs`, so the rename may not be durable yet.
-        sync_name(&sealed.output)?;
-        // A node that woke after the clean-up may have written there since.
-        cleanup::remove_scratch(state);
-        return Ok(Fate::Published);
-    }
-    let fate = publish(state, commit_log, sealed, None)?;
+    let fate = match is_in_place(sealed) {
+        true => sync_name(&sealed.output).map(|()| Fate::Published)?,
+        false => publish(state, commit_log, sealed, None)?,
+    };
+    // Even if the leader did clear up, a node that woke later may have written there since.
     if fate == Fate::Published {
         remove_work(state, sealed);
     }
@@ -171,18 +168,18 @@ fn put_in_place(
     fs::read_dir(staging).with_context(|| unreadable(staging))?;
     // Delete the parts' original names, so that nothing can write to the output through them after
     // the check.
-    files::delete_all(&parts);
+    files::delete_output_files(&parts);
+    let quiet_since = Instant::now();
+    tracing::info!("the parts have lost their first names");
     report::write(state, commit_log, sealed);
+    tracing::info!("the report is written");
     if sealed.replaces.is_none() {
         check_output_is_free(output)?;
     }
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
-    inspection::inspect(
-        &List::read_sealed(folder, *list)?,
-        folder,
-        &trusted,
-        &Bookmarks::new(state),
-    )?;
+    let list = List::read_sealed(folder, *list)?;
+    inspection::inspect(&list, folder, &trusted, &Bookmarks::new(state), quiet_since)?;
+    tracing::info!("the last check is passed");
     replacement::make_room(sealed)?;
     // This replaces an empty folder, and fails on anything else.
     let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {

@@ -8,17 +8,18 @@ use std::{
 use logstep_api::{Input, Setting, parallel};
 use logstep_io::process;
 use logstep_protocol::saved::listing::Listing;
+use logstep_store::anchor::Anchor;
 use serde::Serialize;
 
 use super::JobReport;
-use crate::listing::pages;
+use crate::{listing::pages, state::files};
 
 pub const NAME: &str = "provenance.json";
 
 /// The files of a job's sources are named if there are at most this many.
 const MOST_NAMED: u64 = 1 << 15;
 
-/// Listings that are read at once. On a network file system each mostly waits.
+/// Batches of listings that are read at once. On a network file system each mostly waits.
 const THREADS: usize = 32;
 
 #[derive(Serialize)]
@@ -59,16 +60,20 @@ impl<'a> Provenance<'a> {
 fn files_of_sources(report: &JobReport, state: &Path) -> Vec<Input> {
     let count = AtomicU64::new(0);
     let has_room = |more: usize| count.fetch_add(more as u64, Relaxed) + more as u64 <= MOST_NAMED;
-    let read = |listing: &&Listing| {
-        let (mut files, items) = (Vec::new(), has_room(0).then(|| pages::items(listing, state))?);
-        for item in items {
+    let folder = files::listings(&Anchor::new(state));
+    // Hundreds of listings may share a batch, whose file is opened once.
+    let read = |batch: &&[&Listing]| {
+        let file = has_room(0).then(|| folder.open(&batch[0].batch.file()))?.ok()?;
+        let mut inputs = Vec::new();
+        for item in batch.iter().flat_map(|listing| pages::items_in(&file, listing)) {
             let (tasks, item) = item.ok().filter(|(_, item)| has_room(item.files.len()))?;
             let input = |(path, stamp): (PathBuf, _)| Input::file(&path, stamp, tasks.clone());
-            files.extend(item.files.into_iter().map(input));
+            inputs.extend(item.files.into_iter().map(input));
         }
-        Some(files)
+        Some(inputs)
     };
     let listings = Vec::from_iter(report.listings.values());
-    let files: Option<Vec<_>> = parallel::map_on(THREADS, &listings, read).into_iter().collect();
-    files.unwrap_or_default().concat()
+    let batches: Vec<_> = listings.chunk_by(|a, b| a.batch == b.batch).collect();
+    let inputs: Option<Vec<_>> = parallel::map_on(THREADS, &batches, read).into_iter().collect();
+    inputs.unwrap_or_default().concat()
 }

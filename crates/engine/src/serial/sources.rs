@@ -1,13 +1,15 @@
 //! Listing a job's sources for the reference run, with the task numbers that a cluster would give.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::Result;
-use logstep_api::{Job, NodeContext, Plan};
-use logstep_protocol::shape::reserved_for;
-use logstep_store::{ranges::RangeSet, run::Folder};
+use anyhow::{Context as _, Result};
+use logstep_api::{Context, Item, Items, Job, NodeContext, Plan, TaskId};
+use logstep_store::ranges::RangeSet;
 
-use crate::listing::{self, ItemTable, pages::Writer};
+use crate::listing;
+
+/// Every item, by its first task.
+struct AllItems(BTreeMap<u64, Item>);
 
 /// Completes the plan, lets `node` find the item of each task, and gives the tasks.
 pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<RangeSet> {
@@ -15,15 +17,23 @@ pub fn list_all(job: &dyn Job, plan: &mut Plan, node: &NodeContext) -> Result<Ra
     if plan.sources.is_empty() {
         return Ok((0..plan.tasks).into());
     }
-    let (mut writer, mut listings) = (Writer::after(0), Vec::new());
-    for (place, source) in (0..).zip(&plan.sources) {
-        let totals = listing::list(job, (place, source), |tasks, item| writer.add(tasks, item))?;
-        let first = reserved_for(place).start;
-        listings.push((first..first + totals.tasks, writer.end_listing()?));
+    let mut items = BTreeMap::new();
+    for source in (0..).zip(&plan.sources) {
+        listing::list(job, source, |tasks, item| {
+            items.insert(tasks.start, item);
+            Ok(())
+        })?;
     }
-    let tasks = listings.iter().map(|(tasks, _)| tasks.clone()).collect();
-    let table = ItemTable::new(Folder::new(Path::new(""), Default::default()));
-    table.insert_in_memory(writer.take_bytes(0), listings);
-    node.set_items(Arc::new(table));
+    let tasks = items.iter().map(|(&first, item)| first..first + item.tasks).collect();
+    node.set_items(Arc::new(AllItems(items)));
     Ok(tasks)
+}
+
+impl Items for AllItems {
+    fn item_of(&self, TaskId(task): TaskId, _: &Context) -> Result<(Item, u64)> {
+        let nearest = self.0.range(..=task).next_back();
+        let found = nearest.map(|(first, item)| (item.clone(), task - first));
+        let found = found.filter(|(item, place)| *place < item.tasks);
+        found.with_context(|| format!("task {task} is in no listing"))
+    }
 }

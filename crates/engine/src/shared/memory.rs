@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::SharedFile;
+use logstep_store::anchor::Anchor;
 
 /// An empty copy of the right size, and the path by which this host's processes can open it.
 pub(super) fn create(file: &SharedFile) -> Result<(File, PathBuf)> {
@@ -36,11 +37,13 @@ pub(super) fn links(files: &[SharedFile], copies: Vec<PathBuf>) -> Result<Vec<(S
     files.iter().zip(copies).map(link).collect()
 }
 
-/// Makes the folder of links.
-pub(super) fn name(dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
+/// Makes the folder of links, in the state folder. On a wrong mount, they would be gone as soon as
+/// that was mended.
+pub(super) fn name(state: &Anchor, dir: &Path, links: &[(String, PathBuf)]) -> Result<()> {
     let make = || {
         fs::create_dir_all(dir)?;
-        links.iter().try_for_each(|(name, target)| fs::symlink(target, dir.join(name)))
+        links.iter().try_for_each(|(name, target)| fs::symlink(target, dir.join(name)))?;
+        state.open(dir).map(drop)
     };
     // If this host starts just as the job ends, cleanup may delete the folder while it is being
     // filled. Try once more.

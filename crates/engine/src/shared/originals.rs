@@ -8,7 +8,7 @@ use logstep_net::allgather::Storage;
 use logstep_protocol::message::record::SharedFile;
 use logstep_store::anchor::Anchor;
 
-use crate::state::files::wrong_mount_in;
+use crate::errors::{is_not_found, wrong_mount_in};
 
 /// Reads the shared files from storage. A file is opened only when this host has to read some of
 /// it, which most hosts never do.
@@ -69,6 +69,9 @@ impl Storage for Originals {
         let read = self.try_read(file, at, buffer, sequential);
         read.map_err(|error| match wrong_mount_in(&error) {
             Some(wrong) => io::Error::other(wrong.clone()),
+            None if is_not_found(&error) => {
+                io::Error::new(io::ErrorKind::NotFound, format!("{error:#}"))
+            }
             None => io::Error::other(format!("{error:#}")),
         })
     }

@@ -46,7 +46,7 @@ async fn other_processes_open_the_copies_by_name_and_cannot_change_them() {
     let mut read_bytes = 0;
     for host in &mut hosts {
         let loaded = host.loaded().await.unwrap();
-        read_bytes += loaded.storage_read_bytes;
+        read_bytes += loaded.tally.read_bytes;
         let cat = Command::new("cat").args(["empty", "index"]).current_dir(&loaded.dir).output();
         assert!(cat.unwrap().stdout == index);
         let copy = fs::File::options().write(true).open(loaded.dir.join("index"));
@@ -78,7 +78,7 @@ async fn every_host_checks_a_checksum_and_storage_serves_the_file_once() {
     };
     let mut read_bytes = 0;
     for host in &mut load(&bytes) {
-        read_bytes += host.loaded().await.unwrap().storage_read_bytes;
+        read_bytes += host.loaded().await.unwrap().tally.read_bytes;
     }
     assert_eq!(read_bytes, 1 + bytes.len() as u64);
     bytes[5_000_000] ^= 1;

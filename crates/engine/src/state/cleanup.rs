@@ -16,7 +16,9 @@ use logstep_protocol::{
 use logstep_store::run::MARKER;
 
 use super::{
-    files::{Folders, SCRATCH, WITHDRAWN, delete_all, epoch_of, is_host, list},
+    files::{
+        Folders, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host, list,
+    },
     manifests::loose_files,
 };
 
@@ -97,7 +99,12 @@ pub fn remove_all(folders: &Folders, last: Epoch) {
     remove_if_empty(folders.listings.path());
     for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
         let entries = list(root, |name| is_made_by(name, last));
-        entries.iter().for_each(|entry| delete_all(&list(entry, |_| true)));
+        for entry in &entries {
+            match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
+                true => delete_output_files(&list(entry, |_| true)),
+                false => delete_all(&list(entry, |_| true)),
+            }
+        }
         delete_all(&entries);
         remove_if_empty(root);
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
     message::record::{Halt, Record, Sealed},
-    saved::ledger::Ledger,
+    saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
 };
 use logstep_store::{
@@ -22,9 +22,8 @@ pub struct CommitLog(Log);
 
 impl CommitLog {
     /// Touches nothing until it is used. No two processes that append may give the same `writer`.
-    pub fn open(state: &Path, writer: &str) -> Result<Self> {
-        let log = Log::open(state, writer);
-        log.map(Self).with_context(|| format!("cannot use the state folder {}", state.display()))
+    pub fn open(state: &Path, writer: &str) -> Self {
+        Self(Log::open(state, writer))
     }
 
     /// As [`Self::open`], for a process that already knows which state folder is the shared one.
@@ -56,10 +55,28 @@ impl CommitLog {
         })
     }
 
+    /// The first `records`, from the last to the first. Each is read only when it is asked for.
+    pub fn backwards(&self, records: u64) -> impl Iterator<Item = Result<Record>> {
+        (0..records).rev().map(|position| self.read(position))
+    }
+
     /// The seal that the log ends with, if it ends with one.
     pub fn last_seal(&self) -> Result<Option<Sealed>> {
-        let last = self.count()?.checked_sub(1).map(|last| self.read(last)).transpose()?;
+        let last = self.backwards(self.count()?).next().transpose()?;
         Ok(if let Some(Record::Sealed(sealed)) = last { Some(sealed) } else { None })
+    }
+
+    /// What the last phase left saved. It is nothing if `--overwrite` has discarded work since: what
+    /// is left of that shows with its launch's first phase.
+    pub fn last_progress(&self) -> Result<Progress> {
+        for record in self.backwards(self.count()?) {
+            match record? {
+                Record::Phase(phase) => return Ok(phase.progress),
+                Record::Epoch(opening) if !opening.launch.discards.is_empty() => break,
+                _ => {}
+            }
+        }
+        Ok(Progress::default())
     }
 
     /// Hands over some records in order.
@@ -76,8 +93,8 @@ impl CommitLog {
     /// The tasks that have failed for good since the last phase among the first `records`.
     pub fn bad_tasks(&self, records: u64) -> Result<RangeSet> {
         let mut bad = RangeSet::default();
-        for position in (0..records).rev() {
-            match self.read(position)? {
+        for record in self.backwards(records) {
+            match record? {
                 Record::Halt(Halt::BadTasks { tasks, .. }) => bad.add(&tasks),
                 Record::Phase(_) => break,
                 _ => {}
@@ -141,7 +158,7 @@ mod tests {
     #[test]
     fn a_halt_goes_past_the_leaders_own_phase_and_past_nothing_else() {
         let dir = tempfile::tempdir().unwrap();
-        let commit_log = CommitLog::open(dir.path(), "leader").unwrap();
+        let commit_log = CommitLog::open(dir.path(), "leader");
         let (entry, (usage, progress, unix_ms)) =
             (Entry::Discarded(Default::default()), Default::default());
         commit_log

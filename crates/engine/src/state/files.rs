@@ -30,8 +30,8 @@ use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
-    log::{Log, LogError},
-    run::{self, Folder, MARKER, Traffic},
+    log::Log,
+    run::{Folder, MARKER, Traffic},
 };
 
 /// The extension of a staging folder that was found damaged after its seal.
@@ -82,11 +82,14 @@ impl Folders {
         }
     }
 
-    /// Makes them, durably. A folder that this host sees wrongly is left as it is, so that it can still
-    /// plan the job for the others. Its nodes will meet the wrong mount, and have it excluded.
+    /// Makes them, durably. A folder that exists, and that this host sees wrongly, is left as it is, so
+    /// that it can still plan the job for the others. Its nodes will meet the wrong mount, and have it
+    /// excluded.
     pub fn create(&self) -> Result<()> {
         self.all().into_iter().try_for_each(|folder| match folder.make() {
-            Err(error) if WrongMount::of(&error).is_some() => Ok(()),
+            Err(error) if WrongMount::of(&error).is_some() && folder.is_on_shared_storage() => {
+                Ok(())
+            }
             made => made.with_context(|| format!("cannot create {}", folder.path().display())),
         })
     }
@@ -170,19 +173,6 @@ pub(crate) fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {
     errors.find_map(|error| WrongMount::of(&error).cloned()).map_or(Ok(()), Err)
 }
 
-/// The wrong mount that an error comes of, if any.
-pub(crate) fn wrong_mount_in(error: &anyhow::Error) -> Option<&WrongMount> {
-    error.chain().find_map(|error| {
-        let cause = match (error.downcast_ref(), error.downcast_ref()) {
-            (Some(run::Error::Io { cause, .. }), _) | (_, Some(LogError::Io { cause, .. })) => {
-                Some(cause)
-            }
-            _ => error.downcast_ref(),
-        };
-        cause.and_then(WrongMount::of)
-    })
-}
-
 /// What a folder holds under some names. Nothing, if it cannot be read.
 pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
@@ -190,15 +180,21 @@ pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf>
     entries.map(|entry| entry.path()).collect()
 }
 
-/// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.
-pub(crate) fn is_listed(path: &Path) -> bool {
-    let is_it = |name: &str| path.file_name().is_some_and(|own| own == name);
-    path.parent().is_some_and(|folder| !list(folder, is_it).is_empty())
-}
-
 /// A failure here costs only space, and the next sweep tries again.
 pub(crate) fn delete_all(paths: &[PathBuf]) {
     parallel::map(paths, |path| _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)));
+}
+
+/// The same for what lies in an abandoned output. One thread would delete a whole subfolder, which may
+/// have a file for each sample, so those are emptied by all.
+pub(crate) fn delete_output_files(paths: &[PathBuf]) {
+    let is_folder = |path: &PathBuf| {
+        fs::remove_file(path).is_err_and(|error| error.kind() == io::ErrorKind::IsADirectory)
+    };
+    for (folder, _) in paths.iter().zip(parallel::map(paths, is_folder)).filter(|it| it.1) {
+        delete_all(&list(folder, |_| true));
+        let _ = fs::remove_dir(folder);
+    }
 }
 
 /// Refuses to make a state folder of one in which the job would overwrite or delete something.
@@ -222,7 +218,7 @@ pub fn check_state_is_free(state: &Path) -> Result<()> {
     ];
     let is_there = |name: &str| fs::symlink_metadata(state.join(name)).is_ok();
     match OURS.into_iter().find(|name| is_there(name)) {
-        Some(name) if !fs::exists(Log::open(state, "")?.path(0)) => bail!(
+        Some(name) if !fs::exists(Log::open(state, "").path(0)) => bail!(
             "{} is not a job's state folder, and the job would need the name {name} in it: \
              choose a new folder for --state",
             state.display()

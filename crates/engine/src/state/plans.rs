@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -11,11 +12,12 @@ use anyhow::{Context, Result};
 use logstep_api::{FileStamp, Input, Layout, Setting, Source};
 use logstep_io::{
     fs::{self, File, Mapping},
-    time,
+    thread,
+    time::{self, Instant},
 };
 use logstep_protocol::{message::record::SharedFile, shape::Shape};
 use logstep_store::{anchor::Anchor, ranges::RangeSet, storage};
-use logstep_timing::CACHE_LIFE;
+use logstep_timing::{CACHE_LIFE, POLL, STORAGE_WAIT};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -92,7 +94,7 @@ pub fn read_out_folder(state: &Path, launch: u64) -> Result<PathBuf> {
 pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
     let path = shared_dir.join(SHARED_NAME);
     let open = || {
-        let file = File::open(&path)?.map_sealed()?;
+        let file = open_patiently(&path)?.map_sealed()?;
         let (node_plan, rest): (NodePlan, _) = decode((*file).as_ref())?;
         let sources = rest.get(node_plan.data_bytes..).context("it is cut short")?;
         let end = (*file).as_ref().len();
@@ -102,6 +104,19 @@ pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
         anyhow::Ok((node_plan, sections))
     };
     open().with_context(|| format!("cannot read the plan {}", path.display()))
+}
+
+/// The copy is in memory, but the link to it is on storage, which may fail for a while.
+fn open_patiently(link: &Path) -> io::Result<File> {
+    let deadline = Instant::now() + STORAGE_WAIT;
+    loop {
+        match File::open(link) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound && Instant::now() < deadline => {
+                thread::sleep(POLL.limit);
+            }
+            opened => return opened,
+        }
+    }
 }
 
 impl Dependencies {

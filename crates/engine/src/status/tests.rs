@@ -4,14 +4,14 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, View};
 use logstep_net::Endpoint;
 use logstep_protocol::{
     message::{
-        record::{Launch, SavedPhase},
+        record::{Launch, Record, SavedPhase},
         usage::Usage,
     },
     saved::entry::Entry,
 };
 use tempfile::TempDir;
 
-use logstep_store::sum::Sum;
+use logstep_store::{log::Log, sum::Sum};
 
 use super::*;
 use crate::host::secret;
@@ -26,7 +26,7 @@ fn state(records: &[Record]) -> TempDir {
 }
 
 fn append(dir: &TempDir, records: &[Record]) {
-    let log = Log::open(dir.path(), "test").unwrap();
+    let log = Log::open(dir.path(), "test");
     for record in records {
         log.append(log.len(0).unwrap(), &postcard::to_stdvec(record).unwrap()).unwrap();
     }

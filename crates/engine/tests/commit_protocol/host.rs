@@ -92,7 +92,7 @@ impl Setting {
         let last = epochs.opened().unwrap().opening.clone();
         if let Some(sealed) = epochs.sealed() {
             machine::set_date(Duration::from_millis(sealed.unix_ms));
-            if finish(&self.spec, &last.launch, sealed)? {
+            if finish(&self.spec, &last.launch, sealed, false)? {
                 machine::claim(Claim::Complete);
                 return Ok(());
             }
@@ -125,6 +125,7 @@ impl Setting {
             id: NodeId { host: view.hosts[0].id, serial: 0 },
             address: view.hosts[0].address,
             host_name: String::new(),
+            has_company: view.hosts.len() > 1,
             secret: Secret::new([0; 32]),
             state_place: None,
             threads: 1,

@@ -56,7 +56,7 @@ impl Logged {
     /// Reads the log, and checks all that must hold of it alone.
     pub fn read(storage: &Storage, scenario: Scenario) -> Result<Rc<Self>> {
         let read = || {
-            let (log, mut logged) = (CommitLog::open(STATE.as_ref(), "checker")?, Self::default());
+            let (log, mut logged) = (CommitLog::open(STATE.as_ref(), "checker"), Self::default());
             let (count, mut is_open, mut ledger) = (log.count()?, false, None);
             for position in 0..count {
                 let record = log.read(position)?;

@@ -241,11 +241,7 @@ impl OpenFile for Handle {
 impl Clock for Model {
     fn now(&self) -> Instant {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        *START + self.uptime()
-    }
-
-    fn uptime(&self) -> Duration {
-        HOST.with_borrow(|host| host.slept)
+        *START + HOST.with_borrow(|host| host.slept)
     }
 
     fn date(&self) -> SystemTime {
@@ -264,7 +260,7 @@ impl Clock for Model {
 
 /// A host's threads run one after another.
 impl Threads for Model {
-    fn spawn(&self, _: Option<String>, routine: Routine<'static>) -> io::Result<()> {
+    fn spawn(&self, _: &str, routine: Routine<'static>) -> io::Result<()> {
         routine();
         Ok(())
     }

@@ -129,11 +129,6 @@ macro_rules! flag_setters {
 }
 
 impl OpenOptions {
-    /// Options with nothing set.
-    pub fn new() -> Self {
-        Self::default()
-    }
-
     flag_setters!(read, write, append, truncate, create, create_new);
 
     /// The permission bits of a file that is created.

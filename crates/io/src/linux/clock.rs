@@ -15,10 +15,6 @@ impl Clock for Linux {
         Instant::now()
     }
 
-    fn uptime(&self) -> Duration {
-        clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
-    }
-
     fn date(&self) -> SystemTime {
         SystemTime::now()
     }

@@ -18,9 +18,8 @@ thread_local! {
 }
 
 impl Threads for Linux {
-    fn spawn(&self, name: Option<String>, routine: Routine<'static>) -> io::Result<()> {
-        let builder = name.into_iter().fold(thread::Builder::new(), thread::Builder::name);
-        let started = builder.spawn(|| {
+    fn spawn(&self, name: &str, routine: Routine<'static>) -> io::Result<()> {
+        let started = thread::Builder::new().name(name.to_owned()).spawn(|| {
             Linux.abort_on_panic(true);
             routine();
         });

@@ -54,22 +54,6 @@ impl<T> SyncSender<T> {
     pub fn try_send(&self, message: T) -> Result<(), TrySendError<T>> {
         self.0.try_send(message).inspect(|()| self.1.0.wake_all())
     }
-
-    /// Waits for room, and fails only if the receiver has gone.
-    pub fn send(&self, message: T) -> Result<(), SendError<T>> {
-        if !machine::is_simulated() {
-            return self.0.send(message);
-        }
-        let mut unsent = Some(message);
-        self.1.0.wait_for(|| match self.try_send(unsent.take()?) {
-            Ok(()) => Some(Ok(())),
-            Err(TrySendError::Disconnected(message)) => Some(Err(SendError(message))),
-            Err(TrySendError::Full(message)) => {
-                unsent = Some(message);
-                None
-            }
-        })
-    }
 }
 
 impl<T> Receiver<T> {

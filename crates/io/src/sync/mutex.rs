@@ -103,19 +103,7 @@ impl Condvar {
         MutexGuard { inner: waited.0, release }
     }
 
-    /// Waits for as long as a condition holds.
-    pub fn wait_while<'a, T>(
-        &self,
-        mut guard: MutexGuard<'a, T>,
-        mut holds: impl FnMut(&mut T) -> bool,
-    ) -> MutexGuard<'a, T> {
-        while holds(&mut guard) {
-            guard = self.wait(guard);
-        }
-        guard
-    }
-
-    /// The same, for a limited time. The condition may therefore still hold.
+    /// Waits for as long as a condition holds, but no longer than `limit`.
     pub fn wait_timeout_while<'a, T>(
         &self,
         mut guard: MutexGuard<'a, T>,

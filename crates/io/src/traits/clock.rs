@@ -10,9 +10,6 @@ pub trait Clock: Sync {
     /// The monotonic clock.
     fn now(&self) -> Instant;
 
-    /// The time since the machine started, which all its processes agree on.
-    fn uptime(&self) -> Duration;
-
     /// The date, which may differ from machine to machine.
     fn date(&self) -> SystemTime;
 

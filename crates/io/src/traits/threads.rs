@@ -8,7 +8,7 @@ pub type Routine<'a> = Box<dyn FnOnce() + Send + 'a>;
 /// A process's threads and event loops.
 pub trait Threads: Sync {
     /// Starts a thread that nobody waits for. A panic on it aborts the process.
-    fn spawn(&self, name: Option<String>, routine: Routine<'static>) -> io::Result<()>;
+    fn spawn(&self, name: &str, routine: Routine<'static>) -> io::Result<()>;
 
     /// Runs each routine on a thread of its own, and returns when all have ended. The caller runs
     /// those for which the system has no thread. A panic means what it would on the calling thread.

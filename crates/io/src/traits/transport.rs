@@ -4,20 +4,19 @@ use std::{
     fmt::Debug,
     io::{self, IoSlice},
     net::{IpAddr, SocketAddr},
-    pin::Pin,
     task::{Context, Poll},
     time::Duration,
 };
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use super::BoxFuture;
+
 /// The half of a connection that reads.
 pub type ReadHalf = Box<dyn Inlet>;
 
 /// The half of a connection that writes. Dropping it ends the peer's stream.
 pub type WriteHalf = Box<dyn Outlet>;
-
-type Calling<'a, T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send + 'a>>;
 
 /// Opens connections. All calls are made on an event loop.
 pub trait Transport: Sync {
@@ -30,7 +29,7 @@ pub trait Transport: Sync {
         source: IpAddr,
         target: SocketAddr,
         patience: Duration,
-    ) -> Calling<'static, Box<dyn Connection>>;
+    ) -> BoxFuture<io::Result<Box<dyn Connection>>>;
 }
 
 /// An open port, until it is dropped.

@@ -69,17 +69,17 @@ impl<'a> Inflater<'a> {
         Self { input, used_bits: bit as usize % 8, window, tally: Tally::new(), text_bytes: 0 }
     }
 
-    /// Inflates up to the member's last block, or the first that starts at or after the file offset
-    /// `end`. `keep` gets the tokens, and the file offset that has been reached.
+    /// Inflates up to the member's last block, or the first at whose file offset `is_end` is true.
+    /// `keep` gets the tokens, and the file offset that has been reached.
     pub fn run(
         mut self,
-        end: u64,
+        mut is_end: impl FnMut(u64) -> bool,
         mut keep: impl FnMut(&[u8], u64) -> Result<()>,
     ) -> Result<Outline> {
         let (start, mut tokens) = (self.bit(), [[0; 4]; BATCH_TOKENS]);
         let (end, last_byte) = loop {
             let here = (self.bit(), *self.input.peek(1)?.first().context(INVALID)?);
-            if here.0.div_ceil(8) >= end {
+            if is_end(here.0.div_ceil(8)) {
                 break here;
             }
             let mut header = self.read(HEADER_BYTES, |bits, _| Header::read(bits))?;

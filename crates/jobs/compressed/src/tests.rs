@@ -80,7 +80,9 @@ fn skim_in_slices(
     let (mut text, mut ends, mut scouted_bytes) = (Vec::new(), Vec::<Bookmark>::new(), 0);
     for start in (0..size).step_by(slice as usize) {
         let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
-        guess(start..start + slice).into_iter().try_for_each(|bytes| skim.scout(bytes))?;
+        guess(start..start + slice)
+            .into_iter()
+            .try_for_each(|bytes| skim.scout(bytes, &mut || false))?;
         let from = ends.last().cloned().unwrap_or_default();
         let mut skimmed = skim.walk(&from, End::Offset(start + slice), 2)?;
         let own = read_all(|out| skimmed.text.read(out))?;
@@ -89,9 +91,14 @@ fn skim_in_slices(
             own.iter().filter(|&&it| it == b'\n').count().div_ceil(2) as u64
         );
 
-        // The same slice again, by its records. The last may end in the middle of one.
+        // The same slice again, by its records. The last may end in the middle of one. This time
+        // scouting is stopped early.
         let mut skim = Skim::new(&file, size, memory_bytes, &|| Ok(()))?;
-        guess(start..start + slice).into_iter().try_for_each(|bytes| skim.scout(bytes))?;
+        let mut looks = 0..start / slice % 16;
+        let can_walk = &mut || looks.next().is_none();
+        guess(start..start + slice)
+            .into_iter()
+            .try_for_each(|bytes| skim.scout(bytes, can_walk))?;
         let mut again = skim.walk(&from, End::Records(skimmed.records), 2)?;
         assert!(own.starts_with(&read_all(|out| again.text.read(out))?));
         text.extend(own);

@@ -78,8 +78,7 @@ mod tests {
 
     #[test]
     fn an_empty_file_is_a_header_and_an_end_marker() {
-        let mut file = Vec::new();
-        Writer::new("@HD\tVN:1.6\n").unwrap().finish(&mut file).unwrap();
+        let file = Writer::new("@HD\tVN:1.6\n").unwrap().finish().unwrap();
         let header = Head::read(&file[FILE_DEFINITION_BYTES..]).unwrap();
         let marker = &file[FILE_DEFINITION_BYTES + header.bytes()..];
         let head = Head::read(marker).unwrap();

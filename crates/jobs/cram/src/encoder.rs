@@ -1,4 +1,4 @@
-//! From the sorted reads of one region to containers.
+//! From the sorted reads to containers.
 
 use anyhow::{Context, Result, ensure};
 use memmap2::MmapOptions;
@@ -9,28 +9,17 @@ use crate::{
     htslib::Writer,
 };
 
-/// How often to look for finished containers. A look costs a few system calls.
-const READS_PER_LOOK: u64 = 1024;
-
-/// Encodes reads that come in order of position, and hands each container to `sink`.
+/// Encodes reads that come in order of position. It holds their containers in memory.
 ///
 /// htslib adapts its codecs as it goes, so the bytes depend on all reads since the encoder was made.
-pub struct Encoder<S> {
+pub struct Encoder {
     writer: Writer,
-    reads: u64,
-    /// What htslib has written and `sink` has not been given.
-    pending: Vec<u8>,
-    sink: S,
 }
 
-impl<S: FnMut(&[u8]) -> Result<()>> Encoder<S> {
+impl Encoder {
     /// For a file with this SAM header, less its `@SQ` lines. Containers name contigs by number.
-    pub fn new(header: &str, sink: S) -> Result<Self> {
-        let (mut writer, mut pending) = (Writer::new(header)?, Vec::new());
-        writer.drain(&mut pending)?;
-        ensure!(pending.len() >= FILE_DEFINITION_BYTES, "htslib has not started the CRAM");
-        pending.drain(..FILE_DEFINITION_BYTES);
-        Ok(Self { writer, reads: 0, pending, sink })
+    pub fn new(header: &str) -> Result<Self> {
+        Ok(Self { writer: Writer::new(header)? })
     }
 
     /// Gives the reference's letters from `start` on, once for each contig. They must reach under
@@ -44,31 +33,18 @@ impl<S: FnMut(&[u8]) -> Result<()>> Encoder<S> {
 
     /// Adds a read.
     pub fn write(&mut self, record: &Record) -> Result<()> {
-        self.writer.write(record)?;
-        self.reads += 1;
-        if self.reads.is_multiple_of(READS_PER_LOOK) {
-            self.writer.drain(&mut self.pending)?;
-            hand_over(&mut self.pending, &mut self.sink)?;
-        }
-        Ok(())
+        self.writer.write(record)
     }
 
-    /// Encodes the last reads.
-    pub fn finish(mut self) -> Result<()> {
-        self.writer.finish(&mut self.pending)?;
-        hand_over(&mut self.pending, &mut self.sink)?;
-        ensure!(self.pending.is_empty(), "htslib has left a container unfinished");
-        Ok(())
-    }
-}
-
-/// Takes the whole containers out of `pending`, and passes on those that have reads.
-fn hand_over(pending: &mut Vec<u8>, sink: &mut impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-    while let Some(head) = Head::read(pending) {
-        if head.records > 0 {
-            sink(&pending[..head.bytes()])?;
+    /// Encodes the last reads, and gives all containers that have any.
+    pub fn finish(self) -> Result<Vec<Vec<u8>>> {
+        let (file, mut containers) = (self.writer.finish()?, Vec::new());
+        let mut rest = file.get(FILE_DEFINITION_BYTES..).context("htslib has written no CRAM")?;
+        while let Some(head) = Head::read(rest) {
+            containers.extend((head.records > 0).then(|| rest[..head.bytes()].to_vec()));
+            rest = &rest[head.bytes()..];
         }
-        pending.drain(..head.bytes());
+        ensure!(rest.is_empty(), "htslib has left a container unfinished");
+        Ok(containers)
     }
-    Ok(())
 }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Result, bail};
 use hts_sys as sys;
 pub use reader::{Container, Handle, StoredRead};
-pub use writer::Writer;
+pub use writer::{READS_PER_CONTAINER, Writer};
 
 unsafe extern "C" {
     fn logstep_cram_declare(file: *mut sys::htsFile, contig: c_int) -> c_int;
@@ -22,6 +22,7 @@ unsafe extern "C" {
         bases: *mut c_char,
         length: i64,
     ) -> c_int;
+    fn logstep_cram_choose_codecs(file: *mut sys::htsFile);
     fn logstep_cram_close(file: *mut sys::htsFile) -> c_int;
 }
 

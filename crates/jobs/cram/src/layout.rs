@@ -33,8 +33,7 @@ pub struct IndexEntry {
 impl Frame {
     /// `header` must have the read groups that the containers were encoded with.
     pub fn new(header: &str) -> Result<Self> {
-        let mut start = Vec::new();
-        Writer::new(header)?.finish(&mut start)?;
+        let mut start = Writer::new(header)?.finish()?;
         let head = start.get(FILE_DEFINITION_BYTES..).and_then(Head::read);
         let bytes = FILE_DEFINITION_BYTES + head.context("htslib has written no header")?.bytes();
         Ok(Self { end: start.split_off(bytes), start })

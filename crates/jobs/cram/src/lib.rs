@@ -1,8 +1,8 @@
 //! Writes one CRAM file from containers that many processes have encoded, and reads BAM and CRAM.
 //!
 //! A CRAM file is a header, containers that each stand alone, and an end marker. An [`Encoder`]
-//! turns the sorted reads of one region into containers, with htslib. A [`Frame`] around the
-//! containers of all regions makes a file, and their [`IndexEntry`]s its index. A [`Reader`] gives the reads of any
+//! turns some sorted reads into containers, with htslib. A [`Frame`] around the
+//! containers of all encoders makes a file, and their [`IndexEntry`]s its index. A [`Reader`] gives the reads of any
 //! stretch of a BAM or CRAM file.
 
 mod container;
@@ -13,7 +13,7 @@ mod reader;
 mod record;
 
 pub use encoder::Encoder;
-pub use htslib::StoredRead;
+pub use htslib::{READS_PER_CONTAINER, StoredRead};
 pub use layout::{Frame, IndexEntry};
 pub use reader::{Bookmark, Reader, Reference};
 pub use record::{Position, Record, flags};

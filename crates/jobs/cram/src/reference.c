@@ -35,6 +35,20 @@ int logstep_cram_lend(htsFile *file, int contig, char *bases, int64_t length) {
     return 0;
 }
 
+/* htslib tries every codec on every data series of a file's first containers, and an encoder of ours
+ * makes no others. So it is told which are worth trying. Stored bases are few, and keep them all. */
+void logstep_cram_choose_codecs(htsFile *file) {
+    for (int series = 0; series < DS_END; series++) {
+        int *codecs = &file->fp.cram->m[series]->revised_method;
+        switch (series) {
+        case DS_QS: *codecs = 1 << RANS1; break;
+        case DS_RN: *codecs = 1 << GZIP; break;
+        case DS_BA: case DS_IN: case DS_SC: break;
+        default: *codecs = 1 << RANS0 | 1 << RANS1;
+        }
+    }
+}
+
 /* Encodes any last reads, takes back all that was lent, and closes the file. */
 int logstep_cram_close(htsFile *file) {
     refs_t *references = file->fp.cram->refs;

@@ -38,6 +38,7 @@ use crate::{
     pileup,
     qc::Tally,
     sheet::{self, Folders, Format, Lane, Stamps},
+    sieve::RegionReads,
     slice::Slice,
     study::Study,
 };
@@ -52,7 +53,11 @@ pub struct Campaign {
     index: OnceLock<Index>,
     study: OnceLock<Study>,
     dictionary: OnceLock<Dictionary>,
+    /// The threads that are aligning, or reducing the last stage.
     crew: Crew,
+    /// Those that are reducing the first stage. They are counted apart because the map goes on
+    /// meanwhile, and it must not keep a wave from ending soon.
+    weighers: Crew,
 }
 
 /// What turns reads into genotypes.
@@ -71,9 +76,9 @@ impl Campaign {
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
-        let (index, study, dictionary, crew) = Default::default();
+        let (index, study, dictionary, crew, weighers) = Default::default();
         let folders = Folders::new(sheet::folder_of(&sheet));
-        Self { reference, sheet, folders, options, index, study, dictionary, crew }
+        Self { reference, sheet, folders, options, index, study, dictionary, crew, weighers }
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -176,17 +181,17 @@ impl Job for Campaign {
 
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let _place = self.weighers.join();
         let mut weigher = Weigher::new(genome, study, &self.options, cx.shared_dir());
         while let Some(mut values) = pairs.next_key()? {
             match Bin::of_key(values.key()).filter(|_| self.options.cram) {
-                Some((sample, Bin::Region(region))) => {
-                    let cram = self.cram(sample, cx)?;
-                    cram.append_region(region, &mut values, out, |reads| {
-                        weigher.weigh(region, reads)
-                    })?;
-                    weigher.send(sample, region, out)?;
+                Some((sample, bin)) => {
+                    let weigh = |region, reads: &mut dyn RegionReads| weigher.weigh(region, reads);
+                    self.cram(sample, cx)?.append(bin, &mut values, &self.weighers, out, weigh)?;
+                    if let Bin::Region(region) = bin {
+                        weigher.send(sample, region, out)?;
+                    }
                 }
-                Some((sample, bin)) => self.cram(sample, cx)?.append(bin, &mut values, out)?,
                 None => weigher.take(&mut values, out)?,
             }
         }

@@ -5,10 +5,11 @@
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
 //! | map | emits every read whole, coded against the reference | [`emitter`], [`whole`] |
-//! | chain | gives the caller its values, flags duplicates, and encodes a [`Bin`] as containers | [`tee`], [`duplicates`], [`sam`] |
+//! | chain | gives the caller its values, flags duplicates, and encodes a [`Bin`] as containers | [`tee`], [`duplicates`], [`batch`], [`sam`] |
 //! | | appends them to the sample's file | [`section`] |
 //! | reduce | writes the file's index | [`Cram::index`] |
 
+mod batch;
 mod bin;
 mod cigar;
 mod duplicates;
@@ -38,6 +39,7 @@ pub use self::{
 use self::{files::SummedFile, header::Header, section::Section, tee::Tee};
 use crate::{
     Options,
+    crew::Crew,
     grid::{FileKey, FileKind},
     index::Dictionary,
     sheet::Sheet,
@@ -93,29 +95,27 @@ impl<'a> Cram<'a> {
         Ok(Emitter::new(self.header.genome, self.key.sample, read_group, self.options))
     }
 
-    /// Appends a region's reads to the file, while `weigh` takes the caller's values from among them.
-    pub fn append_region(
+    /// Appends a bin to the file, while `weigh` takes the caller's values from among a region's reads.
+    /// Idle threads of the reducers' `crew` help.
+    pub fn append(
         &self,
-        region: u32,
+        bin: Bin,
         values: &mut Values,
+        crew: &Crew,
         out: &mut dyn Emit,
-        weigh: impl FnOnce(&mut dyn RegionReads) -> Result<()>,
+        weigh: impl FnOnce(u32, &mut dyn RegionReads) -> Result<()>,
     ) -> Result<()> {
-        let (place, mut section) = ((self.options.caller.regions(), region), self.section());
-        let mut tee = Tee::new(&self.header, place, values, |it| section.push_container(it))?;
-        weigh(&mut tee)?;
-        tee.finish()?;
-        section.finish(self.key, Bin::Region(region), out)
-    }
-
-    /// Appends any other bin.
-    pub fn append(&self, bin: Bin, reads: &mut Values, out: &mut dyn Emit) -> Result<()> {
         let mut section = self.section();
         match bin {
-            Bin::Header => section.push(&Frame::new(&self.header.text())?.start),
-            Bin::End => section.push(&Frame::new(&self.header.without_contigs())?.end),
-            _ => tee::encode_unmapped(&self.header, reads, |it| section.push_container(it)),
-        }?;
+            Bin::Header => section.push(&Frame::new(&self.header.text())?.start)?,
+            Bin::Region(region) => {
+                let mut tee = Tee::new(self, crew, region, values, &mut section);
+                weigh(region, &mut tee)?;
+                tee.finish()?;
+            }
+            Bin::Unmapped(_) => Tee::new(self, crew, 0, values, &mut section).finish()?,
+            Bin::End => section.push(&Frame::new(&self.header.without_contigs())?.end)?,
+        }
         section.finish(self.key, bin, out)
     }
 

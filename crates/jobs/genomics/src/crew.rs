@@ -1,8 +1,8 @@
-//! Counts a node's busy threads, so that a long lane or a gVCF borrows only those that are idle.
+//! Counts a node's busy threads, so that a long lane, a deep region or a gVCF borrows only those that are idle.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// The threads that are aligning, or reducing the last stage.
+/// The threads that are at some kind of work.
 #[derive(Default)]
 pub struct Crew(AtomicUsize);
 

@@ -34,6 +34,7 @@ mod genotype;
 mod grid;
 mod haplotype;
 pub mod index;
+mod lanes;
 mod options;
 mod pile;
 mod pileup;

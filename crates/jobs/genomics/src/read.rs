@@ -45,9 +45,6 @@ impl Aligned<'_> {
         bases.clear();
         qualities.clear();
         if self.hit.reverse {
-            // Swaps A with T and C with G, so no other letter can turn into one of them.
-            let complement =
-                |base: u8| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
             reverse_into(self.read.bases, complement, bases);
             reverse_into(self.read.qualities, |quality| quality, qualities);
         } else {
@@ -86,6 +83,12 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
 fn mean_quality(qualities: &[u8]) -> u8 {
     let sum: u32 = qualities.iter().map(|&quality| u32::from(quality)).sum();
     ((sum / qualities.len().max(1) as u32) as u8).saturating_sub(b'!')
+}
+
+/// Swaps A with T and C with G, so no other letter can turn into one of them.
+#[inline(always)]
+pub fn complement(base: u8) -> u8 {
+    base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' }
 }
 
 /// Fills `out` with `text` backwards, a vector at a time.

@@ -36,7 +36,7 @@ impl Reading {
         let start_thread = Box::new(move || {
             let (shares, queue) = mpsc::channel::<Share>();
             let (mut storage, replica, events) = (storage.clone(), replica.clone(), events.clone());
-            thread::Builder::new().name("allgather-read".into()).spawn(move || {
+            thread::spawn("allgather-read", move || {
                 let mut buffer = Vec::new();
                 for (chunks, sequential) in queue {
                     let tell = |event| _ = events.send(event);

@@ -1,6 +1,12 @@
 //! One host's copy of the shared files, cut into chunks.
 
-use std::{io, sync::OnceLock};
+use std::{
+    io,
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use crc32fast::Hasher;
 use logstep_collective::swarm::Chunk;
@@ -16,6 +22,7 @@ pub struct Replica {
     places: Vec<Place>,
     /// Set once the chunk is stored.
     checksums: Vec<OnceLock<u32>>,
+    stored_chunks: AtomicUsize,
 }
 
 /// Where a chunk lies.
@@ -38,7 +45,14 @@ impl Replica {
                 bytes: (size - offset).min(CHUNK_BYTES as u64) as usize,
             }));
         }
-        Ok(Self { files, checksums: vec![OnceLock::new(); places.len()], places })
+        let checksums = vec![OnceLock::new(); places.len()];
+        Ok(Self { files, places, checksums, stored_chunks: AtomicUsize::new(0) })
+    }
+
+    /// How much of it is stored.
+    pub fn percent(&self) -> u8 {
+        let stored = self.stored_chunks.load(Relaxed);
+        (100 * stored).checked_div(self.places.len()).unwrap_or(100) as u8
     }
 
     /// The files, in the order that they were given.
@@ -84,7 +98,7 @@ impl Replica {
             self.files[place.file].write_all_at(bytes, place.offset).map_err(|error| {
                 io::Error::other(format!("cannot hold the shared files in memory: {error}"))
             })?;
-            _ = stored.set(checksum);
+            self.stored_chunks.fetch_add(stored.set(checksum).is_ok().into(), Relaxed);
         }
         Ok(())
     }

@@ -1,3 +1,5 @@
+use logstep_collective::view::{Epoch, Host, HostId, Node};
+
 use super::*;
 
 const SEQUENCE: SequenceId = SequenceId(7);
@@ -84,4 +86,27 @@ fn while_storage_is_slow_only_the_first_task_that_waits_catches_up() {
     assert_eq!(broker.handle_ask(second, OWN, PATIENCE), BrokerReply::Expected);
     assert_eq!(broker.handle_ask(first, OWN, PATIENCE), BrokerReply::Start(cursor(0)));
     assert_eq!(broker.handle_ask(second, OWN, PATIENCE), BrokerReply::Expected);
+}
+
+#[test]
+fn one_host_brokers_a_whole_shard_on_all_its_nodes() {
+    let host = |id| Host {
+        id: HostId(id),
+        address: ([10, 0, 0, 1], id as u16).into(),
+        build: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 30,
+        nodes: (0..3).map(|serial| Node { serial, port: 0 }).collect(),
+    };
+    let view = View::new(Epoch(1), (0..7).map(host).collect());
+    let mut brokers = BTreeMap::<_, BTreeSet<_>>::new();
+    for sequence in (0..1000).map(SequenceId) {
+        let Rank(rank) = broker_of(sequence, &view).unwrap();
+        brokers.entry(shard_of(sequence, shard_bits(7))).or_default().insert(rank);
+    }
+    assert_eq!(brokers.len(), 8);
+    for ranks in brokers.values() {
+        let first = ranks.first().unwrap() / 3 * 3;
+        assert!(ranks.iter().copied().eq(first..first + 3), "{ranks:?}");
+    }
 }

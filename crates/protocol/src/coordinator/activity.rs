@@ -115,11 +115,8 @@ impl Coordinator {
                 self.commits.request(Effect::PrepareOutput { write_id });
                 self.activity = Activity::Staging(write_id);
             }
-            Activity::Idle
-                if !self.is_stopping() && !self.is_epoch_due && self.levels.silent == 0 =>
-            {
-                self.start_wave(now)
-            }
+            Activity::Idle if self.is_stopping() || self.health.host_status.is_epoch_due => {}
+            Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
             unchanged => self.activity = unchanged,
         }
     }

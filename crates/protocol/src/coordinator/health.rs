@@ -11,7 +11,7 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, mem, time::Duration};
+use std::{collections::HashSet, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::{Exclusion, HostId, NodeId};
 use logstep_store::ranges::RangeSet;
@@ -21,13 +21,16 @@ use steps::FailedSteps;
 use tasks::FailedTasks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Memory, scheduler::Scheduler};
+use super::{HostStatus, Memory, scheduler::Scheduler};
 use crate::{
     judge::{Fault, Holdup, Judge, Speeds},
     members::Members,
     message::{
         evidence::Evidence,
-        health::{Failure, HealthOrders, HealthReport, Milestone, Running, StandingOrders},
+        health::{
+            Cause as FailureCause, Failure, HealthOrders, HealthReport, Milestone, Running,
+            StandingOrders,
+        },
     },
     saved::{ledger::Ledger, progress::LongestRunning},
 };
@@ -35,9 +38,8 @@ use crate::{
 /// The leader's view of what is going wrong, for one epoch.
 pub struct Health {
     pub keep_going: bool,
-    /// Whether storage has stopped answering the leader's host. If it answers no host, then what it
-    /// holds up is nobody's fault. And if it answers others, membership goes on without this one.
-    pub is_storage_stalled: bool,
+    /// Of the leader's host.
+    pub host_status: HostStatus,
     judge: Judge,
     tasks: FailedTasks,
     orphans: Orphans,
@@ -95,7 +97,7 @@ impl Health {
     pub fn new(speeds: Speeds, orphans: Orphans, members: &Members) -> Self {
         Self {
             keep_going: false,
-            is_storage_stalled: false,
+            host_status: HostStatus::default(),
             judge: Judge::new(speeds, members),
             tasks: FailedTasks::default(),
             orphans,
@@ -120,6 +122,8 @@ impl Health {
             xxh3_64_with_seed(key, hash ^ ledger.reduced(stage).len())
         });
         self.orders.standing.milestone = Milestone { waves, saves: ledger.saved_tasks().len() };
+        let next_key = |stage| Some(ledger.open(stage)?.1.to_vec());
+        self.judge.handle_next_keys(ledger.shape().stages().filter_map(next_key).collect());
     }
 
     /// Passes on what the nodes have measured, and what the job waits for.
@@ -130,7 +134,7 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
-        if !self.is_storage_stalled {
+        if !self.host_status.is_storage_stalled {
             self.judge.handle_evidence(evidence, holdup, members, now);
         }
     }
@@ -150,8 +154,8 @@ impl Health {
         members: &Members,
     ) -> Option<Renewal> {
         self.failures.early.extend(report.failures);
-        let without = self.judge.verdict(members, self.milestone(), || 0..1)?;
-        (!matches!(self.epoch, EpochState::Over)).then(|| self.end_epoch(without))
+        let is_due = !self.is_renewing() && self.judge.wants_an_epoch(members, self.milestone());
+        is_due.then(|| self.end_epoch(members, || 0..1))
     }
 
     /// Takes the nodes' failures and delays. Call it after the scheduler has taken the same
@@ -171,7 +175,7 @@ impl Health {
             self.handle_failure(failure, members, now);
         }
         self.judge.failing.handle_recovered(&report.recovered, members);
-        if self.is_storage_stalled {
+        if self.host_status.is_storage_stalled {
             self.steps.handle_outage(now);
         }
         if !self.is_renewing() {
@@ -185,6 +189,7 @@ impl Health {
         }
         self.longest = report.delays.longest;
         self.tend_tasks(scheduler, members, now);
+        self.look_for_a_hung_task(scheduler.task_time(), members, now);
 
         let failed = self.steps.avoided(self.milestone(), members);
         members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
@@ -194,13 +199,7 @@ impl Health {
 
     /// Ends the epoch if the judge has a verdict: between waves, or else once the hosts in question
     /// have held up the work under way for as long as it would take to do that again.
-    pub fn consult_judge(
-        &mut self,
-        is_busy: bool,
-        scheduler: &Scheduler,
-        members: &Members,
-        now: Duration,
-    ) {
+    pub fn consult_judge(&mut self, is_busy: bool, members: &Members, now: Duration) {
         let so_far = self.judge.held_up();
         let may_interrupt = match (&self.epoch, is_busy) {
             (EpochState::Ending { .. } | EpochState::Over, _) => false,
@@ -214,7 +213,7 @@ impl Health {
                 true
             }
         };
-        if may_interrupt && self.verdict(scheduler, members).is_some() {
+        if may_interrupt && self.judge.wants_an_epoch(members, self.milestone()) {
             self.renew(now, Cause::Verdict);
         }
     }
@@ -239,7 +238,7 @@ impl Health {
         now: Duration,
     ) -> Option<Renewal> {
         matches!(self.epoch, EpochState::Ending { at, .. } if now >= at)
-            .then(|| self.end_epoch(self.verdict(scheduler, members).unwrap_or_default()))
+            .then(|| self.end_epoch(members, || scheduler.some_done()))
     }
 
     /// The crashes and stalls that the leader has found itself, for its host to remember.
@@ -311,7 +310,10 @@ impl Health {
         if !self.failures.seen.insert(failure.id()) {
             return;
         }
-        self.judge.handle_failure(&failure, now);
+        // A task that was given up may only have been long, which says nothing of its host.
+        if !(failure.attempt.work.is_map() && failure.cause == FailureCause::Stall) {
+            self.judge.handle_failure(&failure, now);
+        }
         if failure.attempt.work.is_map() {
             return self.tasks.handle_failure(failure, now);
         }
@@ -339,8 +341,18 @@ impl Health {
         findings.faults.into_iter().for_each(|(host, fault)| self.judge.handle_fault(host, fault));
     }
 
-    fn verdict(&self, scheduler: &Scheduler, members: &Members) -> Option<Vec<Exclusion>> {
-        self.judge.verdict(members, self.milestone(), || scheduler.some_done())
+    fn look_for_a_hung_task(&mut self, usual: Option<Duration>, members: &Members, now: Duration) {
+        if let Some(longest) = &self.longest
+            && self.orders.standing.stuck.is_none()
+            && !self.host_status.is_storage_stalled
+            && self.tasks.has_stalled(longest, usual, now)
+        {
+            let hung = Running { silence: longest.age, ..longest.clone() };
+            let stall = steps::stall_of(&hung, u8::MAX, self.milestone(), members);
+            self.orders.standing.stuck = members.rank_of(hung.node);
+            self.failures.found.push(stall.clone());
+            self.handle_failure(stall, members, now);
+        }
     }
 
     fn renew(&mut self, at: Duration, cause: Cause) {
@@ -349,9 +361,8 @@ impl Health {
         }
     }
 
-    fn end_epoch(&mut self, without: Vec<Exclusion>) -> Renewal {
-        self.judge.close_cases();
+    fn end_epoch(&mut self, members: &Members, sample: impl Fn() -> Range<u64>) -> Renewal {
         self.epoch = EpochState::Over;
-        Renewal { without }
+        Renewal { without: self.judge.verdict(members, self.milestone(), sample) }
     }
 }

@@ -71,8 +71,10 @@ impl Map {
         members: &Members,
         closed: bool,
     ) -> Assignment {
-        let sequences = self.planner.sequences();
-        let mut assignment = self.scheduler.poll_assignment(ledger.shape(), sequences, closed);
+        let (sequences, at_once) =
+            (self.planner.sequences(), self.throttle.limit(members.threads()));
+        let mut assignment =
+            self.scheduler.poll_assignment(ledger.shape(), sequences, at_once, closed);
         assignment.pace.throttled = self.throttle.is_below(members.threads());
         assignment
     }

@@ -14,10 +14,7 @@ use crate::judge::Speeds;
 pub struct Memory {
     /// The hosts of the latest epoch, by seniority.
     hosts: Vec<(HostId, SocketAddr)>,
-    /// Whether its host is about to end this epoch, to let others in.
-    pub is_epoch_due: bool,
-    /// Whether storage has stopped answering its host.
-    pub is_storage_stalled: bool,
+
     pub(super) losses: Losses,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,
@@ -26,7 +23,6 @@ pub struct Memory {
 impl Memory {
     /// Takes each epoch that the node is in. `now` is by the node's own clock.
     pub fn handle_epoch(&mut self, view: &View, now: Duration) {
-        self.is_epoch_due = false;
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =
@@ -36,7 +32,7 @@ impl Memory {
             self.losses.add(now);
         }
         let has_lost_leader = self.hosts.first().is_some_and(|(id, _)| lost.contains(id));
-        self.orphans.handle_epoch(lost, has_lost_leader);
+        self.orphans.handle_epoch(lost, has_lost_leader, now);
         self.hosts = view.hosts.iter().map(|host| (host.id, host.address)).collect();
     }
 }

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 use logstep_api::Source;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{LISTING_COMMITS, OVERDUE};
+use logstep_timing::{Backoff, FOR_EVER, LISTING_COMMITS, OVERDUE};
 
 use crate::{
     members::Members,
@@ -193,9 +193,10 @@ impl Planner {
 
     /// A source may simply be large, so each further attempt is given four times as long.
     fn retry_the_overdue(&mut self, now: Duration) {
-        let patience = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
+        let first = OVERDUE.max(4 * self.experience.longest.unwrap_or(OVERDUE));
+        let patience = Backoff { first, factor: 4, limit: FOR_EVER };
         for attempt in self.attempts.values_mut().filter(|attempt| !attempt.is_overdue) {
-            if now - attempt.since > patience.saturating_mul(1 << (2 * attempt.stalls.min(8))) {
+            if now - attempt.since > patience.after(attempt.stalls.into()) {
                 self.retries.push(Attempt { stalls: attempt.stalls + 1, ..attempt.clone() });
                 attempt.is_overdue = true;
             }

@@ -143,10 +143,12 @@ impl Scheduler {
         is_withheld
     }
 
+    /// `at_once` is how many tasks can run at a time, given the threads and what storage allows.
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
         sequences: &Sequences,
+        at_once: u64,
         closed: bool,
     ) -> Assignment {
         let task_time = self.task_time();
@@ -171,7 +173,7 @@ impl Scheduler {
         self.pending.remove(&ahead);
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.
-        let next_deal = (2 * self.threads).max(now.len().saturating_add(ahead.len()));
+        let next_deal = (2 * at_once).max(now.len().saturating_add(ahead.len()));
         // Keep out the first half of what is pending too. A branch of the tree may be silent for
         // long, and meanwhile the others would be dealt the very tasks that it runs.
         let soon_dealt = next_deal.max(self.pending.len() / 2);

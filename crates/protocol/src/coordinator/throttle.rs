@@ -65,6 +65,11 @@ impl Throttle {
         Demand { now, ahead }
     }
 
+    /// How many of these threads the window can keep busy.
+    pub fn limit(&self, threads: u64) -> u64 {
+        threads.min(self.window as u64)
+    }
+
     /// Whether the window is too small to keep this many threads busy.
     pub fn is_below(&self, threads: u64) -> bool {
         self.window < threads as f64

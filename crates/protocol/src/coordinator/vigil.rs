@@ -8,7 +8,7 @@ use std::{mem, time::Duration};
 use logstep_collective::view::View;
 use logstep_timing::LONGEST_TICK;
 
-use super::{Memory, Renewal, health::Health, pacing::RecentLosses};
+use super::{HostStatus, Memory, Renewal, health::Health, pacing::RecentLosses};
 use crate::{
     judge::Holdup,
     members::Members,
@@ -39,9 +39,9 @@ impl Vigil {
         self.health.retire(memory);
     }
 
-    /// Takes whether storage has stopped answering the leader's host.
-    pub fn handle_storage_stall(&mut self, is_stalled: bool) {
-        self.health.is_storage_stalled = is_stalled;
+    /// Takes the status of the leader's host.
+    pub fn handle_host_status(&mut self, status: HostStatus) {
+        self.health.host_status = status;
     }
 
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.

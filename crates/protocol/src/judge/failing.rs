@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
     time::Duration,
 };
 
@@ -77,9 +78,15 @@ impl FailingHosts {
 
     /// Takes ranks on whose hosts a task has succeeded.
     pub fn handle_recovered(&mut self, ranks: &RangeSet, members: &Members) {
+        let mut has_io_passed = false;
         for host in members.hosts_of(ranks) {
             let streak = self.streaks.remove(&host.id).unwrap_or_default();
             self.chance_failures += streak.failures.iter().filter(|it| !it.is_crash()).count();
+            has_io_passed |= streak.failures.iter().any(|it| it.origin == Origin::Io);
+        }
+        // I/O errors that pass on one host are the file server's, and so may those of the others be.
+        for streak in self.streaks.values_mut().filter(|_| has_io_passed) {
+            streak.failures.retain(|it| it.origin != Origin::Io);
         }
     }
 
@@ -113,7 +120,15 @@ impl FailingHosts {
                 Cause::Error => conclusive.saturating_sub(own.len()),
                 _ => LONG_STREAK.saturating_sub(own.len()),
             };
-            if let Some(trial) = own.iter().rfind(|it| it.attempt.is_trial && lacking(it) == 0) {
+            // One task alone may have gone bad since it succeeded, as when its input is deleted. So
+            // another must have failed there in the same way.
+            let is_corroborated = |failure: &Failure| {
+                own.iter()
+                    .any(|it| it.attempt.work != failure.attempt.work && are_alike(it, failure))
+            };
+            let is_proof =
+                |it: &&&Failure| it.attempt.is_trial && lacking(it) == 0 && is_corroborated(it);
+            if let Some(trial) = own.iter().rfind(is_proof) {
                 let (attempt, error) = (&trial.attempt, trial.summary());
                 let reason =
                     format!("tasks fail there, and succeed on other hosts: {attempt}: {error}");
@@ -127,12 +142,10 @@ impl FailingHosts {
             let has_just_succeeded =
                 |it: &&&Failure| task_of(it).is_some_and(|it| unsaved.contains(it));
             let never_worked = own.iter().any(|it| !it.is_crash() && !it.has_worked);
-            // One task alone may have gone bad since it succeeded, as when its input is deleted.
-            let has_failed_several = own.iter().any(|it| it.attempt.work != own[0].attempt.work);
             if (streak.is_long || never_worked)
-                && has_failed_several
                 && streak.trials_due == 0
                 && let Some(failure) = own.iter().rfind(has_just_succeeded)
+                && is_corroborated(failure)
                 && let Some(task) = task_of(failure)
             {
                 streak.trials_due = lacking(failure).max(1);
@@ -181,6 +194,10 @@ impl FailingHosts {
         let rate = (failures + 0.25) / (failures + successes as f64 + 1.0);
         ((FALSE_POSITIVES.ln() / rate.ln()).ceil() as usize).clamp(LONG_STREAK + 1, LONGEST_STREAK)
     }
+}
+
+fn are_alike(one: &Failure, other: &Failure) -> bool {
+    discriminant(&one.cause) == discriminant(&other.cause) && one.origin == other.origin
 }
 
 fn task_of(failure: &Failure) -> Option<u64> {

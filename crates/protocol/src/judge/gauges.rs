@@ -8,7 +8,7 @@ use crate::message::evidence::{Direction, Links, Timed};
 
 /// Work is slow if it takes this many times as long as on the median host. Hosts of different ages
 /// differ by a factor of two, and are not sick.
-const SLOWER: f64 = 4.0;
+pub const SLOWER: f64 = 4.0;
 
 /// A host is lossy if even its best link has to send this share of its segments again.
 const LOSSY: f32 = 0.01;

@@ -22,6 +22,8 @@ pub struct Setbacks {
     hosts: BTreeMap<Epoch, BTreeSet<HostId>>,
     /// Nodes that ran a map task when they crashed. That task may have been the cause.
     crashed_mapping: BTreeSet<NodeId>,
+    /// The keys at which the stages that are reduced in part go on.
+    pub next_keys: Vec<Vec<u8>>,
 }
 
 impl Setbacks {
@@ -51,17 +53,26 @@ impl Setbacks {
     /// A failure does not count if most hosts failed in the same epoch. Nor do errors of storage:
     /// only the host itself can tell a bad mount from a full disk.
     fn counts_against_host(&self, failure: &Failure, members: &Members) -> bool {
+        // A host that has left and rejoined has new nodes, and may have been mended meanwhile.
+        let is_present = || members.rank_of(failure.node).is_some();
         let is_telling = match (&failure.attempt.work, failure.cause) {
             (Work::Shuffle, _) => false,
-            (work, Cause::Error) => work.is_call(),
-            (_, Cause::Crash { .. }) => !self.crashed_mapping.contains(&failure.node),
-            // Stalls are kept by the leader's host, so they outlast the stalled host's exclusion.
-            // Once that host has rejoined it has new nodes, and its old stalls no longer count.
-            (_, Cause::Stall) => members.rank_of(failure.node).is_some(),
+            (work, Cause::Error) => work.is_call() && is_present(),
+            (work, Cause::Crash { .. }) => {
+                !self.crashed_mapping.contains(&failure.node) && !self.is_still_ahead(work)
+            }
+            (_, Cause::Stall) => is_present(),
             (_, Cause::Timeout) => true,
         };
         let company = self.hosts.get(&failure.epoch).map_or(0, BTreeSet::len);
         is_telling && failure.age < FORGIVEN && 2 * company <= members.hosts().len()
+    }
+
+    /// Whether some of a reducer's keys have yet to be reduced. The wave after a crash may be smaller,
+    /// and succeed only because it ends before the key that caused the crash.
+    fn is_still_ahead(&self, work: &Work) -> bool {
+        let Work::Reduce(keys) = work else { return false };
+        self.next_keys.iter().any(|next| keys.to.as_ref().is_none_or(|end| next < end))
     }
 }
 

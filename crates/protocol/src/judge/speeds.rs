@@ -6,17 +6,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
     time::Duration,
 };
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{EPOCH_COST, FLAPPING, OVERDUE, ROUND};
+use logstep_timing::{EPOCH_COST, FLAPPING, ROUND};
 
 use super::{
     Holdup,
     gauges::{self, Gauge, Mark, Symptom},
+    loading::Loading,
+    silences::Silences,
     streaks::{Finding, Streaks},
 };
 use crate::{
@@ -36,11 +37,8 @@ pub struct Speeds {
     streaks: BTreeMap<Gauge, Streaks<Party>>,
     tasks: Measurements,
     writes: Measurements,
-    /// The ranks that are silent, and for some of them since when.
-    silent: RangeSet,
-    fell_silent: BTreeMap<Rank, Duration>,
-    /// When the epoch began, and when most of its nodes had the shared files.
-    loading: (Duration, Option<Duration>),
+    silences: Silences,
+    loading: Loading,
     is_crawling: bool,
     leader: Option<Party>,
     cases: BTreeMap<Party, Case>,
@@ -64,17 +62,30 @@ pub struct Case {
 /// The measurements of one gauge.
 #[derive(Debug, Default)]
 struct Measurements {
-    /// Those that are not marked yet, added up, and how many they are.
-    fresh: BTreeMap<Party, (Timed, usize)>,
+    fresh: BTreeMap<Party, Fresh>,
     /// The last that was marked, and when.
     latest: BTreeMap<Party, (Timed, Duration)>,
+}
+
+/// A party's measurements that are not marked yet.
+///
+/// A host's nodes are dealt neighbouring tasks, which are alike, so the tasks of one deal count as one
+/// measurement. A deal is over once there is a measurement for each node, or one of later work.
+#[derive(Debug, Default)]
+struct Fresh {
+    sum: Timed,
+    count: usize,
+    /// Whether some of the work began after the party's last mark.
+    has_later_work: bool,
 }
 
 impl Speeds {
     /// Forgets the parties that have left, and whatever is kept by rank, since ranks have changed.
     pub(super) fn handle_epoch(&mut self, members: &Members) {
         let is_here = |party: &Party| members.ranks_of(*party).is_some();
-        self.streaks.values_mut().for_each(|streaks| streaks.retain(is_here));
+        // A host that was dropped for its silence may come back, and its silences then still count.
+        let forgettable = self.streaks.iter_mut().filter(|(gauge, _)| **gauge != Gauge::Reports);
+        forgettable.for_each(|(_, streaks)| streaks.retain(is_here));
         // A write that was stuck is made again in this epoch, and only that one counts.
         let stuck = self.streaks.entry(Gauge::Writes).or_default();
         self.warned.extend(stuck.findings(members.parties()).map(|(party, ..)| party));
@@ -92,9 +103,8 @@ impl Speeds {
         self.leader = members.party_at(Rank::LEADER);
         // A roll call of thousands of hosts takes seconds.
         self.epoch_cost = EPOCH_COST * (1 + members.hosts().len() as u32 / 4000);
-        // Nodes that have yet to report have not fallen silent.
-        self.silent = (0..members.nodes().into()).into();
-        (self.fell_silent, self.loading) = (BTreeMap::new(), (self.now, None));
+        self.silences = Silences::new(members);
+        self.loading.handle_epoch(self.now);
     }
 
     /// Takes a sum of reports, which comes `elapsed` after the last.
@@ -109,46 +119,50 @@ impl Speeds {
         let elapsed = elapsed.min(ROUND);
         self.now += elapsed;
         self.charge(holdup, members, elapsed);
-        self.tasks.add(&evidence.tasks, members);
-        self.writes.add(&evidence.writes, members);
-        self.watch_silences(holdup, members);
+        self.tasks.add(&evidence.tasks, members, self.now);
+        self.writes.add(&evidence.writes, members, self.now);
+        for party in self.silences.watch(holdup, members, self.now) {
+            let reason = "its link keeps failing, or it keeps being paused".to_owned();
+            self.mark(Gauge::Reports, party, Mark::bad(reason));
+        }
         if self.now >= self.next_round {
             self.next_round = self.now + ROUND;
             self.mark_tasks_and_writes(members);
             self.mark_links(&evidence.links, members);
-            self.mark_loading(&evidence.loading, members);
+            self.mark_loading(&evidence, holdup.silent, members);
             self.review(members);
         }
     }
 
-    /// The sick parties that are in debt, once any one of them owes more than a new epoch costs.
+    /// Whether any sick party owes more than a new epoch costs.
     ///
     /// While other cases are still in doubt the limit is four times that, so that one epoch may do
     /// for all. The leader never gets the higher limit, since it slows the evidence too.
-    pub(super) fn too_costly(&self) -> Vec<(Party, &Case)> {
-        let sick = || self.cases.iter().filter(|(_, it)| it.finding == Finding::Sick);
-        let others_are_in_doubt = sick().count() < self.cases.len();
+    pub(super) fn is_worth_an_epoch(&self) -> bool {
+        let others_are_in_doubt = self.cases.values().any(|case| case.finding != Finding::Sick);
         let patience = |party| match others_are_in_doubt && Some(party) != self.leader {
             true => 4 * self.epoch_cost,
             false => self.epoch_cost,
         };
-        match sick().any(|(&party, case)| case.debt > patience(party).as_secs_f64()) {
-            true => {
-                sick().filter(|(_, it)| it.debt > 0.0).map(|(&party, it)| (party, it)).collect()
-            }
-            false => Vec::new(),
-        }
+        self.debtors().any(|(party, case)| case.debt > patience(party).as_secs_f64())
+    }
+
+    /// The sick parties that cost more than they give.
+    pub(super) fn debtors(&self) -> impl Iterator<Item = (Party, &Case)> {
+        let cases = self.cases.iter().map(|(&party, case)| (party, case));
+        cases.filter(|(_, case)| case.finding == Finding::Sick && case.debt > 0.0)
     }
 
     /// Whether the party is to stay for now. One stuck write can happen on any host, so the first
-    /// only has the write made again in a new epoch.
+    /// only has the write made again in a new epoch. But if the link between two hosts crawls too,
+    /// that write was ordered to tell which end is slow, and there may be nothing left to save again.
     pub(super) fn deserves_another_chance(&self, party: Party, case: &Case) -> bool {
-        case.gauge == Gauge::Writes && !self.warned.contains(&party)
+        case.gauge == Gauge::Writes && !self.warned.contains(&party) && !self.is_crawling
     }
 
-    /// Closes the cases of [`Self::too_costly`], since a new epoch has been asked for.
+    /// Closes the cases of the [debtors](Self::debtors), since a new epoch has been asked for.
     pub(super) fn close_cases(&mut self) {
-        let closed: BTreeSet<_> = self.too_costly().into_iter().map(|(party, _)| party).collect();
+        let closed: BTreeSet<_> = self.debtors().map(|(party, _)| party).collect();
         self.cases.retain(|party, _| !closed.contains(party));
         for (_, streaks) in self.streaks.iter_mut().filter(|(gauge, _)| **gauge != Gauge::Writes) {
             streaks.retain(|party| !closed.contains(party));
@@ -180,6 +194,7 @@ impl Speeds {
         let suspects = members.ranks_of_all(self.cases.keys().copied());
         let are_last = |ranks: &RangeSet| !ranks.is_empty() && suspects.covers(ranks);
         let waits = holdup.needs_everyone
+            || self.cases.values().any(|case| case.gauge == Gauge::Loading)
             || holdup.needs_leader && suspects.contains(Rank::LEADER.0.into())
             || are_last(holdup.at_step)
             || are_last(holdup.at_save)
@@ -198,15 +213,13 @@ impl Speeds {
     }
 
     fn mark_tasks_and_writes(&mut self, members: &Members) {
-        // A host's nodes are dealt neighbouring tasks, which are alike. So wait for as many
-        // measurements as it has nodes, and count them as one.
         let nodes = |party| members.ranks_of(party).map_or(1, |ranks| ranks.len());
         for (party, mark) in self.tasks.mark(nodes, gauges::mark_tasks, self.now) {
             self.mark(Gauge::Tasks, party, mark);
         }
         // Storage is shared, and its speed changes. Writes that ended long before another began are no
         // standard for it.
-        let longest = self.writes.fresh.values().map(|(timed, _)| timed.took).max();
+        let longest = self.writes.fresh.values().map(|fresh| fresh.sum.took).max();
         if let Some(began) = longest.map(|took| self.now.saturating_sub(took)) {
             self.writes.latest.retain(|_, (_, ended)| began < *ended + FLAPPING);
         }
@@ -241,56 +254,12 @@ impl Speeds {
         }
     }
 
-    fn mark_loading(&mut self, loading: &RangeSet, members: &Members) {
-        let (began, most_loaded) = &mut self.loading;
-        if loading.plus(&self.silent).len() <= u64::from(members.nodes() / 2) {
-            most_loaded.get_or_insert(self.now);
-        }
-        let Some(usual) = most_loaded.map(|then| then - *began) else { return };
-        let took = self.now - *began;
-        let late: BTreeSet<_> = match took > usual + usual / 2 + OVERDUE {
-            true => members.parties_at(loading).collect(),
-            false => BTreeSet::new(),
-        };
-        self.streaks.entry(Gauge::Loading).or_default().retain(|party| late.contains(party));
-        for party in late {
-            let (took, usual) = (took.as_secs(), usual.as_secs());
-            let reason = format!(
-                "its link is slow, or its processor: it lacks the shared files after {took} s, and \
-                 most hosts had them after {usual} s"
-            );
-            self.mark(Gauge::Loading, party, Mark::bad(reason));
-        }
-    }
+    fn mark_loading(&mut self, evidence: &Evidence, silent: &RangeSet, members: &Members) {
+        let behind = self.loading.mark(evidence, silent, members, self.now);
 
-    /// Gives a bad mark for each silence that outlasts a round. Membership deals with one that goes
-    /// on, but a link that fails and mends every few seconds escapes it.
-    fn watch_silences(&mut self, holdup: &Holdup, members: &Members) {
-        let silent = holdup.silent;
-        let before = mem::replace(&mut self.silent, silent.clone());
-        // Reports pass through the tree, so a silent node hides the ranks after it. If most are
-        // hidden, the leader's own host is the one that is cut off.
-        let is_most = |ranks: &RangeSet| ranks.len() > u64::from(members.nodes() / 2);
-        self.fell_silent.retain(|&rank, _| match rank {
-            Rank::LEADER => is_most(silent),
-            Rank(rank) => silent.contains(rank.into()) && !is_most(silent),
-        });
-        if !is_most(silent) {
-            let heads = silent.ranges().iter().map(|ranks| ranks.start);
-            let new = heads.filter(|&rank| !before.contains(rank));
-            self.fell_silent.extend(new.map(|rank| (Rank(rank as u32), self.now)));
-        } else if !is_most(&before) && members.hosts().len() > 2 {
-            self.fell_silent.insert(Rank::LEADER, self.now);
-        }
-        let long = self.fell_silent.extract_if(.., |_, since| self.now >= *since + ROUND);
-        let parties: BTreeSet<_> = long.filter_map(|(rank, _)| members.party_at(rank)).collect();
-        // A shuffle fills a slow link and delays the reports on it. If that is the link between the
-        // only two hosts, the leader's may be the slow end.
-        let is_telling = members.hosts().len() != 2 || !holdup.needs_everyone;
-        for party in parties.into_iter().filter(|_| is_telling) {
-            let reason = "its link keeps failing, or it keeps being paused".to_owned();
-            self.mark(Gauge::Reports, party, Mark::bad(reason));
-        }
+        let streaks = self.streaks.entry(Gauge::Loading).or_default();
+        streaks.retain(|party| behind.contains_key(party));
+        behind.into_iter().for_each(|(party, mark)| streaks.handle_mark(party, mark, self.now));
     }
 
     /// Opens and closes cases, by what the streaks show now.
@@ -299,7 +268,8 @@ impl Speeds {
         reports.end_older_than(self.now.saturating_sub(FLAPPING));
         let mut cases = BTreeMap::<Party, Case>::new();
         for (&gauge, streaks) in &self.streaks {
-            for (party, finding, streak) in streaks.findings(members.parties()) {
+            let findings = streaks.findings(members.parties());
+            for (party, finding, streak) in findings.filter(|it| members.ranks_of(it.0).is_some()) {
                 if cases.get(&party).is_none_or(|case| case.finding < finding) {
                     let debt = self.cases.get(&party).map_or(0.0, |case| case.debt);
                     cases.insert(
@@ -314,24 +284,28 @@ impl Speeds {
 }
 
 impl Measurements {
-    fn add(&mut self, measurements: &[(Rank, Timed)], members: &Members) {
+    fn add(&mut self, measurements: &[(Rank, Timed)], members: &Members, now: Duration) {
         for &(rank, timed) in measurements {
             let Some(party) = members.party_at(rank) else { continue };
-            let (sum, count) = self.fresh.entry(party).or_default();
-            sum.add(timed);
-            *count += 1;
+            let marked = self.latest.get(&party).map(|&(_, at)| at + ROUND);
+            let fresh = self.fresh.entry(party).or_default();
+            fresh.sum.add(timed);
+            fresh.count += 1;
+            fresh.has_later_work |=
+                marked.is_none_or(|at| now.saturating_sub(at).as_secs_f64() > timed.pace());
         }
     }
 
-    /// Marks the fresh measurements of each party that has as many as are `needed`.
+    /// Marks the fresh measurements of each party that has as many as are `needed`, or has later work.
     fn mark(
         &mut self,
         needed: impl Fn(Party) -> usize,
         mark: fn(Timed, f64) -> Mark,
         now: Duration,
     ) -> Vec<(Party, Mark)> {
-        let ripe = self.fresh.extract_if(.., |&party, (_, count)| *count >= needed(party));
-        let ripe: Vec<_> = ripe.map(|(party, (timed, _))| (party, timed)).collect();
+        let ripe =
+            self.fresh.extract_if(.., |&party, it| it.has_later_work || it.count >= needed(party));
+        let ripe: Vec<_> = ripe.map(|(party, fresh)| (party, fresh.sum)).collect();
         self.latest.extend(ripe.iter().map(|&(party, timed)| (party, (timed, now))));
         let paces = self.latest.values().map(|(timed, _)| timed.pace());
         let Some(usual) = gauges::usual(paces) else { return Vec::new() };

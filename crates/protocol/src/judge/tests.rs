@@ -65,7 +65,7 @@ impl Campaign {
             let members = self.members();
             let mut judge = Judge::new(std::mem::take(&mut self.speeds), &members);
             let verdict = ticks.find_map(|tick| self.tick(tick, &mut judge, &members));
-            judge.close_cases();
+
             self.speeds = judge.into_speeds();
             self.epochs += u32::from(verdict.is_some());
             self.excluded.extend(verdict.iter().flatten().map(|it| u64::from(it.address.port())));
@@ -139,7 +139,8 @@ impl Campaign {
             silent: &silent.into_iter().collect(),
         };
         judge.handle_evidence(evidence, &holdup, members, TICK * tick);
-        judge.verdict(members, Milestone::default(), || 0..1)
+        let milestone = Milestone::default();
+        judge.wants_an_epoch(members, milestone).then(|| judge.verdict(members, milestone, || 0..1))
     }
 }
 
@@ -167,6 +168,93 @@ fn each_ailment_is_found_even_on_the_leaders_host() {
             assert_eq!(campaign.excluded, [sick].into(), "{ailment:?}");
         }
     }
+}
+
+#[test]
+fn hosts_that_load_slowly_go_together_while_the_others_still_load() {
+    // A sound host takes 25 to 50 s.
+    let seconds_to_load = |rank| {
+        [(5, 8000), (13, 800), (21, 320)]
+            .into_iter()
+            .find(|it| it.0 == rank)
+            .map_or(25 + rank / 2, |it| it.1)
+    };
+    let members = Campaign::new(50, |_| Ailment::None).members();
+    let (mut judge, nobody) = (Judge::new(Speeds::default(), &members), RangeSet::default());
+    let holdup = waiting_for_the_leader(&nobody);
+    let is_judged = |second: u32| {
+        let percent = |rank| (Rank(rank), (100 * second / seconds_to_load(rank)) as u8);
+        let loaded_percent = (0..50).map(percent).collect();
+        let evidence = Evidence { loading: (0..50).into(), loaded_percent, ..Evidence::default() };
+        judge.handle_evidence(evidence, &holdup, &members, Duration::from_secs(second.into()));
+        judge.wants_an_epoch(&members, Milestone::default())
+    };
+    assert!((0..25).any(is_judged));
+    let verdict = judge.verdict(&members, Milestone::default(), || 0..1);
+    assert_eq!(verdict.iter().map(|it| it.address.port()).collect::<Vec<_>>(), [5, 13, 21]);
+}
+
+#[test]
+fn an_epoch_late_in_the_loading_makes_no_sound_host_look_slow() {
+    let seconds_to_load = |rank: u32| if rank < 2 { 58 } else { 42 };
+    let members = Campaign::new(50, |_| Ailment::None).members();
+    let nobody = RangeSet::default();
+    let holdup = waiting_for_the_leader(&nobody);
+    let mut speeds = Speeds::default();
+    for epoch in [0..40u32, 40..60] {
+        let mut judge = Judge::new(speeds, &members);
+        for second in epoch.clone() {
+            let mut evidence = Evidence::default();
+            for rank in (0..50).filter(|&rank| second < seconds_to_load(rank)) {
+                let percent = 100 * second / seconds_to_load(rank);
+                evidence.loading.add(&u64::from(rank).into());
+                evidence.loaded_percent.push((Rank(rank), percent as u8));
+            }
+            let now = Duration::from_secs((second - epoch.start).into());
+            judge.handle_evidence(evidence, &holdup, &members, now);
+            assert!(!judge.wants_an_epoch(&members, Milestone::default()), "at {second} s");
+        }
+        speeds = judge.into_speeds();
+    }
+}
+
+#[test]
+fn a_silent_host_is_slow_to_load_only_if_it_lacked_some_of_the_files() {
+    for (percent, is_slow) in [(30, true), (100, false)] {
+        let members = Campaign::new(4, |_| Ailment::None).members();
+        let (mut judge, nobody) = (Judge::new(Speeds::default(), &members), RangeSet::default());
+        let loaded_percent = vec![(Rank(3), percent)];
+        let mut evidence = Evidence { loading: 3.into(), loaded_percent, ..Evidence::default() };
+        for second in 0..30 {
+            let holdup = Holdup {
+                needs_everyone: false,
+                needs_leader: false,
+                at_step: &nobody,
+                at_save: &nobody,
+                silent: &if second == 0 { RangeSet::default() } else { 3.into() },
+            };
+            let now = Duration::from_secs(second);
+            judge.handle_evidence(std::mem::take(&mut evidence), &holdup, &members, now);
+        }
+        let verdict = judge.verdict(&members, Milestone::default(), || 0..1);
+        assert_eq!(verdict.iter().any(|it| it.reason.contains("shared files")), is_slow);
+    }
+}
+
+#[test]
+fn a_host_that_is_dropped_for_each_silence_is_still_found_out() {
+    let mut campaign =
+        Campaign::new(8, |id| if id == 7 { Ailment::Flapping } else { Ailment::None });
+    let (mut stays, sick) = (0, campaign.hosts[7]);
+    while campaign.excluded.is_empty() && stays < 6 {
+        // It is silent for the last two of these seconds, and is then outside the view for a while.
+        campaign = campaign.run(6);
+        campaign.hosts.truncate(7);
+        campaign = campaign.run(5);
+        campaign.hosts.push(sick);
+        stays += 1;
+    }
+    assert_eq!(campaign.excluded, [7].into());
 }
 
 #[test]
@@ -225,4 +313,15 @@ fn eighty_sick_hosts_of_eight_thousand_are_out_within_three_epochs() {
     let campaign = Campaign { heavy_tasks: 0.001, ..Campaign::new(8000, ailment) }.run(180);
     assert_eq!(campaign.excluded, (0..80).map(|sick| 100 * sick + 7).collect());
     assert!(campaign.epochs <= 1 + 3, "{} epochs", campaign.epochs);
+}
+
+/// The job waits only for the leader, and `nobody` is an empty set.
+fn waiting_for_the_leader(nobody: &RangeSet) -> Holdup<'_> {
+    Holdup {
+        needs_everyone: false,
+        needs_leader: true,
+        at_step: nobody,
+        at_save: nobody,
+        silent: nobody,
+    }
 }

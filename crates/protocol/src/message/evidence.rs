@@ -18,6 +18,8 @@ pub struct Evidence {
     pub links: BTreeMap<(Rank, Direction), Links>,
     /// The ranks whose host is still loading the shared files.
     pub loading: RangeSet,
+    /// How much of them each such host has. It is named by one of its ranks.
+    pub loaded_percent: Vec<(Rank, u8)>,
 }
 
 /// An amount of work, and how long it took.
@@ -61,6 +63,7 @@ impl Evidence {
         self.writes.extend(other.writes);
         other.links.into_iter().for_each(|(end, links)| self.add_links(end, links));
         self.loading.add(&other.loading);
+        self.loaded_percent.extend(other.loaded_percent);
     }
 
     /// Takes in more links of one host.
@@ -71,7 +74,7 @@ impl Evidence {
     /// The fields that describe a state rather than an event.
     #[must_use]
     pub fn levels(&self) -> Self {
-        Self { links: self.links.clone(), loading: self.loading.clone(), ..Self::default() }
+        Self { tasks: Vec::new(), writes: Vec::new(), ..self.clone() }
     }
 }
 

@@ -32,6 +32,8 @@ pub enum Work {
     Send,
     /// Relaying and receiving them.
     Shuffle,
+    /// Writing those that do not fit in memory. A shuffle that waits for this is held up by its host.
+    Spill,
     /// Running a wave's reducers, and storing what they made.
     Store,
     /// Filling the output folder.
@@ -185,6 +187,8 @@ pub struct StandingOrders {
     pub drained: RangeSet,
     /// Ranks that are to leave the last tasks to the others, since theirs are slow.
     pub slow: RangeSet,
+    /// A node that is to be replaced, since the job waits for threads that seem hung.
+    pub stuck: Option<Rank>,
     /// How far the job has come.
     pub milestone: Milestone,
 }
@@ -241,6 +245,7 @@ impl fmt::Display for Work {
             }
             Self::Plan => write!(f, "the planning of a wave"),
             Self::Send | Self::Shuffle => write!(f, "a shuffle"),
+            Self::Spill => write!(f, "a spill"),
             Self::Store => write!(f, "the storing of a wave's result"),
             Self::Assemble => write!(f, "the writing of the output"),
             Self::Save => write!(f, "a save"),

@@ -106,6 +106,17 @@ fn out_of_touch_a_throttled_node_runs_no_more_tasks_at_once_than_it_was_allowed(
 }
 
 #[test]
+fn a_throttled_node_asks_for_a_reserve_only_if_it_was_allowed_a_task() {
+    let pace = Pace { throttled: true, ..Pace::default() };
+    let wanted = |dealt| {
+        let mut task_queue = TaskQueue::new(8, SUSPECT_AFTER);
+        tick(&mut task_queue, Assignment { pace, ..dealing(0..dealt) });
+        task_queue.poll_claims(true, NOW).reserve
+    };
+    assert!(wanted(0) == 0 && wanted(1) > 0 && wanted(2) == 2 * wanted(1));
+}
+
+#[test]
 fn a_task_whose_pairs_are_lost_while_it_is_being_accepted_is_reported_as_lost() {
     let mut task_queue = TaskQueue::new(1, SUSPECT_AFTER);
     tick(&mut task_queue, dealing(0..1));

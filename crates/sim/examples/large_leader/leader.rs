@@ -78,7 +78,7 @@ impl Cost {
 pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
     tune_allocator(MEMORY_BYTES);
     let view = options.view(epoch);
-    let log = CommitLog::open(&options.state, &epoch.to_string())?;
+    let log = CommitLog::open(&options.state, &epoch.to_string());
     let folders =
         Folders::new(&Anchor::new(&options.state), &options.state.join("out"), Arc::default());
     folders.create()?;

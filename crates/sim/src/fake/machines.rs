@@ -32,6 +32,10 @@ pub struct Health {
     pub storage_is_cut: bool,
     /// Whether its next write will never return.
     pub next_write_hangs: bool,
+    /// What is added to its next write.
+    pub next_write_delay: Duration,
+    /// Whether all its writes hang, while its other calls to storage are answered.
+    pub writes_hang: bool,
 }
 
 #[derive(Default)]

@@ -81,6 +81,15 @@ pub fn started(pid: Pid) -> Duration {
     with(pid, |process| process.started)
 }
 
+/// Sends a process `SIGSTOP`. An orphan is killed instead, as the real guard would have done by now.
+pub fn pause(pid: Pid) {
+    let has_exited = |parent| !with(parent, |process| process.exists());
+    if with(pid, |process| process.parent).is_some_and(has_exited) {
+        return kill(pid);
+    }
+    executor::pause(pid);
+}
+
 /// Sends a process `SIGKILL`.
 pub fn kill(pid: Pid) {
     end(pid, KILLED, Duration::ZERO);

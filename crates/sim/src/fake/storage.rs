@@ -65,6 +65,13 @@ impl Server {
         self.tree.find(path).is_some()
     }
 
+    /// Whether a machine's cache would answer that a path's last name is absent.
+    pub fn is_cached_as_absent(&self, machine: MachineId, path: &Path) -> bool {
+        let folder = path.parent().and_then(|it| self.tree.find(it));
+        let entry = folder.zip(path.file_name().map(ToOwned::to_owned));
+        self.mounts.get(&machine).zip(entry).is_some_and(|(mount, it)| mount.takes_for_absent(&it))
+    }
+
     /// Every file at or below a path.
     pub fn files(&self, path: &Path) -> Vec<PathBuf> {
         self.tree.files(path).into_iter().map(|(path, _)| path).collect()

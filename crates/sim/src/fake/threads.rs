@@ -29,10 +29,6 @@ impl Clock for VirtualClock {
         *ORIGIN + executor::now()
     }
 
-    fn uptime(&self) -> Duration {
-        executor::now()
-    }
-
     fn date(&self) -> SystemTime {
         storage::server_date() + machines::health(machines::current()).clock_skew - Health::MAX_SKEW
     }
@@ -47,7 +43,7 @@ impl Clock for VirtualClock {
 }
 
 impl Threads for Coroutines {
-    fn spawn(&self, _name: Option<String>, routine: Routine<'static>) -> io::Result<()> {
+    fn spawn(&self, _name: &str, routine: Routine<'static>) -> io::Result<()> {
         self.spawn_blocking(routine);
         Ok(())
     }

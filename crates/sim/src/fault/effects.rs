@@ -26,13 +26,22 @@ impl Fault {
         let here = |excuse: Excuse| excuse.grant(Whom::Only(vec![machine]), term);
         let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
         match self {
+            Self::PauseProcess | Self::PauseHost | Self::StorageCut => here(Excuse::StaleName),
+            Self::StorageStall | Self::StorageErrors => everywhere(Excuse::StaleName, term),
+            _ => {}
+        }
+        match self {
             Self::PauseProcess
             | Self::PauseHost
             | Self::SlowLink
             | Self::SlowProcessor
             | Self::SlowStorage
+            | Self::ChokedWrites
             | Self::StorageCut => [Excuse::Stall, Excuse::Exclusion].into_iter().for_each(here),
-            Self::KillProcess | Self::LossyLink => here(Excuse::Exclusion),
+            Self::Isolate | Self::OneWayCut | Self::CutOneLink | Self::LossyLink => {
+                here(Excuse::Exclusion);
+            }
+            Self::KillProcess => Excuse::Exclusion.grant(Whom::Only(vec![machine]), AN_INSTANT),
             Self::FailingTasks => {
                 here(Excuse::Exclusion);
                 here(Excuse::failure(&["a library is missing"]));

@@ -16,7 +16,7 @@ use logstep_store::run::MARKER;
 use crate::{
     chance,
     check::checker,
-    cluster::{OUTPUT, STATE},
+    cluster::{INPUTS, OUTPUT, STATE},
     excuses::{Excuse, Whom},
     fake::{
         event::Call,
@@ -24,7 +24,6 @@ use crate::{
         processes,
         storage::{BadMount, Damage, Server, server},
     },
-    job::attempts,
     site::{Term, cure_after},
     trace::{self, note},
 };
@@ -69,19 +68,18 @@ pub fn damage() {
     server(|server| server.damage(file, damage));
 }
 
-/// Spoils a machine's view of the state folder or of a folder in it, if the one that is drawn exists.
+/// Spoils a machine's view of the inputs, the state folder or a folder in that, if the one that is
+/// drawn exists.
 pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
     const NAMES: [&str; 8] = ["runs", "runs", "out", "manifests", "listings", "plans", "log", ""];
     let name = match fault {
         BadMount::Blind => chance::among(["runs", "runs", "manifests"]),
+        BadMount::Empty if chance::one_in(6) => INPUTS,
         _ => chance::among(NAMES),
     };
     // A command that starts on a private state folder cannot know it, and runs a job of its own. So
-    // the whole folder drops away only under one that is at work, and is back for the next.
-    let is_at_work = || {
-        let processes = processes::on(machine);
-        attempts::all().iter().any(|attempt| processes.contains(&attempt.pid))
-    };
+    // the whole folder drops away only under one that has started its nodes, and is back for the next.
+    let is_at_work = || processes::on(machine).len() > 1;
     let folder = Path::new(STATE).join(name).components().collect::<PathBuf>();
     if name.is_empty() && !is_at_work() || !server(|it| it.spoil_mount(machine, &folder, fault)) {
         return;

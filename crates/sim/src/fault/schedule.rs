@@ -8,10 +8,11 @@ use std::{cell::RefCell, path::Path, time::Duration};
 use super::{Fault, files};
 use crate::{
     chance, check,
-    cluster::{OUTPUT, STATE},
+    cluster::{INPUTS, MAX_HOSTS, OUTPUT, STATE},
     executor::{self, Pid},
     fake::{
         event::{Call, Event},
+        processes,
         storage::BadMount,
     },
     job::attempts::Mishap,
@@ -48,6 +49,8 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::BadTask(Mishap::Fails), 1),
     (Fault::BadTask(Mishap::CrashesItsNode), 1),
     (Fault::StuckWrite, 2),
+    (Fault::LateWrite, 3),
+    (Fault::ChokedWrites, 2),
     (Fault::StorageStall, 2),
     (Fault::StorageCut, 3),
     (Fault::SlowStorage, 1),
@@ -62,13 +65,20 @@ const WEIGHTS: &[(Fault, u32)] = &[
     (Fault::TakeOutput, 2),
 ];
 
-/// The faults that make one host or one task sick, and those that only look as if they did.
-const AILMENTS: &[Fault] = &[
+/// The faults that make one host sick, and that may last until the others have finished the job.
+pub const SICKNESSES: &[Fault] = &[
     Fault::FailingTasks,
     Fault::SlowLink,
     Fault::LossyLink,
     Fault::SlowProcessor,
     Fault::SlowStorage,
+    Fault::ChokedWrites,
+];
+
+/// The faults that make a host or a task sick in other ways, and those that only look as if they did.
+const AILMENTS: &[Fault] = &[
+    Fault::BadMount(BadMount::Empty),
+    Fault::BadMount(BadMount::Copy),
     Fault::StuckWrite,
     Fault::BadTask(Mishap::Fails),
     Fault::BadTask(Mishap::CrashesItsNode),
@@ -83,6 +93,10 @@ enum Moment {
     AnyCall,
     Write,
     Sync,
+    /// A host plans the launch, or reads the plan to join it.
+    Planning,
+    /// A pack is about to be written.
+    Pack,
     /// A record has taken its place in the log.
     Record,
     Announcement,
@@ -121,8 +135,19 @@ thread_local! {
 pub fn draw() {
     // With a single ailment there is no doubt about who is to blame.
     if chance::one_in(8) {
-        KINDS.set(AILMENTS.iter().map(|&fault| (fault, 1)).collect());
+        KINDS.set(SICKNESSES.iter().chain(AILMENTS).map(|&fault| (fault, 1)).collect());
         return lay_ambush(0, true);
+    }
+    // Several hosts are sick at once, which hides each from the judge.
+    if site::site(|site| site.machines().len() == MAX_HOSTS) && chance::one_in(4) {
+        site::site(|site| site.is_epidemic = true);
+        KINDS.set(SICKNESSES.iter().map(|&fault| (fault, 1)).collect());
+        return (0..2).for_each(|_| lay_ambush(0, true));
+    }
+    // Repairs race with saves, and with the output's checks.
+    if site::site(|site| site.job.has_many_files()) || chance::one_in(20) {
+        KINDS.set(vec![(Fault::Damage, 1), (Fault::LateWrite, 1)]);
+        return (0..4).for_each(|_| lay_ambush(1, false));
     }
     let one_in = chance::among([1, 3, 8]);
     KINDS.set(WEIGHTS.iter().copied().filter(|_| chance::one_in(one_in)).collect());
@@ -192,6 +217,8 @@ impl Moment {
             Fault::TakeOutput => Commit,
             Fault::StrayFile => chance::among([Staging, Seal, Report]),
             Fault::Damage => chance::among([Sync, Record, ReduceStart, Staging, Seal, Report]),
+            Fault::LateWrite => Pack,
+            Fault::BadMount(_) if chance::one_in(3) => Planning,
             Fault::PowerCut if chance::one_in(2) => Announcement,
             Fault::OneWayCut if chance::one_in(2) => BulkSend,
             _ => chance::among([
@@ -220,7 +247,7 @@ impl Moment {
             Self::AnyCall | Self::AnySend => 400,
             Self::Sync => 40,
             Self::Write | Self::MapStart | Self::Staging => 16,
-            Self::BulkSend => 8,
+            Self::BulkSend | Self::Pack | Self::Planning => 8,
             Self::Record | Self::ReduceStart => 4,
             Self::Announcement => 2,
             Self::Seal | Self::Report | Self::Commit => 0,
@@ -231,6 +258,14 @@ impl Moment {
         match (self, event) {
             (Self::Record, Event::Stored(_, Call::Link, path)) => {
                 path.parent() == Some(&Path::new(STATE).join("log"))
+            }
+            (Self::Planning, Event::Stored(pid, _, path)) => {
+                let is_for_the_plan =
+                    path.starts_with(INPUTS) || path.starts_with(Path::new(STATE).join("plans"));
+                is_for_the_plan && processes::is_command(pid)
+            }
+            (Self::Pack, Event::Stored(_, Call::Create, path)) => {
+                path.extension().is_some_and(|it| it == "pack")
             }
             (Self::Announcement, Event::Printed(_, line)) => check::announcement(line).is_some(),
             (Self::BulkSend, Event::Sent(_, bytes)) => bytes > 500,

@@ -20,8 +20,8 @@ use crate::{
 /// How often a call that is at work asks whether it is still wanted.
 const HEED_EVERY: Duration = Duration::from_millis(500);
 
-/// A task or a reducer that has gone wrong so many times may fail the job.
-pub(super) const BAD_AFTER: usize = 4;
+/// A task that has gone wrong so many times may fail the job.
+const BAD_AFTER: usize = 4;
 
 /// One call of `map`.
 #[derive(Clone, Copy, Debug)]
@@ -78,11 +78,6 @@ pub fn unlucky_tasks() -> Vec<TaskId> {
     })
 }
 
-/// Whether some task goes wrong wherever it runs.
-pub fn has_bad_task() -> bool {
-    RECORD.with_borrow(|record| record.bad_task.is_some())
-}
-
 /// Has the next map task go wrong, once.
 pub fn spoil_next_map(mishap: Mishap) {
     RECORD.with_borrow_mut(|record| record.next_map = Some(mishap));
@@ -112,14 +107,8 @@ pub(super) fn end(attempt: u32) {
     RECORD.with_borrow_mut(|it| it.attempts[attempt as usize].ended = Some(executor::now()));
 }
 
-/// Takes as long as a call's work does on this machine, unless the call goes wrong. Just before
-/// it does, `on_mishap` runs.
-pub(super) fn work(
-    call: Call,
-    time: Duration,
-    cx: &Context,
-    on_mishap: impl FnOnce(),
-) -> Result<()> {
+/// Takes as long as a call's work does on this machine, unless the call goes wrong.
+pub(super) fn work(call: Call, time: Duration, cx: &Context) -> Result<()> {
     let (pid, machine) = (executor::current_pid(), machines::current());
     note!(Calls, "machine {machine}, process {pid}: {call:?}");
     event::emit(if call == Call::Reduce {
@@ -151,7 +140,6 @@ pub(super) fn work(
     if !is_bad_task {
         fault::note_mishap();
     }
-    on_mishap();
     match mishap {
         Mishap::Fails => bail!("the call went wrong"),
         Mishap::Panics => panic!("the call went wrong"),

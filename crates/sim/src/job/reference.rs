@@ -26,26 +26,6 @@ pub fn inputs(spec: &Spec) -> Vec<(PathBuf, Vec<u8>)> {
 
 /// The right output, with 0 for every attempt.
 pub fn answer(spec: &Spec) -> Output {
-    let stages = stages(spec);
-    let mut appended = Output::new();
-    for (stage, keys) in (0..spec.stages - 1).zip(&stages) {
-        for (name, line) in keys.iter().filter_map(|(key, items)| spec.appended(stage, *key, items))
-        {
-            *appended.entry(name).or_default() += &line;
-        }
-    }
-    let keys = &stages[stages.len() - 1];
-    let lines: String = keys.iter().map(|(key, items)| spec::line(*key, items)).collect();
-    let main = match &spec.layout {
-        Layout::Parts => ("part-*".to_owned(), lines),
-        Layout::Joined(name) => (name.clone(), format!("{HEADER}{lines}{TRAILER}")),
-    };
-    let named = keys.iter().filter_map(|(key, items)| spec.named_output(*key, items));
-    named.chain(appended).chain([main, spec::summary(keys.len() as u64)]).collect()
-}
-
-/// The keys that each stage reduces, in order, with their values.
-pub(super) fn stages(spec: &Spec) -> Vec<Vec<(u64, Vec<Item>)>> {
     let mut groups = BTreeMap::<usize, Vec<Pair>>::new();
     for task in 0..spec.tasks {
         let shared = if spec.shared_bytes > 0 { shared_word(spec.shared_offset(task)) } else { 0 };
@@ -57,12 +37,23 @@ pub(super) fn stages(spec: &Spec) -> Vec<Vec<(u64, Vec<Item>)>> {
         let group = spec.groups.partition_point(|&first| first <= task);
         groups.entry(if spec.stages > 1 { group } else { 0 }).or_default().extend(pairs);
     }
-    let mut stages = vec![Vec::from_iter(groups.into_values().flat_map(by_key))];
-    for stage in 0..usize::from(spec.stages) - 1 {
-        let pairs = stages[stage].iter().flat_map(|(key, items)| spec.chained(*key, items));
-        stages.push(by_key(pairs.collect()).into_iter().collect());
+    let mut keys: Vec<_> = groups.into_values().flat_map(by_key).collect();
+    let mut appended = Output::new();
+    for stage in 0..spec.stages - 1 {
+        for (name, line) in keys.iter().filter_map(|(key, items)| spec.appended(stage, *key, items))
+        {
+            *appended.entry(name).or_default() += &line;
+        }
+        let pairs = keys.iter().flat_map(|(key, items)| spec.chained(*key, items)).collect();
+        keys = by_key(pairs).into_iter().collect();
     }
-    stages
+    let lines: String = keys.iter().map(|(key, items)| spec::line(*key, items)).collect();
+    let main = match &spec.layout {
+        Layout::Parts => ("part-*".to_owned(), lines),
+        Layout::Joined(name) => (name.clone(), format!("{HEADER}{lines}{TRAILER}")),
+    };
+    let named = keys.iter().filter_map(|(key, items)| spec.named_output(*key, items));
+    named.chain(appended).chain([main, spec::summary(keys.len() as u64)]).collect()
 }
 
 /// Puts an output folder in the form of [`answer`]. Gives with it every task and attempt that its

@@ -22,6 +22,9 @@ const LARGE_VALUE_BYTES: usize = 65 << 10;
 /// The usual size of a value in a job with a giant key.
 const GIANT_VALUE_BYTES: usize = 8000;
 
+/// With a file for most of these keys, the output is too large for its last check to read it all.
+const MANY_KEYS: u64 = 1400;
+
 /// One job.
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -102,6 +105,11 @@ impl Spec {
         let giant = Self { pairs_a_task: 1000 / tasks.max(1), hot_percent: 90, ..usual.clone() };
         if chance::one_in(100) {
             Self { value_bytes: GIANT_VALUE_BYTES, combines: false, ..giant }
+        } else if chance::one_in(500) {
+            let pairs_a_task = 2 * MANY_KEYS / tasks.max(1);
+            let (named_outputs, keys) = (Some(1), MANY_KEYS);
+            let small = Self { has_large_pairs: false, value_bytes: 0, hot_percent: 0, ..usual };
+            Self { named_outputs, keys, pairs_a_task, ..small }
         } else if chance::one_in(12) {
             // Many groups and long reducers, so that  epochs end mid-wave.
             let groups = (0..tasks.max(1)).step_by(4).collect();
@@ -110,6 +118,11 @@ impl Spec {
         } else {
             usual
         }
+    }
+
+    /// Whether its output has over a thousand files.
+    pub fn has_many_files(&self) -> bool {
+        self.keys == MANY_KEYS
     }
 
     /// The least memory that its nodes are given.

@@ -180,12 +180,12 @@ fn the_reports_lead_to_the_output_unless_they_are_garbled() {
 #[test]
 fn a_garbled_record_file_is_refused_by_name() {
     let dir = tempfile::tempdir().unwrap();
-    let log = Log::open(dir.path(), "fuzz").unwrap();
+    let log = Log::open(dir.path(), "fuzz");
     log.append(0, &postcard::to_stdvec(&SAMPLES[0].log[0]).unwrap()).unwrap();
     let sound = fs::read(log.path(0)).unwrap();
     fuzz(500, |rng| {
         let (dir, garbled) = (tempfile::tempdir().unwrap(), mutate(&sound, rng));
-        let log = Log::open(dir.path(), "fuzz").unwrap();
+        let log = Log::open(dir.path(), "fuzz");
         fs::create_dir_all(log.path(0).parent().unwrap()).unwrap();
         fs::write(log.path(0), &garbled).unwrap();
         assert!(garbled == sound || matches!(log.read(0), Err(LogError::Damaged { .. })));

@@ -132,8 +132,7 @@ impl<S: Storage> Protocol<S> {
         &self,
         attempt: impl AsyncFn() -> Result<T, LogError>,
     ) -> Result<T, LogError> {
-        let pauses = (0..).map(|earlier| LOG_RETRY.after(earlier));
-        for pause in pauses.take_while(|&pause| pause < LOG_RETRY.limit) {
+        for pause in LOG_RETRY.pauses() {
             match attempt().await {
                 Err(error) if error.may_pass() => self.storage.pause(pause).await,
                 result => return result,

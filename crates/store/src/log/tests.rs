@@ -8,7 +8,7 @@ use super::{
 };
 
 fn log(dir: &tempfile::TempDir, writer: &str) -> Log {
-    Log::open(&dir.path().join("state"), writer).unwrap()
+    Log::open(&dir.path().join("state"), writer)
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::{
 };
 
 use logstep_io::{
-    fs::{self, Advice, File, MountId, OpenOptions},
+    fs::{self, Advice, File, MountId},
     thread, time,
 };
 use logstep_timing::OVERDUE;
@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    anchor::{Anchor, WrongMount},
-    storage::{is_local, refresh, sync, until_seen},
+    anchor::{Anchor, Sight, WrongMount},
+    storage::{is_local, refresh, sync, try_is_listed},
     sum::{Sum, Summer},
 };
 
@@ -165,13 +165,19 @@ pub struct OwnedFile {
     kept: AtomicBool,
 }
 
-/// Starts a file, or joins its other writers. Its subfolders are made if they are missing. It is
-/// for the caller to have the file's mount [admitted](Folder::admit).
+/// Starts a file that lies two subfolders deep, or joins its other writers. It is for the caller to
+/// have the file's mount [admitted](Folder::admit).
 pub fn open_to_write(path: &Path) -> io::Result<File> {
-    let open = || OpenOptions::new().write(true).create(true).truncate(false).open(path);
+    open_below(path, NESTING)
+}
+
+/// Makes at most so many of the folders above the file. A node that wakes after the job has ended
+/// must not make again a folder that the clean-up has removed, nor one that has become the output.
+fn open_below(path: &Path, subfolders: usize) -> io::Result<File> {
+    let open = || File::options().write(true).create(true).truncate(false).open(path);
     let opened = open().or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => {
-            let folders: Vec<_> = path.ancestors().skip(1).take(NESTING).collect();
+            let folders: Vec<_> = path.ancestors().skip(1).take(subfolders).collect();
             // Others may be making the same, so an error matters only if opening fails too.
             let errors = folders.into_iter().rev().filter_map(|it| fs::create_dir(it).err());
             let causes: Vec<_> =
@@ -188,14 +194,6 @@ pub fn open_to_write(path: &Path) -> io::Result<File> {
         // another host in between. Open it again.
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => open(),
         opened => opened,
-    }
-}
-
-fn is_listed(path: &Path) -> io::Result<bool> {
-    let Some((folder, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
-    match fs::read_dir(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        names => names?.try_fold(false, |found, it| Ok(found | (it?.file_name() == name))),
     }
 }
 
@@ -219,6 +217,12 @@ impl Folder {
         self.anchor.sync_dir(self.anchor.home())
     }
 
+    /// Whether the shared storage is seen to have the folder, whatever is mounted over it here.
+    pub fn is_on_shared_storage(&self) -> bool {
+        let holds = |name| self.anchor.open(self.anchor.home())?.holds(name);
+        self.path.file_name().is_some_and(|name| holds(name).unwrap_or(false))
+    }
+
     /// Fails if this host sees something else in the folder's place. It may have been deleted.
     pub fn check_mount(&self) -> io::Result<()> {
         match (&self.marker, self.anchor.find(&self.path)?) {
@@ -238,7 +242,9 @@ impl Folder {
 
     /// Starts a file on the shared storage, or joins its other writers.
     pub fn open_to_write(&self, name: &str) -> io::Result<File> {
-        let file = open_to_write(&self.path_of(name)).map_err(|error| self.explain(error))?;
+        let subfolders = (self.subfolder)(name).components().count();
+        let file =
+            open_below(&self.path_of(name), subfolders).map_err(|error| self.explain(error))?;
         self.admit(name, file.place()?.mount).map(|()| file)
     }
 
@@ -312,17 +318,16 @@ impl Folder {
         let look = || {
             // Look twice, since a client may stop being blind between the file and the marker.
             for _ in 0..2 {
-                if let Some(file) = self.anchor.find(&path)? {
-                    return Ok(Some(Some(file)));
+                match self.anchor.look(&path)? {
+                    Sight::Absent => self.check_mount()?,
+                    sight => return Ok(sight),
                 }
-                self.check_mount()?;
             }
             // A client may find only the files that it made itself, and the marker may be one of
             // them. So a file is not missing while its folder lists it.
-            io::Result::Ok((!is_listed(&path)?).then_some(None))
+            Ok(if try_is_listed(&path)? { Sight::Hidden } else { Sight::Absent })
         };
-        let found = until_seen(look).and_then(|it| it.ok_or_else(|| self.anchor.refuse(&path)));
-        match found.map_err(self.failed("read", name))? {
+        match self.anchor.until_clear(&path, look).map_err(self.failed("read", name))? {
             Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),
             None => Err(self.damaged(name, Flaw::Missing)),
         }
@@ -537,7 +542,7 @@ impl Drop for OwnedFile {
             // Delete on another thread, since storage may stall and this may be an event loop. If
             // that fails, a later epoch sweeps the file up.
             let path = self.folder.path_of(&self.name);
-            let _ = thread::Builder::new().spawn(|| fs::remove_file(path));
+            let _ = thread::spawn("delete", || fs::remove_file(path));
         }
     }
 }

@@ -237,3 +237,15 @@ fn a_spill_is_deleted_with_its_last_handle_unless_kept() {
     };
     assert!((0..6000).any(|_| gone()) && dir.path().join("kept").exists());
 }
+
+#[test]
+fn a_writer_makes_its_subfolder_but_never_a_folder_that_has_gone() {
+    let (dir, folder) = folder();
+    let nested = folder.child("work").nested(|_| "epoch".into());
+    for gone in [&nested, &folder.child("staging")] {
+        assert!(gone.write_from("file".into(), 0).is_err());
+    }
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    fs::create_dir(nested.path()).unwrap();
+    nested.write_from("file".into(), 0).unwrap();
+}

@@ -41,6 +41,11 @@ impl Host {
         procfs::group(self.child.id())
     }
 
+    /// The command's own process.
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     /// Its node processes.
     pub fn nodes(&self) -> Vec<Process> {
         let mut processes = self.processes();

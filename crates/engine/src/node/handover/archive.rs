@@ -8,9 +8,10 @@
 //! cursors/BITS/SHARD.index     an entry of fixed size for each
 //! ```
 //!
-//! Both files are only appended to. On a network file system two hosts that append at once may
-//! overwrite each other. So nothing is trusted without its checksum, nothing is synced, and no
-//! failure is reported: a cursor that is lost is found again from an earlier one.
+//! Both are only appended to, and in any epoch by one host. On a network file system, two hosts that
+//! append at once may block or overwrite each other, as a broker that has been replaced still can. So
+//! nothing is trusted without its checksum, nothing is synced, and no failure is reported: a cursor
+//! that is lost is found again from an earlier one.
 
 use std::{
     cmp::Reverse,
@@ -25,12 +26,10 @@ use std::{
 
 use logstep_api::{Cursor, SequenceId};
 use logstep_io::fs::{self, File};
+use logstep_protocol::broker::{shard_bits, shard_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::state::files::list;
-
-/// There are at most two to the power of this many shards, so that their folder stays small.
-const MOST_BITS: u32 = 10;
 
 /// How many entries of an index are read at once.
 const ENTRIES_A_READ: usize = 4096;
@@ -52,12 +51,12 @@ impl Archive {
 
     /// Sets the number of shards to write. Those of other cluster sizes are still read.
     pub fn set_hosts(&self, hosts: usize) {
-        self.bits.store(hosts.max(1).ilog2().min(MOST_BITS), Relaxed);
+        self.bits.store(shard_bits(hosts), Relaxed);
     }
 
     pub fn write(&self, mut cursors: Vec<(SequenceId, Cursor)>) {
         let folder = self.folder.join(self.bits.load(Relaxed).to_string());
-        cursors.sort_by_key(|(sequence, cursor)| (key_of(*sequence), cursor.position));
+        cursors.sort_by_key(|(sequence, cursor)| (shard_of(*sequence, u64::BITS), cursor.position));
         for of_one in cursors.chunk_by(|a, b| shard_in(&folder, a.0) == shard_in(&folder, b.0)) {
             let written = shard_in(&folder, of_one[0].0).map(|shard| append(&shard, of_one));
             if let Some(Err(error)) = written {
@@ -85,8 +84,7 @@ fn key_of(SequenceId(id): SequenceId) -> u64 {
 /// The path of a sequence's shard, without an extension, in a folder that is named for its bits.
 fn shard_in(folder: &Path, sequence: SequenceId) -> Option<PathBuf> {
     let bits: u32 = folder.file_name()?.to_str()?.parse().ok()?;
-    let shard = key_of(sequence).unbounded_shr(u64::BITS.checked_sub(bits)?);
-    Some(folder.join(shard.to_string()))
+    Some(folder.join(shard_of(sequence, bits)?.to_string()))
 }
 
 fn append(shard: &Path, cursors: &[(SequenceId, Cursor)]) -> io::Result<()> {

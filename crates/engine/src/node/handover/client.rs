@@ -1,7 +1,7 @@
 //! A task's side of a handover: a [`Client`] on its worker thread, which decides, and a [`Session`]
 //! on the event loop, which keeps it linked to the current broker.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Cursor, Handover, SequenceId};
@@ -32,6 +32,15 @@ pub struct Client {
     answers: mpsc::Receiver<BrokerReply>,
     archive: Archive,
     patience: Duration,
+    own: OwnCursor,
+}
+
+/// How far [`Handover::has_come`] has got.
+enum OwnCursor {
+    NotAsked,
+    /// The broker will send it as soon as it has it.
+    Asked,
+    Come(Cursor),
 }
 
 pub struct Session {
@@ -48,12 +57,17 @@ pub fn new(
     patience: Duration,
 ) -> (Client, Session) {
     let ((requests, requested), (answered, answers)) = (unbounded_channel(), mpsc::channel());
-    let client = Client { sequence, position, requests, answers, archive, patience };
+    let own = OwnCursor::NotAsked;
+    let client = Client { sequence, position, requests, answers, archive, patience, own };
     (client, Session { sequence, position, requests: requested, answers: answered })
 }
 
 impl Handover for Client {
     fn wait_for(&mut self, least: u64, cx: &Context) -> Result<Cursor> {
+        // The broker keeps only a task's latest question, so this one replaces that of `has_come`.
+        if let OwnCursor::Come(cursor) = mem::replace(&mut self.own, OwnCursor::NotAsked) {
+            return Ok(cursor);
+        }
         let (began, least) = (Instant::now(), least.min(self.position));
         let (mut heard, mut searched) = (began, false);
         let known = loop {
@@ -85,6 +99,21 @@ impl Handover for Client {
         Ok(self.search(known.position).unwrap_or(known))
     }
 
+    fn has_come(&mut self) -> bool {
+        if let OwnCursor::NotAsked = self.own {
+            let _ = self.requests.send(Request::Ask { least: self.position });
+            self.own = OwnCursor::Asked;
+        }
+        for answer in self.answers.try_iter() {
+            if let BrokerReply::Start(cursor) = answer
+                && cursor.position == self.position
+            {
+                self.own = OwnCursor::Come(cursor);
+            }
+        }
+        self.position == 0 || matches!(self.own, OwnCursor::Come(_))
+    }
+
     fn publish(&mut self, cursor: &Cursor) {
         let _ = self.requests.send(Request::Publish(cursor.clone()));
     }
@@ -96,9 +125,7 @@ impl Client {
     fn ask(&mut self, least: u64, pause: Duration) -> Option<BrokerReply> {
         let _ = self.requests.send(Request::Ask { least });
         let (deadline, mut last) = (Instant::now() + pause, None);
-        while let Ok(answer) =
-            self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-        {
+        while let Ok(answer) = self.answers.recv_timeout(deadline - Instant::now()) {
             match last.insert(answer) {
                 BrokerReply::Start(_) => break,
                 // An earlier one is a second answer to an earlier question.

@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     date::unix_ms,
+    errors::wrong_mount_in,
     host::messages::{Ending, ToHost},
     launch::resume,
     node::{blocking::blocking, runtime::JobRuntime, steps::damage_in},
@@ -226,8 +227,12 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     let failed = |error| Halt::Failed(node_state.uplink.describe(error));
     match &why {
         Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
+        // The coordinator takes an error on the only member for one that every host would meet. If
+        // it comes of that member's mount, a host outside the view may still finish the job.
+        Stop::Halt(Halt::Failed(_))
+            if writer.opening.view.hosts.len() == 1 && hand_over(runtime, None) => {}
         Stop::Halt(halt) => writer.halt(halt.clone()),
-        Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(writer, runtime, error) => {}
+        Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
         Stop::Error(error) => writer.halt(failed(error)),
         // This launch may add no record after its seal, so a failure is only reported to the host.
         Stop::Sealed(published) => {
@@ -242,11 +247,11 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
 
 /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the
 /// job to another.
-fn hand_over(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool {
+fn hand_over(runtime: &JobRuntime, error: Option<&Error>) -> bool {
     let wrong_now = || WrongMount::of(&runtime.folders.check_mounts().err()?).cloned();
-    let Some(wrong) = files::wrong_mount_in(error).cloned().or_else(wrong_now) else {
+    let Some(wrong) = error.and_then(wrong_mount_in).cloned().or_else(wrong_now) else {
         return false;
     };
-    runtime.node_state.uplink.tell_host(ToHost::WrongMount(wrong.to_string()));
-    writer.opening.view.hosts.len() > 1
+    runtime.node_state.uplink.tell_host(ToHost::WrongMount(wrong.0.clone()));
+    runtime.node_state.uplink.has_company
 }

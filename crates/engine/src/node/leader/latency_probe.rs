@@ -6,8 +6,6 @@ use logstep_io::{sync::Mutex, thread, time::Instant};
 use logstep_store::storage::knock;
 use logstep_timing::CONGESTED;
 
-use crate::panics;
-
 /// Times a request to storage ten times a second, until it is dropped.
 pub struct LatencyProbe(Arc<Mutex<Readings>>);
 
@@ -23,7 +21,7 @@ impl LatencyProbe {
         let readings = Arc::new(Mutex::new(Readings::default()));
         let weak = Arc::downgrade(&readings);
         // Without the thread there are no readings, and the throttle keeps its first guess.
-        let _ = panics::spawn("gauge", move || {
+        let _ = thread::spawn("gauge", move || {
             while let Some(readings) = weak.upgrade() {
                 let asked = Instant::now();
                 readings.lock().asked = Some(asked);

@@ -87,7 +87,10 @@ impl Stretch {
 impl Skim<'_> {
     /// Decodes the blocks that start in these bytes, other than those that it has looked at before.
     /// It is worth doing only for bytes that very likely belong to the slice.
-    pub fn scout(&mut self, bytes: Range<u64>) -> Result<()> {
+    ///
+    /// Inflating blind is twice the work of walking. So it stops at the next block once `can_walk`
+    /// says that the slice's start is known, and nothing more may be scouted after that.
+    pub fn scout(&mut self, bytes: Range<u64>, can_walk: &mut dyn FnMut() -> bool) -> Result<()> {
         let bytes = bytes.start..bytes.end.min(self.size);
         if bytes.is_empty() || self.most_stretches == 0 {
             return Ok(());
@@ -105,13 +108,18 @@ impl Skim<'_> {
             }
         };
         for bytes in new {
-            self.scout_new(bytes.clone(), format)?;
+            self.scout_new(bytes.clone(), format, can_walk)?;
             self.scouted = Some(span(self.scouted.take(), bytes));
         }
         Ok(())
     }
 
-    fn scout_new(&mut self, bytes: Range<u64>, format: Format) -> Result<()> {
+    fn scout_new(
+        &mut self,
+        bytes: Range<u64>,
+        format: Format,
+        can_walk: &mut dyn FnMut() -> bool,
+    ) -> Result<()> {
         let spare = self.most_stretches.saturating_sub(self.stretches.len());
         let cuts = CUTS.into_iter().filter(|cut| 4 * cut < bytes.end - bytes.start).take(spare / 4);
         let mut limits: Vec<_> =
@@ -130,11 +138,12 @@ impl Skim<'_> {
             while start.file_offset() < limit
                 && self.stretches.len() < self.most_stretches
                 && wrong_guesses < WRONG_GUESSES
+                && !can_walk()
             {
                 let (after, mark) = (Start::Unknown(start.bit() + 1), self.text.mark());
                 let next = match start {
                     Start::Known(first) => self.decode_known(first, limit),
-                    Start::Blind(bit) => self.inflate_blind(&mut input, bit, limit),
+                    Start::Blind(bit) => self.inflate_blind(&mut input, bit, limit, can_walk),
                     Start::Unknown(bit) => search(&mut input, bit, bytes.end),
                 };
                 (self.check_wanted)()?;
@@ -178,9 +187,16 @@ impl Skim<'_> {
         Ok(start)
     }
 
-    fn inflate_blind(&mut self, input: &mut Input, bit: u64, limit: u64) -> Result<Start> {
+    fn inflate_blind(
+        &mut self,
+        input: &mut Input,
+        bit: u64,
+        limit: u64,
+        can_walk: &mut dyn FnMut() -> bool,
+    ) -> Result<Start> {
         let mut kept = Some(self.text.mark());
-        let outline = Inflater::new(input, bit).run(limit, |tokens, offset| {
+        let is_end = |offset| offset >= limit || can_walk();
+        let outline = Inflater::new(input, bit).run(is_end, |tokens, offset| {
             kept = kept.and_then(|mark| self.text.keep_since(mark, tokens));
             self.check_progress(offset, limit)
         })?;
@@ -190,7 +206,7 @@ impl Skim<'_> {
             let stretch = Stretch { limit, kept, kind: Kind::Blind(outline) };
             self.stretches.insert(bit.div_ceil(8), stretch);
         }
-        // Short of the limit, it has met a member's last block, which is left to the walk.
+        // Short of the limit, it has been stopped or has met a member's last block, which is left to the walk.
         Ok(if end.div_ceil(8) < limit { Start::Unknown(end + 1) } else { Start::Blind(end) })
     }
 

@@ -12,11 +12,13 @@ use hts_sys as sys;
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::{logstep_cram_close, logstep_cram_declare, logstep_cram_lend, open};
+use super::{
+    logstep_cram_choose_codecs, logstep_cram_close, logstep_cram_declare, logstep_cram_lend, open,
+};
 use crate::{Position, Record};
 
 /// Half of htslib's default. It holds a whole container's reads in memory, twice.
-const READS_PER_CONTAINER: c_int = 5_000;
+pub const READS_PER_CONTAINER: usize = 5_000;
 
 /// A CRAM 3.0 file that htslib writes into memory. Each container has one slice, of one contig.
 pub struct Writer {
@@ -52,13 +54,15 @@ impl Writer {
                 sys::hts_set_opt(
                     file,
                     sys::hts_fmt_option_CRAM_OPT_SEQS_PER_SLICE,
-                    READS_PER_CONTAINER,
+                    READS_PER_CONTAINER as c_int,
                 ),
                 sys::hts_set_opt(file, sys::hts_fmt_option_CRAM_OPT_STORE_NM, 1),
                 sys::sam_hdr_write(file, header),
             ]
         };
         ensure!(statuses == [0; 6], "htslib cannot start a CRAM");
+        // SAFETY: The file is open.
+        unsafe { logstep_cram_choose_codecs(file) };
         Ok(writer)
     }
 
@@ -132,18 +136,13 @@ impl Writer {
         Ok(())
     }
 
-    /// Moves what htslib has written so far to the end of `bytes`.
-    pub fn drain(&mut self, bytes: &mut Vec<u8>) -> Result<()> {
-        self.written.rewind()?;
-        self.written.read_to_end(bytes)?;
-        self.written.set_len(0)?;
-        Ok(self.written.rewind()?)
-    }
-
-    /// Encodes the last reads and the end marker, and drains.
-    pub fn finish(mut self, bytes: &mut Vec<u8>) -> Result<()> {
+    /// Encodes the last reads and the end marker, and gives the whole file.
+    pub fn finish(mut self) -> Result<Vec<u8>> {
         ensure!(self.close() == 0, "htslib cannot finish a CRAM");
-        self.drain(bytes)
+        let mut bytes = Vec::new();
+        self.written.rewind()?;
+        self.written.read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
     fn close(&mut self) -> c_int {

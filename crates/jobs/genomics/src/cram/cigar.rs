@@ -54,12 +54,18 @@ pub fn edit_distance(cigar: &[u32], mut bases: &[u8], mut reference: &[u8]) -> u
         let theirs =
             matches!(operation, Some(b'M' | b'D')).then(|| reference.split_off(..length as usize));
         edits += match (own.flatten(), theirs.flatten()) {
-            (Some(own), Some(theirs)) => {
-                own.iter().zip(theirs).filter(|(a, b)| a != b).count() as u32
-            }
+            (Some(own), Some(theirs)) => mismatches(own, theirs),
             _ if matches!(operation, Some(b'S' | b'H')) => 0,
             _ => length,
         };
     }
     edits
+}
+
+/// It counts in bytes, of which a vector holds the most.
+fn mismatches(own: &[u8], theirs: &[u8]) -> u32 {
+    let count = |(own, theirs): (&[u8], &[u8])| {
+        u32::from(own.iter().zip(theirs).fold(0, |sum, (a, b)| sum + u8::from(a != b)))
+    };
+    own.chunks(u8::MAX.into()).zip(theirs.chunks(u8::MAX.into())).map(count).sum()
 }

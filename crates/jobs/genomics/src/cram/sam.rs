@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use logstep_align::{Genome, Hit};
+use logstep_align::{Genome, Hit, Simd};
 use logstep_cram::{Encoder, Position, Record, flags};
 use smallvec::SmallVec;
 
@@ -12,15 +12,18 @@ use super::{
     header::Header,
     whole::Whole,
 };
-use crate::fastq::{self, LONGEST_READ};
+use crate::{
+    fastq::{self, LONGEST_READ},
+    read,
+};
 
 /// No read covers more of the reference, deletions included.
 const LONGEST_SPAN: u64 = 4 * LONGEST_READ as u64;
 
-/// Encodes the reads of one bin, which come in the order of their positions.
-pub struct RecordWriter<'a, S> {
+/// Encodes the reads of one batch, which come in the order of their positions.
+pub struct RecordWriter<'a> {
     header: &'a Header<'a>,
-    encoder: Encoder<S>,
+    encoder: Encoder,
     read_groups: Vec<String>,
     /// No read starts at this position or later.
     end: u64,
@@ -40,10 +43,10 @@ struct Buffers {
     splits: Vec<u8>,
 }
 
-impl<'a, S: FnMut(&[u8]) -> Result<()>> RecordWriter<'a, S> {
-    /// For reads that start before `end`. Each container is handed to `sink`.
-    pub fn new(header: &'a Header<'a>, end: u64, sink: S) -> Result<Self> {
-        let encoder = Encoder::new(&header.without_contigs(), sink)?;
+impl<'a> RecordWriter<'a> {
+    /// For reads that start before `end`.
+    pub fn new(header: &'a Header<'a>, end: u64) -> Result<Self> {
+        let encoder = Encoder::new(&header.without_contigs())?;
         let (read_groups, letters, buffers) =
             (header.read_groups().collect(), Vec::new(), Buffers::default());
         Ok(Self { header, encoder, read_groups, end, lent: None, letters, buffers })
@@ -93,7 +96,8 @@ impl<'a, S: FnMut(&[u8]) -> Result<()>> RecordWriter<'a, S> {
         })
     }
 
-    pub fn finish(self) -> Result<()> {
+    /// Gives the containers.
+    pub fn finish(self) -> Result<Vec<Vec<u8>>> {
         self.encoder.finish()
     }
 
@@ -121,8 +125,18 @@ impl<'a, S: FnMut(&[u8]) -> Result<()>> RecordWriter<'a, S> {
 pub fn reverse_complement(bases: &mut [u8]) {
     /// By a letter's place in the alphabet, from 1.
     const COMPLEMENT: &[u8; 32] = b"NTVGHNNCDNNMNKNNNNYSAABWNRNNNNNN";
-    bases.iter_mut().for_each(|base| *base = COMPLEMENT[usize::from(*base & 31)]);
-    bases.reverse();
+    Simd::detect().run(
+        #[inline(always)]
+        || {
+            // A table does not compile to vector code, so the usual letters do without it.
+            let is_usual = |b: u8| (b == b'A') | (b == b'C') | (b == b'G') | (b == b'T');
+            match bases.iter().fold(true, |all, &base| all & is_usual(base)) {
+                true => bases.iter_mut().for_each(|base| *base = read::complement(*base)),
+                false => bases.iter_mut().for_each(|it| *it = COMPLEMENT[usize::from(*it & 31)]),
+            }
+            bases.reverse();
+        },
+    )
 }
 
 /// The read as the genome runs, with its qualities as numbers.

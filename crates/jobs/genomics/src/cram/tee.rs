@@ -1,170 +1,166 @@
 //! The first reduce's part: one pass over a bin's values serves both the file and the caller.
+//!
+//! The reducer's own thread only finds the duplicates, and cuts the values into batches. The node's
+//! idle threads help to encode those, so a bin with very many reads is not left to one core.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, io::Read};
 
-use anyhow::{Context, Result, bail};
-use logstep_api::Values;
+use anyhow::Result;
+use logstep_api::{Values, parallel};
 
 use super::{
+    Cram,
+    batch::{Batch, CallerValues, Entry, Kind},
     duplicates::{Candidate, Duplicates},
-    header::Header,
-    sam::RecordWriter,
+    section::Section,
     value::Value,
-    whole::{Codec, Whole},
+    whole::Codec,
 };
-use crate::{
-    grid::Regions,
-    read::{Aligned, Fragment, Recipe, packed::Packer},
-    sieve::RegionReads,
-};
+use crate::{crew::Crew, sieve::RegionReads};
 
 /// Bounds the memory in a pile of over 10,000 reads or so. Reads beyond it are judged against the
 /// rivals that have come so far, so some duplicates are left unflagged.
-const MOST_WAITING_BYTES: usize = 3 << 19;
+const MOST_WAITING_BYTES: usize = 2 << 20;
 
-/// Gives the caller its values of a region, and meanwhile encodes the region's records.
-pub struct Tee<'t, 'p, 'a, S> {
-    values: &'t mut Values<'p, 'a>,
-    regions: Regions,
+/// Gives the caller its values of a bin, and meanwhile appends the bin's records to the file.
+pub struct Tee<'t, 's, 'p, 'a> {
+    cram: &'t Cram<'t>,
+    crew: &'t Crew,
+    /// Nothing once they have all been read.
+    values: Option<&'t mut Values<'p, 'a>>,
     region: u32,
-    file: Backlog<'t, S>,
     codec: Codec<'t>,
-    fragment: Fragment,
-    packer: Packer<'t>,
-    /// The last that the caller was given.
-    value: Vec<u8>,
+    backlog: Backlog,
+    section: &'t mut Section<'s>,
+    /// Of the batches that have been encoded.
+    ready: VecDeque<CallerValues>,
 }
 
-/// Holds reads back until all that could make them duplicates have been seen.
-struct Backlog<'t, S> {
-    records: RecordWriter<'t, S>,
-    codec: Codec<'t>,
+/// Holds values back until all reads that could make them duplicates have been seen.
+#[derive(Default)]
+struct Backlog {
     duplicates: Duplicates,
     /// In the order of their positions.
-    waiting: VecDeque<Waiting>,
-    bytes: usize,
+    waiting: VecDeque<(Entry, Option<Candidate>)>,
+    values: VecDeque<u8>,
+    /// No read that is still to come starts before this.
+    position: u64,
 }
 
-struct Waiting {
-    start: u64,
-    /// It is written once a read starts later than this.
-    deadline: u64,
-    value: Box<[u8]>,
-}
-
-/// Encodes a bin of reads that have no position.
-pub fn encode_unmapped(
-    header: &Header,
-    values: &mut Values,
-    sink: impl FnMut(&[u8]) -> Result<()>,
-) -> Result<()> {
-    let (mut records, mut codec) = (RecordWriter::new(header, 0, sink)?, Codec::new(header.genome));
-    while let Some(value) = values.next_value()? {
-        records.write(&decode(&mut codec, 0, value)?, false)?;
-    }
-    records.finish()
-}
-
-impl<'t, 'p, 'a, S: FnMut(&[u8]) -> Result<()>> Tee<'t, 'p, 'a, S> {
-    /// Each container is handed to `sink`.
+impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
+    /// The values' orders count from `region`. The `crew` is that of the node's reducers.
     pub fn new(
-        header: &'t Header<'t>,
-        (regions, region): (Regions, u32),
+        cram: &'t Cram<'t>,
+        crew: &'t Crew,
+        region: u32,
         values: &'t mut Values<'p, 'a>,
-        sink: S,
-    ) -> Result<Self> {
-        let (genome, records) =
-            (header.genome, RecordWriter::new(header, regions.span(region).end, sink)?);
-        let (duplicates, waiting, bytes, fragment, value) = Default::default();
-        let file = Backlog { records, codec: Codec::new(genome), duplicates, waiting, bytes };
-        let (codec, packer) = (Codec::new(genome), Packer::new(genome));
-        Ok(Self { values, regions, region, file, codec, fragment, packer, value })
+        section: &'t mut Section<'s>,
+    ) -> Self {
+        let codec = Codec::new(cram.header.genome);
+        let (backlog, ready) = Default::default();
+        Self { cram, crew, values: Some(values), region, codec, backlog, section, ready }
     }
 
     /// Encodes the last reads.
     pub fn finish(mut self) -> Result<()> {
         while self.next_read()?.is_some() {}
-        self.file.write_before(u64::MAX)?;
-        self.file.records.finish()
-    }
-}
-
-impl<S: FnMut(&[u8]) -> Result<()>> RegionReads for Tee<'_, '_, '_, S> {
-    fn next_read(&mut self) -> Result<Option<(u64, &[u8])>> {
-        self.value.clear();
-        while let Some(pair) = self.values.next_pair()? {
-            match Value::parse(pair.value)? {
-                Value::ForCaller(value) => self.value.extend_from_slice(value),
-                Value::Candidate(candidate) => self.file.duplicates.add(candidate),
-                Value::Read(recipe, mut bits) => {
-                    let start = self.regions.start(self.region, pair.order);
-                    let whole = self.codec.decode(start, &mut bits)?;
-                    self.file.add(start, &whole, pair.value)?;
-                    if let Some(recipe) = recipe {
-                        pack(
-                            &whole,
-                            recipe,
-                            &mut self.fragment,
-                            &mut self.packer,
-                            &mut self.value,
-                        )?;
-                    }
-                }
-            }
-            if !self.value.is_empty() {
-                return Ok(Some((pair.order, &self.value)));
-            }
-        }
-        Ok(None)
-    }
-}
-
-impl<S: FnMut(&[u8]) -> Result<()>> Backlog<'_, S> {
-    /// Takes the next read, both decoded and as its `value`.
-    fn add(&mut self, start: u64, whole: &Whole, value: &[u8]) -> Result<()> {
-        self.write_before(start)?;
-        let candidate = Candidate::of(whole);
-        if candidate.is_none() && self.waiting.is_empty() {
-            return self.records.write(whole, false);
-        }
-        candidate.inspect(|&candidate| self.duplicates.add(candidate));
-        let deadline = candidate.map_or(0, |candidate| candidate.deadline());
-        self.bytes += size_of::<Waiting>() + value.len();
-        self.waiting.push_back(Waiting { start, deadline, value: value.into() });
         Ok(())
     }
 
-    /// Writes the reads that no rival can follow, given that none starts before `position` any more.
-    fn write_before(&mut self, position: u64) -> Result<()> {
-        while let Some(Waiting { start, value, .. }) = self
-            .waiting
-            .pop_front_if(|it| it.deadline < position || self.bytes > MOST_WAITING_BYTES)
+    fn has_ended(&self) -> bool {
+        self.values.is_none() && self.backlog.waiting.is_empty()
+    }
+
+    /// Encodes one batch on this thread, and one more for each idle thread.
+    fn encode_some(&mut self) -> Result<()> {
+        let (mut batches, mut helpers) = (vec![self.next_batch()?], Vec::new());
+        while !self.has_ended()
+            && let Some(place) = self.crew.recruit(self.cram.cx.threads())
         {
-            self.bytes -= size_of::<Waiting>() + value.len();
-            self.duplicates.forget_before(start);
-            let whole = decode(&mut self.codec, start, &value)?;
-            let is_duplicate =
-                Candidate::of(&whole).is_some_and(|it| self.duplicates.is_duplicate(&it));
-            self.records.write(&whole, is_duplicate)?;
+            helpers.push(place);
+            batches.push(self.next_batch()?);
         }
+        let encode = |batch: &Batch| batch.encode(&self.cram.header);
+        let encoded = match &batches[..] {
+            [only] => vec![encode(only)],
+            several => parallel::each(several, encode),
+        };
+        for batch in encoded {
+            let (containers, for_caller) = batch?;
+            containers.iter().try_for_each(|it| self.section.push_container(it))?;
+            self.ready.push_back(for_caller);
+        }
+        Ok(())
+    }
+
+    fn next_batch(&mut self) -> Result<Batch> {
+        let mut batch = Batch::default();
+        while !batch.is_full() && !self.has_ended() {
+            if !self.backlog.release_into(&mut batch)? {
+                self.read_value()?;
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Adds the next value to the backlog.
+    fn read_value(&mut self) -> Result<()> {
+        let Some(pair) = self.values.as_mut().map_or(Ok(None), |it| it.next_pair())? else {
+            (self.values, self.backlog.position) = (None, u64::MAX);
+            return Ok(());
+        };
+        let start = self.cram.options.caller.regions().start(self.region, pair.order);
+        let (kind, candidate) = match Value::parse(pair.value)? {
+            Value::ForCaller(_) => (Kind::ForCaller, None),
+            Value::Read(_, mut bits) => {
+                (Kind::Read, Candidate::of(&self.codec.decode_head(start, &mut bits)?))
+            }
+            Value::Candidate(candidate) => {
+                self.backlog.duplicates.add(candidate);
+                return Ok(());
+            }
+        };
+        let entry = Entry { order: pair.order, start, bytes: pair.value.len().try_into()?, kind };
+        self.backlog.add(entry, candidate, pair.value);
         Ok(())
     }
 }
 
-fn decode<'c>(codec: &'c mut Codec, start: u64, value: &[u8]) -> Result<Whole<'c>> {
-    let Value::Read(_, mut bits) = Value::parse(value)? else { bail!("a value is not a read") };
-    codec.decode(start, &mut bits)
+impl RegionReads for Tee<'_, '_, '_, '_> {
+    fn next_read(&mut self) -> Result<Option<(u64, &[u8])>> {
+        loop {
+            match self.ready.front().map(CallerValues::is_empty) {
+                Some(false) => return Ok(self.ready[0].pop()),
+                Some(true) => drop(self.ready.pop_front()),
+                None if self.has_ended() => return Ok(None),
+                None => self.encode_some()?,
+            }
+        }
+    }
 }
 
-/// Makes the value that the map would have sent to the caller.
-fn pack(
-    &Whole { read, hit, mate, number, .. }: &Whole,
-    recipe: Recipe,
-    fragment: &mut Fragment,
-    packer: &mut Packer,
-    out: &mut Vec<u8>,
-) -> Result<()> {
-    let hit = hit.context("the caller is sent a read that is unmapped")?;
-    let (segment, envelope) = fragment.again(&Aligned { read, hit, mate, number }, recipe);
-    packer.pack(segment, envelope, out).map(drop)
+impl Backlog {
+    fn add(&mut self, entry: Entry, candidate: Option<Candidate>, value: &[u8]) {
+        candidate.inspect(|&candidate| self.duplicates.add(candidate));
+        self.waiting.push_back((entry, candidate));
+        self.values.extend(value);
+        self.position = entry.start;
+    }
+
+    /// Moves the first value to `batch` if no rival can follow it any more, and says whether it did.
+    fn release_into(&mut self, batch: &mut Batch) -> Result<bool> {
+        let bytes =
+            self.waiting.len() * size_of::<(Entry, Option<Candidate>)>() + self.values.len();
+        let Some((mut entry, candidate)) = self.waiting.pop_front_if(|(_, candidate)| {
+            candidate.is_none_or(|it| it.deadline() < self.position) || bytes > MOST_WAITING_BYTES
+        }) else {
+            return Ok(false);
+        };
+        self.duplicates.forget_before(entry.start);
+        if candidate.is_some_and(|it| self.duplicates.is_duplicate(&it)) {
+            entry.kind = Kind::Duplicate;
+        }
+        self.values.read_exact(batch.push(entry))?;
+        Ok(true)
+    }
 }

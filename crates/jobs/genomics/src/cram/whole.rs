@@ -42,14 +42,20 @@ pub struct Whole<'a> {
 /// Codes reads, and holds the last one that it has decoded.
 pub struct Codec<'g> {
     genome: &'g Genome,
-    name: Vec<u8>,
+    head: Head,
     bases: Vec<u8>,
     qualities: Vec<u8>,
     reference: Vec<u8>,
+}
+
+/// What the last decoded read's name and alignments point to.
+#[derive(Default)]
+struct Head {
+    name: Vec<u8>,
     operations: Vec<Operation>,
 }
 
-/// A decoded alignment, whose CIGAR is still a range of [`Codec::operations`].
+/// A decoded alignment, whose CIGAR is still a range of [`Head::operations`].
 type Parsed = Option<(Hit<'static>, Range<usize>)>;
 
 const BEST_MAPPING_QUALITY: u8 = 60;
@@ -64,8 +70,8 @@ impl Whole<'_> {
 
 impl<'g> Codec<'g> {
     pub fn new(genome: &'g Genome) -> Self {
-        let (name, bases, qualities, reference, operations) = Default::default();
-        Self { genome, name, bases, qualities, reference, operations }
+        let (head, bases, qualities, reference) = Default::default();
+        Self { genome, head, bases, qualities, reference }
     }
 
     /// Writes all but the record's [position](Whole::position), which is in its pair's order.
@@ -84,12 +90,34 @@ impl<'g> Codec<'g> {
             hit.inspect(|hit| write_hit(hit, position, length, out));
         }
         name::write(read.name.to_bytes(), out);
-        self.fetch(hit.map(|hit| hit.start..hit.end));
+        hit.inspect(|hit| self.genome.fetch(hit.start..hit.end, &mut self.reference));
         bases::write(read.bases, hit.as_ref(), &self.reference, &mut self.bases, out);
         qualities::write(read.qualities, out);
     }
 
     pub fn decode(&mut self, position: u64, bits: &mut Reader) -> Result<Whole<'_>> {
+        let Self { genome, head, bases, qualities, reference } = self;
+        let (whole, length) = head.decode(genome, position, bits)?;
+        whole.hit.inspect(|hit| genome.fetch(hit.start..hit.end, reference));
+        bases::read(bits, length, whole.hit.as_ref(), reference, bases)?;
+        qualities::read(bits, length, qualities)?;
+        Ok(Whole { read: fastq::Read { bases, qualities, ..whole.read }, ..whole })
+    }
+
+    /// Leaves out the bases and the qualities, which are most of the work.
+    pub fn decode_head(&mut self, position: u64, bits: &mut Reader) -> Result<Whole<'_>> {
+        Ok(self.head.decode(self.genome, position, bits)?.0)
+    }
+}
+
+impl Head {
+    /// Gives a read without its bases and qualities, and their number.
+    fn decode(
+        &mut self,
+        genome: &Genome,
+        position: u64,
+        bits: &mut Reader,
+    ) -> Result<(Whole<'_>, usize)> {
         let length = bits.number(7)?;
         ensure!(length as usize <= LONGEST_READ, DAMAGED);
         let number = Some(bits.fixed(2)? as usize).filter(|&number| number < 2);
@@ -98,27 +126,27 @@ impl<'g> Codec<'g> {
         self.operations.clear();
         let mut hits: [Parsed; 4] = Default::default();
         for hit in &mut hits {
-            *hit = bits.flag()?.then(|| self.read_hit(position, length, bits)).transpose()?;
+            *hit =
+                bits.flag()?.then(|| self.read_hit(genome, position, length, bits)).transpose()?;
         }
         name::read(bits, &mut self.name)?;
-        self.fetch(hits[0].as_ref().map(|(hit, _)| hit.start..hit.end));
-        let [hit, mate, splits @ ..] =
-            hits.map(|it| it.map(|(hit, cigar)| Hit { cigar: &self.operations[cigar], ..hit }));
+        let whole_hit = |at: usize| {
+            hits[at]
+                .as_ref()
+                .map(|(hit, cigar)| Hit { cigar: &self.operations[cigar.clone()], ..*hit })
+        };
+        let (hit, mate, splits) = (whole_hit(0), whole_hit(1), [whole_hit(2), whole_hit(3)]);
         let fits = |hit: &Hit| read_bases(hit) == u64::from(length);
-        ensure!([hit, splits[0], splits[1]].iter().flatten().all(fits), DAMAGED);
-        bases::read(bits, length as usize, hit.as_ref(), &self.reference, &mut self.bases)?;
-        qualities::read(bits, length as usize, &mut self.qualities)?;
+        ensure!(hit.iter().chain(splits.iter().flatten()).all(fits), DAMAGED);
         let name = CStr::from_bytes_with_nul(&self.name).context(DAMAGED)?;
-        let read = fastq::Read { name, bases: &self.bases, qualities: &self.qualities };
-        Ok(Whole { read, hit, is_primary, splits, number, mate, read_group, merit })
-    }
-
-    fn fetch(&mut self, span: Option<Range<u64>>) {
-        span.into_iter().for_each(|span| self.genome.fetch(span, &mut self.reference));
+        let read = fastq::Read { name, bases: &[], qualities: &[] };
+        let whole = Whole { read, hit, is_primary, splits, number, mate, read_group, merit };
+        Ok((whole, length as usize))
     }
 
     fn read_hit(
         &mut self,
+        genome: &Genome,
         position: u64,
         length: u32,
         bits: &mut Reader,
@@ -149,7 +177,7 @@ impl<'g> Codec<'g> {
             Operation::Insertion(_) => 0,
         });
         let end = start.checked_add(covered.sum());
-        let size = self.genome.size();
+        let size = genome.size();
         let end = end.filter(|&end| start < size && end <= size).context(DAMAGED)?;
         let hit = Hit { start, end, clipped, reverse, proper, quality, cigar: &[] };
         Ok((hit, first..self.operations.len()))

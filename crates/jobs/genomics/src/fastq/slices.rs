@@ -1,9 +1,9 @@
 //! Finds a slice of a large lane in its one or two files.
 //!
 //! Each file is a sequence of its own (see [`logstep_api::Handover`]). The first file's part ends by
-//! its size, and the second's after as many records. A task inflates nearly all of its part while the
-//! tasks before it do the same (see [`Skim`]), so once their cursor comes it has little left to do
-//! before it can publish the next.
+//! its size, and the second's after as many records. A task inflates its part blind for as long as
+//! it waits for its cursor (see [`Skim`]), and the rest in order. So the more tasks are waiting, the
+//! less each has left to do before it can publish the next cursor.
 
 use std::{
     fs::File,
@@ -143,8 +143,12 @@ impl<'f, 'a> Part<'f, 'a> {
     }
 
     /// No task waits for the last, which need not skim.
-    fn scout(&self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
-        if self.slice.is_last() { Ok(()) } else { skim.scout(bytes) }
+    fn scout(&mut self, skim: &mut Skim, bytes: Range<u64>) -> Result<()> {
+        if self.slice.is_last() {
+            Ok(())
+        } else {
+            skim.scout(bytes, &mut || self.handover.has_come())
+        }
     }
 
     fn wait_for(&mut self, least: u64) -> Result<Start> {

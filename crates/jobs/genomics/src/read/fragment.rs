@@ -39,6 +39,7 @@ impl Fragment {
     }
 
     /// The segment that was made from `read` by this recipe.
+    #[inline(always)]
     pub fn again(&mut self, read: &Aligned, recipe: Recipe) -> (&mut Segment, Envelope) {
         self.trusts_improper = recipe.trusts_improper;
         if recipe.is_single {

@@ -8,8 +8,14 @@ use crate::{
 };
 
 /// A piece of a record that is being put together.
-#[derive(Default)]
 pub struct Fields(pub Vec<u8>);
+
+impl Default for Fields {
+    /// With room for most records. Growing took a tenth of the time of writing a gVCF.
+    fn default() -> Self {
+        Self(Vec::with_capacity(128))
+    }
+}
 
 impl Fields {
     pub fn text(&mut self, text: &str) -> &mut Self {

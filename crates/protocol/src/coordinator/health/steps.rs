@@ -3,9 +3,9 @@
 //! Such a failure ends the epoch, and the next epoch does the work again without the nodes that
 //! failed. If the work then succeeds, those nodes were at fault. If it fails again, the work is.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use logstep_store::ranges::RangeSet;
+use logstep_store::{ranges::RangeSet, run::KeyRange};
 use logstep_timing::{Backoff, STALL};
 
 use crate::{
@@ -79,26 +79,7 @@ impl FailedSteps {
         let Some(first) = held_up.clone().chain(&delays.shuffle).find(has_stalled) else {
             return Vec::new();
         };
-        let stall = |(running, place): (&Running, u64)| Failure {
-            attempt: Attempt {
-                // Count down from the top, so as not to collide with the serials that nodes give
-                // out.
-                serial: u64::MAX - (u64::from(members.epoch().0) << 8 | place),
-                work: running.work.clone(),
-                input: None,
-                is_trial: false,
-                milestone,
-            },
-            node: running.node,
-            host_name: running.host_name.clone(),
-            epoch: members.epoch(),
-            cause: Cause::Stall,
-            message: format!("it made no progress for {} s", running.silence.as_secs()),
-            origin: Origin::Unknown,
-            has_worked: true,
-            has_recovered: false,
-            age: Duration::ZERO,
-        };
+        let stall = |(running, place)| stall_of(running, place, milestone, members);
         match first.work {
             Work::Shuffle => vec![stall((first, 0))],
             _ => held_up.filter(|it| it.silence >= first.silence / 2).zip(0..).map(stall).collect(),
@@ -137,7 +118,10 @@ impl FailedSteps {
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
             && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
-        if is_everywhere || epochs_of(errors()) >= ERRORS {
+        // A lone host is everywhere, but one reducer's error may be chance there as on any other.
+        let is_alone = matches!(errors().take(2).collect::<Vec<_>>()[..],
+            [only] if only.attempt.work.is_call());
+        if is_everywhere && !is_alone || epochs_of(errors()) >= ERRORS {
             let last = errors().max_by_key(|it| it.epoch)?;
             let message = match last.cause {
                 Cause::Error => last.message.clone(),
@@ -145,21 +129,61 @@ impl FailedSteps {
             };
             return Some(message + &other_causes(last, errors()));
         }
-        let crashes = || self.open(milestone).filter(|it| it.is_crash());
-        crashes().find_map(|crash| {
-            let Work::Reduce(keys) = &crash.attempt.work else { return None };
-            let shares_key = |other: &&Failure| {
-                matches!(&other.attempt.work, Work::Reduce(others) if others.contains(&keys.from) || others.from == keys.from)
-            };
-            let times = epochs_of(crashes().filter(shares_key));
-            (times >= CRASHES).then(|| error_message(crash, times))
-        })
+        let crashes = self.open(milestone).filter(|it| it.is_crash());
+        let (crash, times) = keeps_crashing(crashes.clone())?;
+        Some(error_message(crash, times) + &other_causes(crash, crashes))
     }
 
     /// The failures whose work has not succeeded since.
     fn open(&self, milestone: Milestone) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
         self.failures.iter().filter(move |failure| failure.is_open(milestone))
     }
+}
+
+/// The failure of some work that has stalled. `place` tells it from the epoch's other stalls.
+pub fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Members) -> Failure {
+    Failure {
+        attempt: Attempt {
+            // Count down from the top, so as not to collide with the serials that nodes give out.
+            serial: u64::MAX - (u64::from(members.epoch().0) << 8 | u64::from(place)),
+            work: running.work.clone(),
+            input: None,
+            is_trial: false,
+            milestone,
+        },
+        node: running.node,
+        host_name: running.host_name.clone(),
+        epoch: members.epoch(),
+        cause: Cause::Stall,
+        message: format!("it made no progress for {} s", running.silence.as_secs()),
+        origin: Origin::Unknown,
+        has_worked: true,
+        has_recovered: false,
+        age: Duration::ZERO,
+    }
+}
+
+/// A reducer whose first key has been in too many crashes, and in how many.
+fn keeps_crashing<'a>(
+    crashes: impl Iterator<Item = &'a Failure> + Clone,
+) -> Option<(&'a Failure, usize)> {
+    if epochs_of(crashes.clone()) < CRASHES {
+        return None;
+    }
+    let mut reducers = crashes.filter_map(|crash| match &crash.attempt.work {
+        Work::Reduce(keys) => Some((crash, keys)),
+        _ => None,
+    });
+    // One epoch's ranges do not overlap, so only the last that starts at or before a key can hold it.
+    let mut epochs = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (crash, keys) in reducers.clone() {
+        epochs.entry(crash.epoch).or_default().insert(&keys.from, keys);
+    }
+    reducers.find_map(|(crash, KeyRange { from: key, .. })| {
+        let nearest = epochs.values().filter_map(|it| it.range::<&Vec<u8>, _>(..=key).next_back());
+        let times = nearest.filter(|(_, keys)| keys.contains(key) || keys.from == *key).count();
+        (times >= CRASHES).then_some((crash, times))
+    })
 }
 
 /// Whether these ranks, which hold the others up, are few.

@@ -7,14 +7,14 @@ use std::{
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{RETRY, ROUND};
+use logstep_timing::{Backoff, RETRY, ROUND, STALL, UNTIMED_STRAGGLING};
 
 use super::Orphans;
 use crate::{
     coordinator::scheduler::Scheduler,
     judge::FailingHosts,
     members::Members,
-    message::health::{Cause, Failure, Mode, Retry, Work, other_causes},
+    message::health::{Cause, Failure, Mode, Retry, Running, Work, other_causes},
 };
 
 /// A task has failed for good after this many errors or timeouts.
@@ -47,6 +47,8 @@ pub struct FailedTasks {
     bad: RangeSet,
     /// Tasks that were running when a node died.
     watched: RangeSet,
+    /// The batches that were given up as stalled, and are not done.
+    stalled: Vec<RangeSet>,
     done_count: Option<u64>,
     last_success: Option<Duration>,
     /// Spreads retries over hosts and nodes.
@@ -67,6 +69,9 @@ struct Case {
 impl FailedTasks {
     pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
         let Work::Map(tasks) = &failure.attempt.work else { return };
+        if failure.cause == Cause::Stall {
+            return self.stalled.push(tasks.clone());
+        }
         if failure.cause != Cause::Error && !failure.attempt.is_trial {
             self.watched.add(tasks);
         }
@@ -113,6 +118,7 @@ impl FailedTasks {
             .for_each(|task| _ = self.unsettled.entry(task).or_default());
         self.unsettled.retain(|&task, _| !done.contains(task));
         self.verdicts.retain(|&task, _| !done.contains(task));
+        self.stalled.retain(|tasks| !done.covers(tasks));
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
 
@@ -120,8 +126,12 @@ impl FailedTasks {
         // file server's. Allow more attempts then.
         let all_fail = self.unsettled() >= members.threads().max(8);
         let is_outage = |case: &Case| {
-            let since = case.first_failure + ROUND;
-            all_fail && self.last_success.is_some_and(|success| success < since)
+            // A new leader has seen no success yet, but the hosts remember theirs.
+            all_fail
+                && match self.last_success {
+                    Some(success) => success < case.first_failure + ROUND,
+                    None => case.failures.iter().any(|it| it.has_worked),
+                }
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
             let error_limit = if is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
@@ -174,6 +184,20 @@ impl FailedTasks {
             retries.push((rank, Retry { task, mode }));
         }
         retries
+    }
+
+    /// Whether to give up the work that has run `longest`, and replace its node.
+    ///
+    /// A task that keeps failing must be tried on other hosts, and their threads may all be hung. So
+    /// once nothing else succeeds either, the oldest task makes room. It may just be long, and so
+    /// gets ten times as long the next time.
+    pub fn has_stalled(&self, longest: &Running, usual: Option<Duration>, now: Duration) -> bool {
+        let first = UNTIMED_STRAGGLING.max(usual.unwrap_or_default().saturating_mul(10));
+        let patience = Backoff { first, ..STALL }.after(self.stalled.len() as u32);
+        longest.work.is_map()
+            && longest.age > patience
+            && self.last_success.is_none_or(|success| now - success > patience)
+            && self.unsettled.values().any(|case| case.is_exhausted(ERRORS))
     }
 
     /// Whether a task that may well crash its node is about to run.

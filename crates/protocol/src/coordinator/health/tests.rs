@@ -1,4 +1,5 @@
 use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
+use logstep_store::run::KeyRange;
 
 use super::*;
 use crate::message::{
@@ -83,8 +84,7 @@ impl Bench {
 
     /// Says whether a reducer on host 1 is given up after so many seconds of silence.
     fn gives_up(&mut self, seconds: u64) -> bool {
-        let (work, silence) =
-            (Work::Reduce(logstep_store::run::KeyRange::ALL), Duration::from_secs(seconds));
+        let (work, silence) = (Work::Reduce(KeyRange::ALL), Duration::from_secs(seconds));
         let node = NodeId { host: HostId(1), serial: 0 };
         let running = Running { work, node, host_name: String::new(), age: silence, silence };
         let delays = Delays { ranks: 1.into(), most_silent: vec![running], ..Delays::default() };
@@ -93,7 +93,7 @@ impl Bench {
     }
 
     fn excluded(&mut self) -> usize {
-        self.health.consult_judge(false, &self.scheduler, &self.members, self.now);
+        self.health.consult_judge(false, &self.members, self.now);
         self.health
             .poll_renewal(&self.scheduler, &self.members, self.now)
             .map_or(0, |renewal| renewal.without.len())
@@ -120,9 +120,9 @@ fn a_task_is_bad_once_it_has_failed_on_four_hosts() {
 #[test]
 fn silence_counts_only_from_when_storage_answers_again() {
     let mut bench = Bench::new();
-    bench.health.is_storage_stalled = true;
+    bench.health.host_status.is_storage_stalled = true;
     assert!(!bench.gives_up(100));
-    bench.health.is_storage_stalled = false;
+    bench.health.host_status.is_storage_stalled = false;
     let recovered = bench.now;
     while !bench.gives_up(100) {}
     assert!((20..30).contains(&(bench.now - recovered).as_secs()));
@@ -229,6 +229,60 @@ fn io_errors_take_many_trials_and_a_full_disk_or_a_single_task_none() {
 }
 
 #[test]
+fn io_errors_that_have_passed_on_one_host_no_longer_count_against_another() {
+    let mut bench = Bench::new();
+    let fail = |(host, task): (u64, u64)| Failure {
+        origin: Origin::Io,
+        ..bench.failure(host, Work::Map(task.into()), Cause::Error)
+    };
+    let failures = [(1, 0), (1, 1), (1, 2), (2, 3)].map(fail).into();
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    assert_eq!(bench.health.standing.drained, 1.into());
+    bench.tick(Claims::default(), HealthReport { recovered: 2.into(), ..HealthReport::default() });
+    assert!(bench.health.standing.drained.is_empty());
+}
+
+#[test]
+fn a_task_that_has_gone_bad_does_not_add_up_with_a_hosts_other_mishaps() {
+    let mut bench = Bench::new();
+    let crash = bench.failure(1, Work::Map(0.into()), Cause::Crash { alone: true });
+    bench.tick(Claims::default(), HealthReport { failures: vec![crash], ..Default::default() });
+    (0..2).for_each(|_| drop(bench.fail(1, shared(2))));
+    bench.tick(Claims { finished: 2.into(), ..Claims::default() }, HealthReport::default());
+    bench.fail(1, Retry { task: 2, mode: Mode::Trial });
+    assert_eq!(bench.excluded(), 0);
+}
+
+#[test]
+fn a_new_leader_too_allows_more_attempts_in_an_outage() {
+    for (has_worked, is_fatal) in [(true, false), (false, true)] {
+        let mut bench = Bench::new();
+        let fail = |attempt: u64| Failure {
+            has_worked,
+            ..bench.failure(attempt % HOSTS, Work::Map((attempt / HOSTS).into()), Cause::Error)
+        };
+        let failures = (0..8 * HOSTS).map(fail).collect();
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        assert_eq!(bench.health.fatal(&bench.members, false).is_some(), is_fatal);
+    }
+}
+
+#[test]
+fn a_reducer_that_is_given_up_names_each_cause_of_its_crashes() {
+    let (mut bench, mut steps) = (Bench::new(), FailedSteps::default());
+    for epoch in 0..5 {
+        let crash = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Crash { alone: true });
+        let message = if epoch == 0 { "killed" } else { "crashed beside task 7" }.into();
+        steps.handle_failure(Failure { epoch: Epoch(epoch), message, ..crash });
+    }
+    let message = steps.fatal(Milestone::default(), &bench.members).unwrap();
+    assert!(
+        message.ends_with("killed\nanother attempt, on n1: crashed beside task 7"),
+        "{message}"
+    );
+}
+
+#[test]
 fn a_crash_in_a_batch_blames_no_task_and_has_each_run_by_itself() {
     let mut bench = Bench::new();
     let failures = vec![bench.failure(1, Work::Map((10..50).into()), Cause::Crash { alone: true })];
@@ -278,4 +332,96 @@ fn a_command_that_fails_on_every_thread_of_8000_hosts_still_fits_a_report() {
     let sum = (0..80).filter_map(of_branch).reduce(add).unwrap();
     assert_eq!((sum.failures.len(), sum.failures[0].message.len()), (256_000, 2048));
     assert!(postcard::to_stdvec(&sum).unwrap().len() < 16 << 20);
+}
+
+#[test]
+fn a_task_that_keeps_failing_gets_the_oldest_thread_and_the_next_time_waits_ten_times_as_long() {
+    let replaces = |bench: &mut Bench, seconds| {
+        let (age, node) = (Duration::from_secs(seconds), NodeId { host: HostId(2), serial: 0 });
+        let work = Work::Map(8.into());
+        let longest = Some(Running { work, node, host_name: String::new(), age, silence: age });
+        let delays = Delays { longest, ..Delays::default() };
+        bench.now += age;
+        bench.tick(Claims::default(), HealthReport { delays, ..HealthReport::default() });
+        bench.health.standing.stuck == Some(Rank(2))
+    };
+    let mut bench = Bench::new();
+    (0..3).for_each(|_| drop(bench.fail(1, shared(7))));
+    assert!(!replaces(&mut bench, 10_000));
+    bench.fail(1, shared(7));
+    assert!(!replaces(&mut bench, 59) && replaces(&mut bench, 61));
+
+    let (failures, mut bench) = (bench.health.poll_findings(), Bench::new());
+    bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+    (0..4).for_each(|_| drop(bench.fail(1, shared(7))));
+    assert!(!replaces(&mut bench, 599) && replaces(&mut bench, 601));
+    assert!(!bench.health.judge.failing.is_doubted(HostId(2)));
+}
+
+#[test]
+fn a_lost_host_counts_against_its_task_unless_the_others_are_lost_too() {
+    let members = Bench::new().members;
+    // Ten times the task's host is lost, each time after so many others.
+    for (others, crashes) in [(0, 8), (3, 0)] {
+        let (mut orphans, mut now, mut found) = (Orphans::default(), Duration::ZERO, 0);
+        orphans.handle_epoch([].into(), false, now);
+        for _ in 0..10 {
+            orphans.handle_retry(7, &members.hosts()[1]);
+            for host in std::iter::repeat_n(2, others).chain([1]) {
+                now += Duration::from_secs(30);
+                orphans.handle_epoch([HostId(host)].into(), false, now);
+                found += orphans.review(&7.into(), &members).len();
+            }
+        }
+        assert_eq!(found, crashes, "with {others} others");
+    }
+}
+
+#[test]
+fn a_reducer_is_given_up_after_five_crashes_among_those_of_8000_hosts() {
+    let (mut bench, mut steps) = (Bench::new(), FailedSteps::default());
+    let key = |number: u32| number.to_be_bytes().to_vec();
+    let mut crash = |epoch, keys: std::ops::Range<u32>| {
+        let work = Work::Reduce(KeyRange { from: key(keys.start), to: Some(key(keys.end)) });
+        Failure { epoch: Epoch(epoch), ..bench.failure(1, work, Cause::Crash { alone: true }) }
+    };
+    for number in 0..100_000 {
+        steps.handle_failure(crash(number % 5, number..number + 1));
+    }
+    (0..3).for_each(|epoch| steps.handle_failure(crash(epoch, 200_000..200_010)));
+    steps.handle_failure(crash(3, 200_005..200_020));
+    let (last, members) = (crash(4, 200_009..200_011), Bench::new().members);
+    assert_eq!(steps.fatal(Milestone::default(), &members), None);
+    steps.handle_failure(last);
+    assert!(steps.fatal(Milestone::default(), &members).unwrap().contains("tried 5 times"));
+}
+
+#[test]
+fn a_reducers_crashes_count_against_its_host_only_once_all_its_keys_are_reduced() {
+    for (next_key, excluded) in [("a", 0), ("m", 0), ("n", 1)] {
+        let mut bench = Bench::new();
+        bench.health.judge.handle_next_keys(vec![next_key.into()]);
+        let work = Work::Reduce(KeyRange { from: "k".into(), to: Some("n".into()) });
+        let crash = |epoch| {
+            let mut crash = bench.failure(1, work.clone(), Cause::Crash { alone: true });
+            (crash.epoch, crash.attempt.milestone.waves) = (Epoch(epoch), 1);
+            crash
+        };
+        let failures = [7, 8].map(crash).into();
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        assert_eq!(bench.excluded(), excluded, "from {next_key} on");
+    }
+}
+
+#[test]
+fn a_failed_reducer_does_not_count_against_a_host_that_has_rejoined_since() {
+    for (serial, excluded) in [(0, 1), (5, 0)] {
+        let mut bench = Bench::new();
+        let mut failure = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Error);
+        (failure.epoch, failure.node.serial) = (Epoch(8), serial);
+        failure.attempt.milestone.waves = 1;
+        let failures = vec![failure];
+        bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
+        assert_eq!(bench.excluded(), excluded);
+    }
 }

@@ -60,6 +60,12 @@ impl Mount {
         self.names.clear();
         self.listings.clear();
     }
+
+    pub fn takes_for_absent(&self, entry: &Entry) -> bool {
+        self.names
+            .get(entry)
+            .is_some_and(|&(found, until)| found.is_none() && executor::now() < until)
+    }
 }
 
 impl View<'_> {

@@ -64,6 +64,9 @@ pub fn call<T>(
         trace::count("writes that never returned", 1);
         fault::hang_in_storage();
     }
+    if call == Call::Write {
+        hold_up_write(machine);
+    }
     travel(machine);
     let (fails, is_full) = server(|server| (chance::happens(server.error_rate), server.is_full));
     let mut result = match call {
@@ -86,6 +89,16 @@ pub fn call<T>(
     }
     travel(machine);
     result
+}
+
+fn hold_up_write(machine: MachineId) {
+    let delay = machines::change(machine, |it| std::mem::take(&mut it.next_write_delay));
+    if !delay.is_zero() {
+        executor::sleep(delay);
+    }
+    while machines::health(machine).writes_hang {
+        executor::sleep(chance::up_to(Duration::from_millis(500)));
+    }
 }
 
 /// NFS sends a request again if its reply is lost, and the second finds the work of the first.

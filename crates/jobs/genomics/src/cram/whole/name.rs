@@ -1,7 +1,5 @@
 //! A read's name, as tokens. Sequencers make names of capitals, and of numbers after colons.
 
-use std::io::Write;
-
 use anyhow::{Result, ensure};
 
 use super::DAMAGED;
@@ -48,19 +46,33 @@ pub fn read(bits: &mut Reader, name: &mut Vec<u8>) -> Result<()> {
             kind => {
                 name.extend((kind == COLON_AND_DIGITS).then_some(b':'));
                 let count = bits.fixed(3)? as usize + 1;
-                let mut buffer = itoa::Buffer::new();
-                let digits = buffer.format(bits.fixed(WIDTHS[count - 1])?);
-                ensure!(digits.len() <= count, DAMAGED);
-                name.resize(name.len() + count - digits.len(), b'0');
-                name.write_all(digits.as_bytes())?;
+                let number = bits.fixed(WIDTHS[count - 1])?;
+                ensure!(number < 10u32.pow(count as u32), DAMAGED);
+                // A copy of a fixed size is quicker, though some of it is dropped again.
+                let spare = WIDTHS.len() - count;
+                name.extend_from_slice(&(eight_digits(number) >> (8 * spare)).to_le_bytes());
+                name.truncate(name.len() - spare);
             }
         }
     }
     Ok(())
 }
 
+/// As letters, with the first in the lowest byte. It halves all parts of the number at once, thrice.
+fn eight_digits(number: u32) -> u64 {
+    let fours = u64::from(number / 10_000) | u64::from(number % 10_000) << 32;
+    let hundreds = (fours * 10_486) >> 20 & 0x7f_0000_007f;
+    let twos = hundreds | (fours - 100 * hundreds) << 16;
+    let tens = (twos * 103) >> 10 & 0x000f_000f_000f_000f;
+    tens | (twos - 10 * tens) << 8 | u64::from_le_bytes([b'0'; 8])
+}
+
 fn write_letter(letter: u8, out: &mut Writer) {
-    match memchr::memchr(letter, COMMON_LETTERS) {
+    let index = match letter {
+        b'A'..=b'Z' => Some(usize::from(letter - b'A')),
+        _ => COMMON_LETTERS.iter().rposition(|&common| common == letter),
+    };
+    match index {
         Some(index) => out.fixed((index as u32) << 2 | COMMON, 7),
         None => out.fixed(u32::from(letter) << 2 | OTHER, 10),
     }

@@ -4,10 +4,14 @@
 //! ones give forty that drift along the read, so each is coded by its distance from the best nearby.
 
 use anyhow::{Context, Result, ensure};
+use logstep_align::Simd;
 use smallvec::SmallVec;
 
 use super::DAMAGED;
-use crate::bits::{Reader, Writer};
+use crate::{
+    bits::{Reader, Writer},
+    lanes::{self, LANES, mask, pop_lowest},
+};
 
 /// A read with more values than this is coded in blocks.
 const MOST_BINS: usize = 8;
@@ -36,12 +40,17 @@ pub fn write(qualities: &[u8], out: &mut Writer) {
     out.number(repeats as u32, 0);
     let qualities = &qualities[..qualities.len() - repeats];
 
-    let bins = bins(qualities);
-    out.flag(bins.is_some());
-    match bins {
-        Some(bins) => write_runs(qualities, &bins, out),
-        None => write_blocks(qualities, out),
-    }
+    Simd::detect().run(
+        #[inline(always)]
+        || {
+            let bins = bins(qualities);
+            out.flag(bins.is_some());
+            match bins {
+                Some(bins) => write_runs(qualities, &bins, out),
+                None => write_blocks(qualities, out),
+            }
+        },
+    )
 }
 
 pub fn read(bits: &mut Reader, length: usize, qualities: &mut Vec<u8>) -> Result<()> {
@@ -58,13 +67,22 @@ pub fn read(bits: &mut Reader, length: usize, qualities: &mut Vec<u8>) -> Result
 }
 
 /// Each value with its count, commonest first, if they are few.
+#[inline(always)]
 fn bins(qualities: &[u8]) -> Option<SmallVec<[(u8, u32); MOST_BINS]>> {
     let mut bins = SmallVec::<[(u8, u32); MOST_BINS]>::new();
-    for run in qualities.chunk_by(u8::eq) {
-        match bins.iter().position(|&(quality, _)| quality == run[0]) {
-            Some(bin) => bins[bin].1 += run.len() as u32,
-            None if bins.len() < MOST_BINS => bins.push((run[0], run.len() as u32)),
-            None => return None,
+    for at in (0..qualities.len()).step_by(LANES) {
+        let (vector, _, mut uncounted) = lanes::load(qualities, at);
+        let mut bin = 0;
+        while uncounted != 0 {
+            if bin == MOST_BINS {
+                return None;
+            } else if bin == bins.len() {
+                bins.push((vector[uncounted.trailing_zeros() as usize], 0));
+            }
+            let (quality, count) = &mut bins[bin];
+            let found = uncounted & mask(|lane| vector[lane] == *quality);
+            *count += found.count_ones();
+            (uncounted, bin) = (uncounted ^ found, bin + 1);
         }
     }
     bins.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
@@ -72,20 +90,27 @@ fn bins(qualities: &[u8]) -> Option<SmallVec<[(u8, u32); MOST_BINS]>> {
 }
 
 /// Lists the bins. Then come a run of the first, one of the others, a run of the first, and so on.
+#[inline(always)]
 fn write_runs(qualities: &[u8], bins: &[(u8, u32)], out: &mut Writer) {
     out.fixed(bins.len() as u32 - 1, 3);
     bins.iter().for_each(|&(quality, _)| out.fixed(quality.into(), 8));
     let (usual, count) = bins[0];
     let order = (count / (qualities.len() as u32 - count + 1)).checked_ilog2().unwrap_or(0).min(7);
     out.fixed(order, 3);
-    for piece in qualities.split_inclusive(|&quality| quality != usual) {
-        let other = bins[1..].iter().position(|(quality, _)| Some(quality) == piece.last());
-        out.number(piece.len() as u32 - u32::from(other.is_some()), order);
-        // In unary, and the last bin needs no end.
-        other.inspect(|&bin| match bin + 2 == bins.len() {
-            true => out.fixed(0, bin as u32),
-            false => out.fixed(1 << bin, bin as u32 + 1),
-        });
+    let (mut ranks, mut done) = ([0; 256], 0);
+    (0..).zip(&bins[1..]).for_each(|(rank, &(quality, _))| ranks[usize::from(quality)] = rank);
+    for at in (0..qualities.len()).step_by(LANES) {
+        let (vector, first, valid) = lanes::load(qualities, at);
+        let mut others = valid & mask(|lane| vector[lane] != usual);
+        while let Some(lane) = pop_lowest(&mut others) {
+            let rank: u8 = ranks[usize::from(qualities[first + lane])];
+            out.number((first + lane - done) as u32, order);
+            out.unary(rank.into(), bins.len() as u32 - 2);
+            done = first + lane + 1;
+        }
+    }
+    if done < qualities.len() {
+        out.number((qualities.len() - done) as u32, order);
     }
 }
 
@@ -95,16 +120,14 @@ fn read_runs(bits: &mut Reader, length: usize, qualities: &mut Vec<u8>) -> Resul
         *bin = bits.fixed(8)? as u8;
     }
     let order = bits.fixed(3)?;
-    while qualities.len() < length {
-        let end = qualities.len() + bits.number(order)? as usize;
-        ensure!(end <= length, DAMAGED);
-        qualities.resize(end, bins[0]);
-        if end < length {
-            let mut bin = 1;
-            while bin < last && !bits.flag()? {
-                bin += 1;
-            }
-            qualities.push(bins[bin]);
+    qualities.resize(length, bins[0]);
+    let mut done = 0;
+    while done < length {
+        done += bits.number(order)? as usize;
+        ensure!(done <= length, DAMAGED);
+        if let Some(other) = qualities.get_mut(done) {
+            *other = bins[1 + bits.unary(last.saturating_sub(1) as u32)? as usize];
+            done += 1;
         }
     }
     Ok(())

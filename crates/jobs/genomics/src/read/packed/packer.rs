@@ -8,6 +8,7 @@ use logstep_align::Genome;
 use super::{Call, Head, POOR_QUALITY, PoorMatches};
 use crate::{
     allele,
+    lanes::{LANES, mask, pop_lowest},
     read::{Envelope, Written, append, segment::Segment},
 };
 
@@ -131,9 +132,6 @@ impl<'a> Packer<'a> {
 const LEGIBLE_QUALITY: u8 = 8;
 const LONGEST_CLIP: usize = 250;
 
-/// The bases that are compared at once.
-const LANES: usize = 64;
-
 /// Writes what [`Marks`](super::Marks) reads.
 struct MarkList<'a> {
     bytes: &'a mut Vec<u8>,
@@ -179,21 +177,4 @@ impl PoorList<'_> {
 #[inline(always)]
 fn lanes(text: &[u8], first: usize) -> &[u8; LANES] {
     text[first..].first_chunk().expect("the text is padded")
-}
-
-/// A bit for each lane. It compiles to a few vector instructions.
-#[inline(always)]
-fn mask(test: impl Fn(usize) -> bool) -> u64 {
-    let mut mask = 0;
-    for lane in 0..LANES {
-        mask |= u64::from(test(lane)) << lane;
-    }
-    mask
-}
-
-#[inline(always)]
-fn pop_lowest(mask: &mut u64) -> Option<usize> {
-    let lane = std::num::NonZero::new(*mask)?.trailing_zeros() as usize;
-    *mask &= *mask - 1;
-    Some(lane)
 }

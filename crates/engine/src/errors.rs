@@ -1,0 +1,52 @@
+//! What an error comes of, told by the types in its chain and never by its text.
+
+use std::io::{
+    self,
+    ErrorKind::{QuotaExceeded, StorageFull},
+};
+
+use anyhow::Error;
+use logstep_protocol::message::health::Origin;
+use logstep_store::{anchor::WrongMount, log::LogError, run, storage::is_io_error};
+
+/// What the system said, however the store or the job has passed that on.
+pub fn system_errors(error: &Error) -> impl Iterator<Item = &io::Error> {
+    error.chain().filter_map(|link| match (store_error(link), link.downcast_ref()) {
+        (Some(run::Error::Io { cause, .. }), _) | (_, Some(LogError::Io { cause, .. })) => {
+            Some(cause)
+        }
+        _ => link.downcast_ref(),
+    })
+}
+
+/// The wrong mount that an error comes of, if any.
+pub fn wrong_mount_in(error: &Error) -> Option<&WrongMount> {
+    let bare = || error.chain().find_map(|link| link.downcast_ref());
+    system_errors(error).find_map(WrongMount::of).or_else(bare)
+}
+
+/// Whether it comes of a file that is not there.
+pub fn is_not_found(error: &Error) -> bool {
+    system_errors(error).any(|it| it.kind() == io::ErrorKind::NotFound)
+}
+
+/// Whether it was the engine's own reading or writing that failed.
+pub fn is_storage_error(error: &Error) -> bool {
+    error.chain().any(|link| store_error(link).is_some())
+}
+
+/// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
+/// the host's own.
+pub fn origin_of(error: &Error) -> Origin {
+    let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
+    match system_errors(error).next() {
+        Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
+        Some(it) if is_io_error(it) => Origin::Io,
+        _ => Origin::Unknown,
+    }
+}
+
+/// A job that writes through [`io::Write`] gets the store's error inside an [`io::Error`].
+fn store_error<'a>(link: &'a (dyn std::error::Error + 'static)) -> Option<&'a run::Error> {
+    link.downcast_ref().or_else(|| link.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
+}

@@ -1,0 +1,16 @@
+//! What a host tells its first node, which speaks for it in reports and may be the leader.
+
+use serde::{Deserialize, Serialize};
+
+/// What a host knows and its nodes do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
+    /// the leader started now.
+    pub is_epoch_due: bool,
+    /// Whether storage has stopped answering it. If storage answers no host, then what it holds up
+    /// is nobody's fault. And if it answers others, membership goes on without this one.
+    pub is_storage_stalled: bool,
+    /// How much of the shared files it has, until they are loaded.
+    pub loaded_percent: Option<u8>,
+}

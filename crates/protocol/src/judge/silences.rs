@@ -1,0 +1,57 @@
+//! Hosts whose reports pause.
+//!
+//! Membership deals with a silence that goes on. A link that fails and mends every few seconds
+//! escapes it, or has its host dropped and let in again without end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use logstep_collective::view::Rank;
+use logstep_store::ranges::RangeSet;
+use logstep_timing::ROUND;
+
+use super::Holdup;
+use crate::members::{Members, Party};
+
+/// The silences of one epoch.
+#[derive(Debug, Default)]
+pub struct Silences {
+    silent: RangeSet,
+    /// When each silence began that has yet to outlast a round.
+    began: BTreeMap<Rank, Duration>,
+}
+
+impl Silences {
+    pub fn new(members: &Members) -> Self {
+        // Nodes that have yet to report have not fallen silent.
+        Self { silent: (0..members.nodes().into()).into(), began: BTreeMap::new() }
+    }
+
+    /// Takes who is silent now, and gives the parties whose silence has just outlasted a round.
+    pub fn watch(&mut self, holdup: &Holdup, members: &Members, now: Duration) -> BTreeSet<Party> {
+        let silent = holdup.silent;
+        let before = mem::replace(&mut self.silent, silent.clone());
+        // Reports pass through the tree, so a silent node hides the ranks after it. If most are
+        // hidden, the leader's own host is the one that is cut off.
+        let is_most = |ranks: &RangeSet| ranks.len() > u64::from(members.nodes() / 2);
+        self.began.retain(|&rank, _| match rank {
+            Rank::LEADER => is_most(silent),
+            Rank(rank) => silent.contains(rank.into()) && !is_most(silent),
+        });
+        if !is_most(silent) {
+            let heads = silent.ranges().iter().map(|ranks| ranks.start);
+            let new = heads.filter(|&rank| !before.contains(rank));
+            self.began.extend(new.map(|rank| (Rank(rank as u32), now)));
+        } else if !is_most(&before) && members.hosts().len() > 2 {
+            self.began.insert(Rank::LEADER, now);
+        }
+        // A shuffle fills a slow link and delays the reports on it. Among so few hosts that one may be
+        // half of the leader's peers, the leader's may be the slow end.
+        let is_telling = members.hosts().len() > 3 || !holdup.needs_everyone;
+        let long = self.began.extract_if(.., |_, since| now >= *since + ROUND);
+        long.filter(|_| is_telling).filter_map(|(rank, _)| members.party_at(rank)).collect()
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::harness::{Host, Job, ms, wait_until};
+use crate::harness::{Host, Job, ms, procfs::Process, wait_until};
 
 const OPTIONS: &str = "--threads 1 --save-every 4s --start-wait 1s";
 
@@ -39,6 +39,11 @@ fn hosts_that_arrive_during_a_reduce_do_not_restart_it() {
     });
     let epoch = job.count("epoch");
     hosts.extend((3..5).map(start));
+    for host in &hosts[3..] {
+        let is_linked = |it: &Process| it.pid == host.pid() && it.is_connected();
+        wait_until("it has reached the job", || host.processes().iter().any(is_linked));
+    }
+    // Time for the leader to make the mistake of letting them in now.
     std::thread::sleep(ms(3000));
     job.sh("rm hold");
     job.finish(hosts);

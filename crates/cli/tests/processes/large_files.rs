@@ -61,7 +61,9 @@ fn threads_inflate_their_slices_of_one_file_side_by_side() {
 fn a_job_resumes_from_the_middle_of_a_file() {
     let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
-    let host = job.start("--nodes 1 --threads 1 --save-every 1ms");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
     job.await_saved_over(10);
     host.kill();
     job.sh("test -n \"$(ls out.state/scratch/cursors)\" && cp -a out.state backup");

@@ -20,6 +20,7 @@ mod examples;
 mod faults;
 mod groups;
 mod harness;
+mod known_issues;
 mod large_files;
 mod launchers;
 mod listing;

@@ -36,13 +36,11 @@ fn save_all_but_the_last(job: &Job) {
 
 /// Starts a host that gets `signal` at its `step`-th change to a name. Says whether it got so far.
 fn trip(job: &Job, step: usize, signal: Signal, options: &str) -> (Host, bool) {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/tripwire.c");
-    job.sh(&format!(
-        "rm -f changes tripped; [ -e trip.so ] || cc -shared -fPIC -o trip.so {source}"
-    ));
+    job.sh("rm -f changes tripped");
+    let preload = job.preload("tripwire");
     let (here, signal) = (job.path("").display().to_string(), signal.as_raw());
     let wrapper = format!(
-        "env LD_PRELOAD={here}trip.so TRIP_FILE={here}changes TRIP_SIGN={here}tripped \
+        "env {preload} TRIP_FILE={here}changes TRIP_SIGN={here}tripped \
          TRIP_AT={step} TRIP_SIGNAL={signal}"
     );
     let mut host = job.start_under(&wrapper.split(' ').collect::<Vec<_>>(), options);

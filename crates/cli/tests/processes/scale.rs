@@ -1,6 +1,6 @@
 //! Nothing grows with the square of the nodes.
 
-use crate::harness::{Job, MIB, data, machine, procfs::Process, wait_until};
+use crate::harness::{Job, MIB, Signal, data, machine, procfs::Process, wait_until};
 
 /// Runs a job, and counts every process's sockets while the shuffle's links are all open.
 fn assert_few_sockets(nodes: usize) {
@@ -15,10 +15,15 @@ fn assert_few_sockets(nodes: usize) {
         false => 0,
     };
     let links = |process: &Process| process.sockets().len() - pipes(process);
-    let most = host.processes().iter().map(links).max().unwrap();
+    // The held reducers keep starting short commands, whose numbers soon pass to strangers. While
+    // the job is stopped, none of its processes is reaped.
+    host.signal_all(Signal::STOP);
+    let counts = host.processes().into_iter().map(|process| (links(&process), process));
+    let (most, process) = counts.max_by_key(|(count, _)| *count).unwrap();
+    host.signal_all(Signal::CONT);
     println!("at most {most} sockets in a process");
     // A node sends to at most 150 peers, and as many send to it.
-    assert!((2..=300).contains(&most) && most < nodes / 2, "{most} sockets");
+    assert!((2..=300).contains(&most) && most < nodes / 2, "{most} sockets in {process:?}");
 
     job.sh("rm hold");
     job.finish([host]);

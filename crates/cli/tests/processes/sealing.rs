@@ -37,7 +37,7 @@ impl Gate {
             pipe.is_some()
         });
         // The host reads the log too, for its report of the running job, and may have come first.
-        wait_until("the reader is a node", || is_open_in_a_node(&path));
+        wait_until("the reader is a node", || is_open_in_a_node(job, &path));
         fs::rename(job.state().join("record"), path).unwrap();
         job.assert_no_output();
         Self { pipe: pipe.unwrap().into(), record }
@@ -48,15 +48,19 @@ impl Gate {
     }
 }
 
-fn is_open_in_a_node(file: &Path) -> bool {
-    let file = fs::canonicalize(file).unwrap();
+fn is_open_in_a_node(job: &Job, file: &Path) -> bool {
+    let [file, home] = [file, &job.path("")].map(|it| fs::canonicalize(it).unwrap());
     let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let is_node = |process: &PathBuf| {
         let variables = fs::read(process.join("environ")).unwrap_or_default();
         variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"LOGSTEP_NODE="))
     };
-    let mut descriptors =
-        entries("/proc".into()).filter(is_node).flat_map(|it| entries(it.join("fd")));
+    // Reading a process's variables waits for a lock of that process, so other tests' are left out.
+    let is_the_jobs = |it: &PathBuf| fs::read_link(it.join("cwd")).is_ok_and(|cwd| cwd == home);
+    let mut descriptors = entries("/proc".into())
+        .filter(is_the_jobs)
+        .filter(is_node)
+        .flat_map(|it| entries(it.join("fd")));
     descriptors.any(|descriptor| fs::read_link(descriptor).is_ok_and(|target| target == file))
 }
 

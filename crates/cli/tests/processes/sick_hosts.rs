@@ -62,7 +62,7 @@ fn some_seconds_in_which_every_task_fails_exclude_nobody() {
     wait_until("tasks succeed", || job.attempts().len() > 20);
     job.write("outage", "");
     std::thread::sleep(ms(4000));
-    job.sh("rm outage");
+    std::fs::remove_file(job.path("outage")).unwrap();
     job.finish(hosts);
     assert_eq!(job.count("epoch"), 1);
 }

@@ -1,30 +1,46 @@
 //! Work that stalls is done again, with no option set.
 
+use std::fs;
+
+use serde_json::Value;
+
 use crate::harness::{Job, wait_until};
 
 #[test]
 fn a_reducer_that_stalls_once_is_named_and_then_replaced() {
+    name_and_replace_a_reducer(3, "--threads 1");
+}
+
+#[test]
+fn so_it_is_on_one_host() {
+    name_and_replace_a_reducer(1, "--nodes 3 --threads 1");
+}
+
+#[test]
+fn so_it_is_if_it_has_the_only_thread() {
+    name_and_replace_a_reducer(1, "--threads 1");
+}
+
+fn name_and_replace_a_reducer(hosts: usize, options: &str) {
     let stall = "mkdir once 2>/dev/null && { echo $HOST >stalled; sleep 600; }";
-    let layouts = [(3, "--threads 1"), (1, "--nodes 3 --threads 1"), (1, "--threads 1")];
-    let jobs = layouts.map(|(hosts, options)| {
-        let job = Job::numbered(30, "", stall);
-        (job.start_numbered(hosts, options), job)
+    let job = Job::numbered(30, "", stall);
+    let hosts = job.start_numbered(hosts, options);
+    wait_until("it stalls", || fs::read(job.path("stalled")).is_ok_and(|it| !it.is_empty()));
+    let mut longest = Value::Null;
+    wait_until("the status names it", || {
+        longest = job.status()["longest_running"].take();
+        let is_a_reducer = longest["work"].as_str().is_some_and(|it| it.contains("reducer"));
+        is_a_reducer && longest["seconds"].as_u64() >= Some(3)
     });
-    for (_, job) in &jobs {
-        let longest = || job.status()["longest_running"].clone();
-        wait_until("the status names it", || longest()["seconds"].as_u64() >= Some(3));
-        let (longest, host) = (longest(), job.sh("cat stalled").trim().parse::<u8>().unwrap());
-        assert!(longest["work"].as_str().unwrap().contains("reducer"), "{longest}");
-        assert!(
-            longest["host"].as_str().unwrap().ends_with(&format!(".{}", host + 1)),
-            "{longest}"
-        );
-    }
-    for (hosts, job) in jobs {
-        job.finish(hosts);
-        assert_eq!((job.count("epoch"), job.attempts().len(), job.excluded()), (2, 30, vec![]));
-        assert!(job.sh("cat host-0.log").contains("longest: the reducer"));
-    }
+    let host = job.sh("cat stalled").trim().parse::<u8>().unwrap();
+    assert!(longest["host"].as_str().unwrap().ends_with(&format!(".{}", host + 1)), "{longest}");
+
+    // During the map, a late task may rightly have been dealt twice. The stall must add none.
+    let attempts = job.attempts();
+    job.finish(hosts);
+    assert_eq!((job.count("epoch"), job.attempts(), job.excluded()), (2, attempts, vec![]));
+    assert_eq!(job.tasks_since(0), 30);
+    assert!(job.sh("cat host-0.log").contains("longest: the reducer"));
 }
 
 #[test]
@@ -36,9 +52,12 @@ fn a_save_whose_write_never_returns_is_done_again() {
     );
     let hosts = job.start_numbered(3, "--threads 1 --save-every 500ms");
     wait_until("every host is at work", || job.attempts().len() >= 3);
-    // Opening a pipe that nobody reads never returns. This one has the name of a host's first pack.
+    // Opening a pipe that nobody reads never returns. A host writes nothing in a save that finds
+    // none of its tasks finished, so there is one for each pack that it may write in this epoch.
     job.sh("host=$(ls out.state/hosts | head -n 1 | cut -d- -f1)
-        mkdir -p out.state/runs/1/1 && mkfifo out.state/runs/1/1/1-1-$host.pack && touch go");
+        for save in $(seq 40); do
+            mkdir -p out.state/runs/1/$save && mkfifo out.state/runs/1/$save/1-$save-$host.pack
+        done && touch go");
     wait_until("the status names it", || job.status()["longest_running"].is_object());
     job.await_saved_over(38);
     job.write("end", "");

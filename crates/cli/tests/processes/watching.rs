@@ -37,8 +37,10 @@ fn logs_have_what_a_node_prints() {
 
 #[test]
 fn a_running_job_has_a_live_view_and_a_report_and_so_has_a_failed_one() {
+    // The view has a rate only if it sees tasks end, so most wait for its first frame.
     let job = job(
-        "sleep 0.3; while [ $LOGSTEP_TASK = 19 ] && [ ! -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 19 ] && cat",
+        "until [ $LOGSTEP_TASK -lt 4 ] || grep -qs progress view; do sleep 0.1; done
+        sleep 0.3; while [ $LOGSTEP_TASK = 19 ] && [ ! -e go ]; do sleep 0.1; done; [ $LOGSTEP_TASK != 19 ] && cat",
     );
     let host = job.start("--nodes 2 --threads 1 --save-every 200ms");
     job.await_saved_over(0);

@@ -155,7 +155,7 @@ impl Job {
     /// Runs a script that has to succeed, and returns what it prints.
     #[track_caller]
     pub fn sh(&self, script: &str) -> String {
-        let output = self.command("sh").args(["-c", script]).output().unwrap();
+        let output = self.command("/bin/sh").args(["-c", script]).output().unwrap();
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|b| String::from_utf8_lossy(b));
         assert!(output.status.success(), "`{script}` failed: {stdout}{stderr}");
         stdout.into_owned()
@@ -168,7 +168,7 @@ impl Job {
 
     /// Starts one host by way of a command that ends by running its arguments.
     pub fn start_under(&self, wrapper: &[&str], options: &str) -> Host {
-        let mut command = self.command("setpriv");
+        let mut command = self.command("/usr/bin/setpriv");
         // So that an interrupted test leaves nothing running.
         command.args(["--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
         command.arg("--output").arg(&self.output).args(options.split_whitespace());
@@ -279,7 +279,17 @@ impl Job {
         wait_until("more work is saved", || self.count("saved_tasks") > tasks);
     }
 
+    /// Compiles `harness/NAME.c`, and returns the variable that preloads it.
+    pub fn preload(&self, name: &str) -> String {
+        let harness = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness");
+        self.sh(&format!("[ -e {name}.so ] || cc -shared -fPIC -o {name}.so {harness}/{name}.c"));
+        format!("LD_PRELOAD={}.so", self.path(name).display())
+    }
+
     fn command(&self, program: &str) -> Command {
+        // To search a `PATH` of the child's own, std would `fork`. That copies the page tables of
+        // all the tests, and holds up their threads for seconds.
+        assert!(program.starts_with('/'));
         let built = Path::new(LOGSTEP).parent().unwrap().display();
         let mut command = Command::new(program);
         command.current_dir(self.dir.path()).env("LC_ALL", "C");

@@ -52,10 +52,20 @@ impl Process {
 
     pub fn listening_ports(&self) -> Vec<u16> {
         const LISTEN: &str = "0A";
+        self.tcp_ports(LISTEN)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        const ESTABLISHED: &str = "01";
+        !self.tcp_ports(ESTABLISHED).is_empty()
+    }
+
+    /// The local port of each of its TCP sockets that is in this state.
+    fn tcp_ports(&self, state: &str) -> Vec<u16> {
         let sockets = self.sockets();
         let table = fs::read_to_string(format!("/proc/{}/net/tcp", self.pid)).unwrap();
         let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
-        rows.filter(|row| row[3] == LISTEN && sockets.contains(row[9]))
+        rows.filter(|row| row[3] == state && sockets.contains(row[9]))
             .map(|row| u16::from_str_radix(row[1].split_once(':').unwrap().1, 16).unwrap())
             .collect()
     }

@@ -1,0 +1,21 @@
+# Tests raced the jobs that they watched
+
+**Showed.** Five process tests each failed in one or two of four runs on a crowded machine, with nothing wrong in the job.
+
+**Cause.** Each relied on being quick enough. The table has the details.
+
+**Fix.** Each now waits for a sign, or holds its job.
+
+| Test | The race | Now |
+| --- | --- | --- |
+| `stalls::a_reducer_that_stalls_once…` | It started three jobs before it looked at the first. It also forbade a second attempt at a late task, which is allowed | Three tests. Every task runs, and no attempt follows the stall |
+| `stalls::a_save_whose_write_never_returns…` | The fault was in one pack, which a host with no finished task never writes | It is in each pack of that host and epoch |
+| `watching::a_running_job_has_a_live_view…` | The tasks ended before the view began | They wait for its first frame |
+| `sealing::*` | The gate read the variables of every process on the machine, for so long that the commit counted as stalled | Only those of its own job |
+| `scale::no_process_of_200…` | It counted 124 sockets, two minutes after it had listed the processes. Most of those were short `sleep`s, and its own reducers use up all process ids in under a minute. So it most likely counted a stranger's. This was not reproduced | The job is stopped for the listing and the count, and a failure names the process |
+| `groups::hosts_that_arrive…` | Hosts had three seconds to reach the job (never seen to fail) | It waits for their links |
+| `large_files::a_job_resumes…` | The job could end before the kill (never seen to fail) | Its reads are held in the middle of the file |
+
+**Test.** Those above.
+
+**Cost.** None.

@@ -113,6 +113,9 @@ class Job:
         rng = self.rng
         count = rng.choice(self.host_counts)
         common = [*self.workload.arguments, "--output", self.output]
+        if common[0] == "stream" and self.is_done():
+            # That option would run a finished job of commands again.
+            common = [word for word in common if word != "--overwrite"]
         common += ["--hosts", ",".join(self.site.addresses[:count])]
         common += ["--port", self.port + beside * PORTS_A_LAUNCH]
         common += ["--memory", f"{self.workload.memory_mib}MiB", "--threads", rng.choice([1, 2])]

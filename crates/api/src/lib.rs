@@ -52,6 +52,13 @@ pub trait Job: Send + Sync + 'static {
     /// a setting that its saved work depends on has changed.
     fn settings(&self) -> Vec<Setting>;
 
+    /// What else the output may depend on, which no setting or input shows, in words for the user.
+    /// Once such a job has finished, `--overwrite` runs it again even if no change is seen. Without
+    /// that option, the user is told that the output is the earlier one.
+    fn uncompared(&self) -> Option<String> {
+        None
+    }
+
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
     fn plan(&self) -> Result<Plan>;
 

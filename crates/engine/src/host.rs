@@ -35,7 +35,7 @@ use anyhow::Result;
 use logstep_collective::view::Build;
 use logstep_io::{process, task, thread};
 use logstep_launcher::{self, options::ClusterOptions};
-use logstep_protocol::message::record::{Halt, Launch, Sealed};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Sealed};
 use logstep_store::anchor::Anchor;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
@@ -90,6 +90,14 @@ pub trait Workload: Send + Sync + 'static {
     fn check_can_resume(&self, launch: &Launch) -> Result<()> {
         self.check_settings(launch)
     }
+
+    /// Whether `--overwrite` is to run a finished job again, changed or not.
+    fn runs_again(&self, _last: &EpochRecord, _sealed: &Sealed) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Tells the user what it means that this command has found the work finished.
+    fn warn_of_earlier_output(&self) {}
 
     /// Makes sure that a sealed output is in place. Gives false if it has been withdrawn.
     fn finish(&self, _launch: &Launch, _sealed: &Sealed, _has_taken_part: bool) -> Result<bool> {

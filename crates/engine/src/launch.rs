@@ -1,5 +1,6 @@
 //! What is checked and planned once, before a launch's first epoch.
 
+pub(crate) mod again;
 pub(crate) mod overwrite;
 mod rerun;
 pub(crate) mod resume;

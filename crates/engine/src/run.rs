@@ -7,7 +7,7 @@ use logstep_api::Job;
 use logstep_collective::view::Build;
 use logstep_io::{fs, process};
 use logstep_launcher::options::ClusterOptions;
-use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
 use logstep_store::anchor::Anchor;
 
 use crate::{
@@ -69,6 +69,14 @@ impl Workload for JobSpec {
 
     fn check_can_resume(&self, launch: &Launch) -> Result<()> {
         launch::check_can_resume(self, launch)
+    }
+
+    fn runs_again(&self, last: &EpochRecord, sealed: &Sealed) -> Result<bool> {
+        launch::again::is_wanted(self, last, sealed)
+    }
+
+    fn warn_of_earlier_output(&self) {
+        launch::again::warn_of_earlier_output(self);
     }
 
     fn finish(&self, launch: &Launch, sealed: &Sealed, has_taken_part: bool) -> Result<bool> {

@@ -86,6 +86,18 @@ pub fn is_first(options: &ClusterOptions) -> Result<bool> {
     })
 }
 
+/// Whether other hosts of `--hosts` may have run without this one, given the hostlist of those that
+/// they found `missing`. A launcher's hosts all meet before any of them works.
+pub fn was_absent(options: &ClusterOptions, missing: &str) -> Result<bool> {
+    let Some(hosts) = options.hosts.as_ref().filter(|_| !missing.is_empty()) else {
+        return Ok(false);
+    };
+    let HostEntry { names, index, .. } =
+        roster::from_list(hosts, options.host_index, options.port)?;
+    let missing: HashSet<_> = hostlist::expand(missing)?.into_iter().collect();
+    Ok(missing.contains(&names[index]) && !names.iter().all(|name| missing.contains(name)))
+}
+
 /// The number of hosts in the Slurm allocation that this process runs in, if it does.
 pub fn allocated_hosts() -> Option<usize> {
     std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok()

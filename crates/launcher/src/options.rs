@@ -77,7 +77,8 @@ pub struct ClusterOptions {
 
     /// If the job has changed or its output was removed, do again what no longer holds
     ///
-    /// With nothing changed, this only resumes. An old output stays until the new one is complete.
+    /// With nothing changed, this only resumes. But a finished job of your own commands runs again,
+    /// since logstep cannot see all that they depend on. An old output stays until the new one is complete.
     #[arg(long)]
     pub overwrite: bool,
 

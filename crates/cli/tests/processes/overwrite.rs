@@ -22,6 +22,18 @@ fn change(job: &mut Job, word: &str) {
     job.sh(&format!("sed 's/$/ {word}/' in/* | sort >expected; rm -f ran"));
 }
 
+/// The same, but the word comes from a file that logstep knows nothing of.
+fn job_of_unnamed_data() -> Job {
+    let mut job = job("old");
+    job.set("--map", r#"echo $LOGSTEP_TASK >>ran; sed "s/$/ $(cat w?rd)/""#);
+    change_unnamed_data(&job, "old");
+    job
+}
+
+fn change_unnamed_data(job: &Job, word: &str) {
+    job.sh(&format!("echo {word} >word; sed 's/$/ {word}/' in/* | sort >expected; rm -f ran"));
+}
+
 /// The word in the output, which must be whole if it is there.
 fn word(job: &Job) -> Option<String> {
     let read = || job.sh("logstep verify out >&2 && cat out/part-* | cut -d' ' -f2 | uniq");
@@ -70,10 +82,50 @@ fn at_every_step(try_step: impl Fn(&mut Job, usize) -> bool + Sync) {
 }
 
 #[test]
-fn a_finished_job_is_done_again_only_if_it_has_changed_or_lost_its_output() {
+fn a_finished_job_is_kept_under_overwrite_only_if_nothing_is_uncompared() {
+    let grouping = Job::grouping(b"b\na\n");
+    grouping.finish([grouping.start(AGAIN)]);
+    let exit = grouping.run(AGAIN);
+    exit.assert_success();
+    assert!(!exit.stderr.contains("warning") && grouping.count("epoch") == 1, "{}", exit.stderr);
+
+    let job = job_of_unnamed_data();
+    job.finish([job.start(AGAIN)]);
+    change_unnamed_data(&job, "new");
+    let exit = job.run(ONE);
+    exit.assert_success();
+    assert!(exit.stderr.contains("is the earlier output") && exit.stderr.contains("not compared"));
+    assert!(job.attempts().is_empty());
+    assert!(job.run(AGAIN).stderr.contains("since logstep cannot compare"));
+    job.assert_answer();
+}
+
+#[test]
+fn a_late_host_does_not_start_the_work_again_but_joins_those_that_do() {
+    let job = job_of_unnamed_data();
+    let hosts = Job::loopback_hosts(4);
+    let start = |wait, index| {
+        job.start(&format!("{hosts} --host-index {index} --start-wait {wait} {AGAIN}"))
+    };
+    job.finish([start("100ms", 0)]);
+    job.sh("rm ran");
+    job.finish([1, 2].map(|index| start("100ms", index)));
+    assert!(job.attempts().is_empty());
+
+    change_unnamed_data(&job, "new");
+    let absent_so_far = start("10m", 3);
+    wait_until("it has come", || !job.sh("find out.state -name host-3").is_empty());
+    let others = [0, 1, 2].map(|index| start("10m", index));
+    absent_so_far.wait().assert_success();
+    job.assert_answer();
+    job.finish(others);
+}
+
+#[test]
+fn a_finished_job_that_has_changed_or_lost_its_output_is_done_again() {
     let mut job = job("old");
     job.finish([job.start(AGAIN)]);
-    job.finish([job.start(AGAIN)]);
+    job.finish([job.start(ONE)]);
     assert_eq!(job.attempts().len(), 6);
 
     change(&mut job, "new");
@@ -133,7 +185,8 @@ fn a_kill_at_any_step_leaves_the_old_output_or_none_or_the_new() {
         let is_all_saved = saved["epoch"] == 2 && saved["saved_tasks"] == 6;
         assert!(found.as_deref() == Some("old") || is_all_saved, "step {step}: {found:?}, {saved}");
         job.sh("rm -f ran");
-        job.finish([job.start(AGAIN)]);
+        // Once the new output is in place the job has finished, and `--overwrite` would run it again.
+        job.finish([job.start(if found.as_deref() == Some("new") { ONE } else { AGAIN })]);
         assert!(!is_all_saved || job.attempts().is_empty(), "step {step}");
         assert_eq!(job.sh("find out.state -name 'part-*'"), "", "step {step}");
         has_tripped

@@ -135,6 +135,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
     let log_status = explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
     if log_status.ending == Some(Ending::Complete) {
+        workload.warn_of_earlier_output();
         return Ok(None);
     }
     let state_is_new = matches!(fs::try_exists(workload.state()), Ok(false));

@@ -192,8 +192,8 @@ impl LogClient {
         self.placement = Some(placement.clone());
     }
 
-    /// The look with which a host starts. With `--overwrite`, a finished job that would be refused
-    /// counts as stopped. Planning then finds the cause again, and decides what to do about it.
+    /// The look with which a host starts. With `--overwrite`, a finished job that would be refused, or
+    /// is to run again, counts as stopped. Planning then finds the cause again, and decides what to do about it.
     pub fn first_look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
         let heartbeat = self.catch_up()?;
         let latest = self.epoch_log.opened().map(|opened| opened.opening.launch.id);
@@ -203,6 +203,12 @@ impl LogClient {
             self.check_log_mount()?;
         }
         self.overwritable = latest.filter(|_| self.workload.options().overwrite);
+        if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
+            && self.may_overwrite()
+            && self.workload.runs_again(&last.opening, sealed)?
+        {
+            self.epoch_log.outdate_seal();
+        }
         match self.log_status(heartbeat.as_ref()) {
             Err(error) if self.may_overwrite() && !may_pass(&error) => {
                 self.epoch_log.outdate_seal();

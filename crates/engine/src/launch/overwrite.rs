@@ -109,6 +109,9 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     if reasons.is_empty() {
         reasons.extend(output::what_is_lost(sealed)?);
     }
+    if reasons.is_empty() {
+        reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
+    }
     // A finished job has no saved work left but its output, so all tasks are done again.
     let account = format!(
         "the finished job in {}, since {}",

@@ -120,6 +120,12 @@ impl Job for Stream {
         ]
     }
 
+    fn uncompared(&self) -> Option<String> {
+        let Options { map, combine, reduce, .. } = &self.options;
+        let what = "the programs, data files and variables that the commands may use";
+        [map, combine, reduce].into_iter().any(Option::is_some).then(|| what.to_owned())
+    }
+
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;

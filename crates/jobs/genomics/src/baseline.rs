@@ -32,7 +32,7 @@ const PROBES: u32 = 16;
 
 const BINS_PER_DOUBLING: f64 = 8.0;
 
-/// The number of one sample's windows, by how they are inherited and by their depth.
+/// The number of one sample's windows, by how they are inherited and by their depth before thinning.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<(Inheritance, u8), u32>);
 
@@ -78,14 +78,14 @@ impl Histogram {
 
     /// Counts a window if it has reads nearly throughout. An exon's or an amplicon's has not.
     fn add(&mut self, inheritance: Inheritance, evidence: &Evidence) {
-        let (mut sum, mut bare) = (0, 0);
+        let (mut sum, mut bare) = (0.0, 0);
         for probe in 0..PROBES {
-            let depth = evidence.depth_at(probe * WINDOW as u32 / PROBES);
-            sum += depth.sure + depth.unsure;
-            bare += u32::from(depth.sure + depth.unsure == 0);
+            let depth = evidence.full_depth_at(probe * WINDOW as u32 / PROBES);
+            sum += depth;
+            bare += u32::from(depth == 0.0);
         }
         if bare <= PROBES / 8 {
-            let bin = (BINS_PER_DOUBLING * libm::log2(sum.into())) as u8;
+            let bin = (BINS_PER_DOUBLING * libm::log2(sum)) as u8;
             *self.0.entry((inheritance, bin)).or_default() += 1;
         }
     }

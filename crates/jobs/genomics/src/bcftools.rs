@@ -26,7 +26,12 @@ use self::{
     process::{Bcftools, CONTIG, Reference},
     slice::Slice,
 };
-use crate::{evidence::Findings, grid::Regions, read::plain::Body, sieve::Kept};
+use crate::{
+    evidence::{Findings, Thinning},
+    grid::Regions,
+    read::plain::Body,
+    sieve::Kept,
+};
 
 /// What a study's provenance calls the version of bcftools.
 pub const NAME: &str = "bcftools";
@@ -41,7 +46,7 @@ pub fn weigh(
     origin: u64,
     findings: &mut Findings,
     shared_dir: &Path,
-    sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
+    sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<Thinning>,
 ) -> Result<()> {
     let slice = Slice::around(genome, origin, REGIONS);
     let reference =
@@ -57,19 +62,19 @@ pub fn weigh(
         let parser = scope.spawn(|| likelihoods::parse(output, &slice, findings));
         let feed = || {
             writeln!(sam, "@SQ\tSN:{CONTIG}\tLN:{}", slice.bases.len())?;
-            sift(&mut |read| {
+            let thinning = sift(&mut |read| {
                 let position = (slice.region.start as i32 + read.span.start + 1) as u64;
                 let quality = read.envelope.mapping_quality;
                 Ok(Body::parse(read.body)?.write_sam(CONTIG, position, quality, &mut sam)?)
             })?;
-            anyhow::Ok(sam.into_inner().map(drop).map_err(io::Error::from)?)
+            sam.into_inner().map_err(io::Error::from)?;
+            anyhow::Ok(thinning)
         };
         (feed(), parser.join().unwrap_or_else(|_| Err(anyhow!("reading mpileup's output failed"))))
     });
     // A broken pipe says less than the words of the command that broke it.
     parsed?;
     mpileup.wait()?;
-    fed?;
-    findings.coverage.settle();
+    findings.coverage.settle(fed?);
     Ok(())
 }

@@ -9,6 +9,7 @@ pub mod doubt;
 mod findings;
 mod observation;
 mod site;
+mod thinning;
 pub mod weight;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ pub use self::{
     findings::Findings,
     observation::{Locus, Observation, Plain},
     site::{Site, Support, genotype_index, genotypes},
+    thinning::Thinning,
     weight::Weight,
 };
 use crate::allele::{Allele, Kind};
@@ -27,6 +29,8 @@ use crate::allele::{Allele, Kind};
 pub struct Evidence {
     /// The reads that start here, with duplicates and before thinning.
     pub arrivals: u32,
+    /// All other counts of reads are of those that this left.
+    pub thinning: Thinning,
     pub sites: Vec<Site>,
     pub strays: Vec<Stray>,
     pub stray_gaps: Vec<StrayGap>,
@@ -114,6 +118,12 @@ impl Evidence {
             steps[..passed].last().map_or(0, |step| step.depth.into())
         });
         Depth { sure, unsure }
+    }
+
+    /// The reads that were over `offset` before thinning.
+    pub fn full_depth_at(&self, offset: u32) -> f64 {
+        let Depth { sure, unsure } = self.depth_at(offset);
+        self.thinning.undo(offset, sure + unsure)
     }
 
     /// Cuts `span` into runs of one depth.

@@ -41,6 +41,10 @@ pub struct Read {
     pub mapping_quality: u8,
     pub sure: bool,
     pub mate_is_astray: bool,
+    /// Whether thinning has left only a part of it.
+    pub is_cut: bool,
+    /// The reads that there were for each like it that thinning has left.
+    pub stands_for: f32,
     /// That of a matching base which is not poor.
     pub quality: u8,
     pub probe: u8,
@@ -60,7 +64,9 @@ pub enum Side {
 
 impl Pile {
     /// Adds a read that starts no sooner than the last.
-    pub fn add(&mut self, Kept { span, envelope, body }: Kept) -> Result<&Read> {
+    pub fn add(&mut self, read: Kept) -> Result<&Read> {
+        let Kept { span, envelope, stands_for, is_cut, body } = read;
+        let length = span.len() as u16;
         let body = Body::parse(body)?;
         let mut parts = [self.bytes.len() as u32; 4];
         let lists = [body.gaps.0, body.mismatches.as_bytes(), body.poor_matches.bytes];
@@ -71,9 +77,9 @@ impl Pile {
         let (mut clips, mut passed) = ([0; 2], 0);
         for gap in body.gaps {
             let end = u32::from(gap.offset) + u32::from(gap.deleted);
-            ensure!(passed <= gap.offset.into() && end <= envelope.length.into(), DAMAGED);
+            ensure!(passed <= gap.offset.into() && end <= length.into(), DAMAGED);
             passed = end;
-            if gap.offset == 0 || gap.offset == envelope.length {
+            if gap.offset == 0 || gap.offset == length {
                 clips[usize::from(gap.offset > 0)] = gap.inserted.len().min(255) as u8;
             }
         }
@@ -85,6 +91,8 @@ impl Pile {
             mapping_quality: envelope.mapping_quality.max(2),
             sure: envelope.is_sure(),
             mate_is_astray: envelope.mate == Mate::Astray,
+            is_cut,
+            stands_for,
             quality: body.quality,
             probe: body.probe,
             poor_quality: body.poor_matches.quality,

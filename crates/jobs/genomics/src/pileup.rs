@@ -26,7 +26,7 @@ use self::{
 use crate::{
     allele::{Allele, BASES, Kind},
     errors::ErrorModel,
-    evidence::{Findings, Stray, StrayGap},
+    evidence::{Findings, Stray, StrayGap, Thinning},
     grid::Regions,
     haplotype::{Event, Verdict},
     pile::Pile,
@@ -61,13 +61,13 @@ impl<'a> Pileup<'a> {
         &mut self,
         origin: u64,
         findings: &mut Findings,
-        sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<()>,
+        sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<Thinning>,
     ) -> Result<()> {
         (self.origin, self.done, self.training) = (origin, 0, Training::default());
-        sift(&mut |read| self.add(read, findings))?;
+        let thinning = sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
         self.pile.drop_before(i32::MAX);
-        findings.coverage.settle();
+        findings.coverage.settle(thinning);
         findings.doubts = self.shadows.doubts(&findings.coverage);
         Ok(())
     }

@@ -12,9 +12,11 @@ use logstep_api::Values;
 
 use self::{downsampler::Downsampler, duplicates::Duplicates};
 use crate::{
+    Caller,
+    evidence::Thinning,
     grid::{Regions, WINDOW},
     qc::Tally,
-    read::Envelope,
+    read::{Envelope, packed, plain},
     study::Study,
 };
 
@@ -31,11 +33,16 @@ pub struct Sieve<'a> {
     pub tally: Tally,
 }
 
-/// A read that was let through.
+/// A read that was let through, or a part of one.
 pub struct Kept<'a> {
     /// From the region's start.
     pub span: Range<i32>,
+    /// That of the whole read.
     pub envelope: Envelope,
+    /// The reads that there were for each like it that was kept.
+    pub stands_for: f32,
+    /// Whether it is only a part.
+    pub is_cut: bool,
     pub body: &'a [u8],
 }
 
@@ -53,24 +60,30 @@ impl RegionReads for Values<'_, '_> {
 }
 
 impl<'a> Sieve<'a> {
-    pub fn new(study: &'a Study, regions: Regions, keep_duplicates: bool) -> Self {
+    pub fn new(study: &'a Study, caller: Caller, keep_duplicates: bool) -> Self {
+        let regions = caller.regions();
+        let cut = match caller {
+            Caller::Builtin => packed::cut,
+            Caller::Bcftools => plain::cut,
+        };
         Self {
             study,
             regions,
             duplicates: (!keep_duplicates).then(Duplicates::default),
-            downsampler: Downsampler::default(),
+            downsampler: Downsampler::new(cut),
             arrivals: vec![0; regions.size as usize / WINDOW],
             tally: Tally::default(),
         }
     }
 
-    /// Hands `keep` the reads of `region` that count, by ascending start.
+    /// Hands `keep` the reads of `region` that count, by ascending start, and says how far it has
+    /// thinned them.
     pub fn sift(
         &mut self,
         region: u32,
         reads: &mut (impl RegionReads + ?Sized),
         mut keep: impl FnMut(Kept) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Thinning> {
         self.duplicates.iter_mut().for_each(Duplicates::clear);
         self.arrivals.fill(0);
         let origin = self.regions.span(region).start;

@@ -37,7 +37,7 @@ impl<'a> Weigher<'a> {
         shared_dir: &'a Path,
     ) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
-        let sieve = Sieve::new(study, regions, options.keep_duplicates);
+        let sieve = Sieve::new(study, caller, options.keep_duplicates);
         let (pileup, findings) = (Pileup::new(genome), Findings::new(regions.size));
         Self { genome, study, caller, shared_dir, sieve, pileup, findings, sender: None }
     }
@@ -63,7 +63,9 @@ impl<'a> Weigher<'a> {
         let span = caller.regions().span(region);
         match caller {
             // Its reads still count towards the sample's figures.
-            _ if study.targeted(span.clone()) == 0 => sieve.sift(region, reads, |_| Ok(())),
+            _ if study.targeted(span.clone()) == 0 => {
+                sieve.sift(region, reads, |_| Ok(())).map(drop)
+            }
             Caller::Builtin => {
                 pileup.weigh(span.start, findings, |keep| sieve.sift(region, reads, keep))
             }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Evidence, Site, Step, Stray, StrayGap, Support, genotypes};
+use super::{Evidence, Site, Step, Stray, StrayGap, Support, genotypes, thinning::Level};
 use crate::{
     allele::{self, Allele, BASES, Kind},
     bits::{Reader, Writer},
@@ -15,6 +15,7 @@ impl Evidence {
         bytes.clear();
         let mut out = Writer::new(bytes);
         out.number(self.arrivals, 6);
+        write_levels(&mut out, &self.thinning.0);
         write_list(&mut out, &self.sites, |site| site.offset, write_site);
         write_list(
             &mut out,
@@ -73,6 +74,7 @@ impl Evidence {
     fn decode_head<'b>(&mut self, bytes: &'b [u8]) -> Result<Reader<'b>> {
         let mut bits = Reader::new(bytes);
         self.arrivals = bits.number(6)?;
+        read_levels(&mut bits, &mut self.thinning.0)?;
         read_list(&mut bits, &mut self.sites, read_site)?;
         Ok(bits)
     }
@@ -111,6 +113,25 @@ fn read_list<T>(
         items.push(read(bits, offset)?);
     }
     Ok(())
+}
+
+fn write_levels(out: &mut Writer, levels: &[Level]) {
+    let mut last = 0;
+    let write = |out: &mut Writer, level: &Level| {
+        out.number(u32::from(level.steps.abs_diff(last)) << 1 | u32::from(level.steps < last), 2);
+        last = level.steps;
+    };
+    write_list(out, levels, |level| level.offset, write);
+}
+
+fn read_levels(bits: &mut Reader, levels: &mut Vec<Level>) -> Result<()> {
+    let mut steps = 0u8;
+    read_list(bits, levels, |bits, offset| {
+        let change = bits.number(2)?;
+        let size = (change >> 1) as u8;
+        steps = if change & 1 == 0 { steps.wrapping_add(size) } else { steps.wrapping_sub(size) };
+        Ok(Level { offset, steps })
+    })
 }
 
 fn write_site(out: &mut Writer, site: &Site) {

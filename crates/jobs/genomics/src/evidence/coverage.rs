@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Step;
+use super::{Step, Thinning};
 use crate::grid::WINDOW;
 
 /// Counts reads. Only the part of the region that they touch costs any time.
@@ -10,11 +10,13 @@ pub struct Coverage {
     /// Changes in depth until [`settle`](Self::settle), and depths after.
     cells: Vec<[i16; 2]>,
     touched: Option<Range<usize>>,
+    thinning: Thinning,
 }
 
 impl Coverage {
     pub fn new(region_size: u64) -> Self {
-        Self { cells: vec![[0; 2]; region_size as usize + 1], touched: None }
+        let cells = vec![[0; 2]; region_size as usize + 1];
+        Self { cells, touched: None, thinning: Thinning::default() }
     }
 
     /// Adds `reads` to the depth of `span`, which may reach outside the region.
@@ -27,8 +29,9 @@ impl Coverage {
         *touched = touched.start.min(start)..touched.end.max(end);
     }
 
-    /// Ends the adding.
-    pub fn settle(&mut self) {
+    /// Ends the adding of the reads that this `thinning` has left.
+    pub fn settle(&mut self, thinning: Thinning) {
+        self.thinning = thinning;
         let Some(touched) = self.touched.clone() else { return };
         let mut depth = [0; 2];
         for cell in &mut self.cells[touched.start..=touched.end] {
@@ -37,18 +40,23 @@ impl Coverage {
         }
     }
 
-    /// The mean depth over `span`, once settled. Outside the region it is 0.
+    /// The mean depth over `span` before thinning, once settled. Outside the region it is 0.
     pub fn mean(&self, span: Range<i32>) -> u32 {
         let size = self.cells.len() as i32 - 1;
-        let [start, end] = [span.start, span.end].map(|offset| offset.clamp(0, size) as usize);
-        let sum: u32 = self.cells[start..end].iter().map(total).sum();
-        sum / (end - start).max(1) as u32
+        let [start, end] = [span.start, span.end].map(|offset| offset.clamp(0, size) as u32);
+        let runs = self.thinning.runs(start..end).map(|(run, factor)| {
+            let cells = &self.cells[run.start as usize..run.end as usize];
+            factor * f64::from(cells.iter().map(total).sum::<u32>())
+        });
+        (runs.sum::<f64>() / f64::from((end - start).max(1))) as u32
     }
 
-    /// The depth where nothing is lost: the upper quartile of the positions that have reads.
+    /// The depth before thinning where nothing is lost: the upper quartile of the positions that
+    /// have reads.
     pub fn usual(&self) -> u32 {
-        let cells = self.cells[self.touched.clone().unwrap_or_default()].iter().step_by(64);
-        let mut depths: Vec<_> = cells.map(total).filter(|&depth| depth > 0).collect();
+        let offsets = self.touched.clone().unwrap_or_default().step_by(64);
+        let depths = offsets.map(|it| self.thinning.undo(it as u32, total(&self.cells[it])) as u32);
+        let mut depths: Vec<_> = depths.filter(|&depth| depth > 0).collect();
         depths.sort_unstable();
         depths.get(depths.len() * 3 / 4).copied().unwrap_or(0)
     }
@@ -77,6 +85,11 @@ impl Coverage {
             }
             steps.truncate(count);
         }
+    }
+
+    /// How far `window` was thinned.
+    pub fn thinning(&self, window: usize) -> Thinning {
+        self.thinning.within((window * WINDOW) as u32..((window + 1) * WINDOW) as u32)
     }
 
     /// Makes ready for the next region.

@@ -43,6 +43,7 @@ impl Findings {
         let evidence = &mut self.evidence;
         for window in self.coverage.windows() {
             evidence.arrivals = arrivals[window];
+            evidence.thinning = self.coverage.thinning(window);
             take_window(window, &mut sites, &mut evidence.sites, |site| &mut site.offset);
             take_window(window, &mut strays, &mut evidence.strays, |stray| &mut stray.offset);
             take_window(window, &mut gaps, &mut evidence.stray_gaps, |gap| &mut gap.offset);

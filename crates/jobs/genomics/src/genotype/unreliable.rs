@@ -86,6 +86,7 @@ impl<'a> Judge<'a> {
     /// Takes the sites of `sample` in the window at `origin`.
     pub fn add_sites(&mut self, sample: usize, origin: u64, evidence: &Evidence) {
         let Some(witness) = self.witnesses.get_mut(&sample) else { return };
+        witness.add_thinning(origin, &evidence.thinning);
         for site in &evidence.sites {
             let position = origin + u64::from(site.offset);
             let inheritance = self.study.karyotype.at(position);
@@ -167,7 +168,7 @@ impl<'a> Judge<'a> {
                 stretch: witness.stretch_near(position, PADDING),
                 is_carrier: call.is_carrier(),
                 is_doubled: witness.is_doubled_at(position),
-                is_deep: witness.is_deep(class.reads.depth, inheritance),
+                is_deep: witness.is_deep(position, class.reads.depth, inheritance),
                 reads: class.reads.reads(),
                 alternate_reads: class.reads.reads() - class.reads.support(0).reads,
             }
@@ -176,11 +177,12 @@ impl<'a> Judge<'a> {
     }
 
     fn relative_depth(&self, variant: &Variant) -> Option<f64> {
-        let inheritance = self.study.karyotype.at(variant.locus.position);
+        let position = variant.locus.position;
+        let inheritance = self.study.karyotype.at(position);
         let (mut depth, mut usual) = (0.0, 0.0);
         for (&sample, witness) in &self.witnesses {
             if let Some(own) = witness.usual_depth(inheritance) {
-                depth += f64::from(variant.of_sample(sample).0.reads.depth);
+                depth += witness.before_thinning(position, variant.of_sample(sample).0.reads.depth);
                 usual += own;
             }
         }

@@ -20,8 +20,15 @@ use crate::{
 pub const SHORTEST: usize = 40;
 
 /// The share of a duplication's further reads that are seen. Others are lost when their mates seem
-/// to overlap. It is set a little low, so that a doubtful homozygote is not called heterozygous.
-const YIELD: f64 = 0.67;
+/// to overlap.
+const YIELD: f64 = 0.8;
+
+/// The yield is taken to be so much lower, so that a doubtful homozygote is not called heterozygous.
+const LEAN: f64 = 0.13;
+
+/// Where more reads than this start at each position, as above 40x, the lean stops growing with them.
+/// It would otherwise overrule them however many they are.
+const LEANING_DENSITY: f64 = 0.25;
 
 /// The most SNPs that are tried in a first copy.
 const MOST_SNPS: usize = 4;
@@ -96,7 +103,8 @@ pub fn count_reads(candidates: &Candidates, pile: &Pile, likelihoods: &mut [f64]
         return;
     }
     // Each further base of a chromosome costs the chance that no read starts there.
-    let cost = 10.0 * LOG10_E * YIELD * density(pile, span) / 2.0;
+    let density = density(pile, span) * share_kept(candidates, pile);
+    let cost = 10.0 * LOG10_E * (YIELD * density - LEAN * density.min(LEANING_DENSITY)) / 2.0;
     let pairs = || genotypes(haplotypes.len()).map(|pair| pair.map(|it| haplotypes[it].duplicated));
     let copies = |pair: [usize; 2]| pair.iter().filter(|&&bases| bases > 0).count();
     let mut best = [f64::MAX; 3];
@@ -129,12 +137,29 @@ pub fn likeliest_first(haplotypes: &[Haplotype], posteriors: &[([usize; 2], f64)
     order
 }
 
-/// The reads that start at each position beside `span`, where there are any.
+/// The share that thinning has left of the reads that a duplication adds. They make their own stretch
+/// deeper, so it is less than on either side.
+fn share_kept(Candidates { haplotypes, reads, .. }: &Candidates, pile: &Pile) -> f64 {
+    let is_added = |index: &usize| {
+        let mut duplicated = haplotypes.iter().filter(|haplotype| haplotype.duplicated > 0);
+        duplicated.any(|it| {
+            it.misfits[*index] < haplotypes[0].misfits[*index]
+                || it.doubled_reads.binary_search(index).is_ok()
+        })
+    };
+    let added = (0..reads.len()).filter(is_added).map(|index| &pile.reads[reads[index].read]);
+    let (kept, all) =
+        added.fold((0.0, 0.0), |(kept, all), read| (kept + 1.0, all + read.stands_for));
+    if all > 0.0 { f64::from(kept / all) } else { 1.0 }
+}
+
+/// The reads that started at each position beside `span` before thinning, where there are any.
 fn density(pile: &Pile, span: &Range<i32>) -> f64 {
-    let (mut reads, mut positions) = (0, 0);
+    let (mut reads, mut positions) = (0.0, 0);
     for flank in [span.start - FLANK..span.start, span.end..span.end + FLANK] {
         positions += flank.clone().filter(|&position| pile.depth(position) > 0).count();
-        reads += pile.over(flank.clone()).filter(|(_, it)| flank.contains(&it.span.start)).count();
+        let starting = pile.over(flank.clone()).filter(|(_, it)| flank.contains(&it.span.start));
+        reads += starting.map(|(_, read)| f64::from(read.stands_for)).sum::<f64>();
     }
-    reads as f64 / positions.max(1) as f64
+    reads / positions.max(1) as f64
 }

@@ -16,8 +16,9 @@ use crate::{
 /// The shadows on one region.
 #[derive(Default)]
 pub struct Shadows {
-    /// Each position at which their weight changes, and by how much.
-    changes: Vec<(i32, i32)>,
+    /// Each position at which their weight changes, by how much, and by how much if the reads that
+    /// were thinned out had cast theirs too.
+    changes: Vec<(i32, i32, i32)>,
 }
 
 /// How far a chromosome is taken to stay unseen beyond a read that fits badly.
@@ -32,6 +33,9 @@ const BASES_PER_MISMATCH: usize = 14;
 /// Shadows must weigh this much, and half the depth. A few chimeras or bad tails meet by chance.
 const LEAST_WEIGHT: i32 = 8;
 
+/// Weights before thinning count in these parts of 1.
+const UNITS: i32 = 16;
+
 /// A dip has at most this share of the usual depth, in percent.
 const DIP: u32 = 65;
 
@@ -45,42 +49,45 @@ impl Shadows {
         let Range { start, end } = read.span;
         for (side, beyond) in [(Side::Left, start - NEAR..start), (Side::Right, end..end + NEAR)] {
             if !is_explained && pile.has_telling_clip(read, side) {
-                self.add(beyond, 2);
+                self.add(read, beyond, 2);
             }
         }
         if read.mate_is_astray {
             let is_reverse = read.is_reverse_at(start);
-            self.add(if is_reverse { start - MATE..start } else { end..end + MATE }, 1);
+            self.add(read, if is_reverse { start - MATE..start } else { end..end + MATE }, 1);
         }
         let is_many = |mismatches: usize| mismatches * BASES_PER_MISMATCH >= read.span.len();
         let good_mismatches = || pile.mismatches(read).filter(|it| it.1.quality() >= 20).count();
-        if is_many(pile.most_mismatches(read)) && is_many(good_mismatches()) {
-            self.add(start - NEAR..end + NEAR, 1);
+        if !read.is_cut && is_many(pile.most_mismatches(read)) && is_many(good_mismatches()) {
+            self.add(read, start - NEAR..end + NEAR, 1);
         } else if !read.sure {
             // Where reads fit another place as well, those with a variant may all have gone there.
-            self.add(start..end, 1);
+            self.add(read, start..end, 1);
         }
     }
 
-    fn add(&mut self, span: Range<i32>, weight: i32) {
-        self.changes.extend([(span.start, weight), (span.end, -weight)]);
+    fn add(&mut self, read: &Read, span: Range<i32>, weight: i32) {
+        let full = (read.stands_for * (weight * UNITS) as f32) as i32;
+        self.changes.extend([(span.start, weight, full), (span.end, -weight, -full)]);
     }
 
     /// The doubtful stretches of the region, in order and apart. Makes ready for the next region.
     pub fn doubts(&mut self, coverage: &Coverage) -> Vec<Range<u32>> {
         self.changes.sort_unstable();
         let (mut doubts, mut weight, mut dip) = (Vec::<Range<i32>>::new(), 0, None);
-        for &[(start, change), (end, _)] in self.changes.array_windows() {
+        let mut full_weight = 0;
+        for &[(start, change, full_change), (end, ..)] in self.changes.array_windows() {
             weight += change;
+            full_weight += i64::from(full_change);
             let Range { mut start, mut end } = start.max(0)..end.min(REGIONS.size as i32);
             let done = doubts.last().map_or(0, |last| last.end);
             if end <= start.max(done)
                 || weight < LEAST_WEIGHT
-                || 2 * weight < coverage.mean(start..end) as i32
+                || 2 * full_weight / i64::from(UNITS) < coverage.mean(start..end).into()
             {
                 continue;
             }
-            let dip = *dip.get_or_insert_with(|| coverage.usual() * DIP / 100);
+            let dip = *dip.get_or_insert_with(|| coverage.usual().saturating_mul(DIP) / 100);
             let is_dip = |span| (1..=dip).contains(&coverage.mean(span));
             while start > done && is_dip(start - AHEAD..start) {
                 start -= STEP;

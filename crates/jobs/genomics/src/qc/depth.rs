@@ -9,7 +9,7 @@ use crate::{
     study::{Inheritance, Study},
 };
 
-/// Sums over the targets, after thinning.
+/// Sums over the targets, before thinning.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Depths {
     /// The positions with at least 10 reads.
@@ -23,7 +23,7 @@ pub struct Depths {
 struct Covered {
     positions: u64,
     bases: u64,
-    /// The reads that start in their windows, before thinning.
+    /// The reads that start in their windows.
     arrivals: u64,
 }
 
@@ -36,7 +36,8 @@ impl Depths {
                 let (positions, reads) = (run.len() as u64, u64::from(depth.sure + depth.unsure));
                 self.deep += positions * u64::from(reads >= 10);
                 window.positions += positions * u64::from(reads > 0);
-                window.bases += positions * reads;
+                let thinned = evidence.thinning.runs(run).map(|(it, by)| it.len() as f64 * by);
+                window.bases += (thinned.sum::<f64>() * reads as f64) as u64;
             }
         }
         window.arrivals = if window.positions > 0 { evidence.arrivals.into() } else { 0 };
@@ -64,10 +65,7 @@ impl Depths {
         if [x, autosomes].iter().any(|it| it.arrivals < 200) || autosomes.depth() < 0.5 {
             return Sex::Unknown;
         }
-        let may_be_thinned = autosomes.depth() > 100.0;
-        let density = |it: &Covered| it.arrivals as f64 / it.positions as f64;
-        let measure = if may_be_thinned { density } else { Covered::depth };
-        match measure(x) / measure(autosomes) {
+        match x.depth() / autosomes.depth() {
             0.3..0.7 => Sex::Male,
             0.8..1.4 => Sex::Female,
             _ => Sex::Unknown,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use self::head::Head;
-pub use self::packer::Packer;
+pub use self::packer::{Packer, cut};
 use super::CUT_SHORT;
 use crate::allele::{self, BASES};
 

@@ -1,6 +1,6 @@
 //! A read with every base and quality, for bcftools, which realigns them.
 
-use std::io::Write;
+use std::{io::Write, ops::Range};
 
 use anyhow::Result;
 use logstep_align::Operation;
@@ -53,6 +53,37 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
     read.envelope().write(hit.start, out)?;
     append(&body, out)?;
     Ok(Written { span: hit.start..hit.end, mean_quality: mean_quality(&qualities) })
+}
+
+/// What the plain `body` has within `part`: the offsets that this covers, and a body in which the
+/// rest is clipped. It neither starts nor ends with a gap, so there may be nothing.
+pub fn cut(body: &[u8], part: Range<u16>) -> Result<Option<(Range<u16>, Vec<u8>)>> {
+    let mut body = Body::parse(body)?;
+    let (mut offset, mut bases) = (0, 0);
+    // From the first match within the part: its offset and the bases before it, and the operations.
+    let (mut first, mut cigar) = (None, Vec::new());
+    // The same as of the last match's end, and the number of operations by then.
+    let mut last = (0, 0, 0);
+    for &(length, letter) in &body.cigar {
+        let shown = offset.max(part.start.into())..(offset + length).min(part.end.into());
+        if letter == b'M' && !shown.is_empty() {
+            first.get_or_insert((shown.start, bases + shown.start - offset));
+            cigar.push((shown.end - shown.start, letter));
+            last = (shown.end, bases + shown.end - offset, cigar.len());
+        } else if first.is_some() {
+            cigar.push((length, letter));
+        }
+        offset += length * u32::from(b"MD".contains(&letter));
+        bases += length * u32::from(letter != b'D');
+    }
+    let (Some((start, before)), (end, through, operations)) = (first, last) else {
+        return Ok(None);
+    };
+    cigar.truncate(operations);
+    let [left, right] = [before, bases - through].map(|it| (it > 0).then_some((it, b'S')));
+    body.cigar = left.into_iter().chain(cigar).chain(right).collect();
+    body.mate_start -= i64::from(start);
+    Ok(Some((start as u16..end as u16, postcard::to_stdvec(&body)?)))
 }
 
 impl<'a> Body<'a> {

@@ -202,7 +202,8 @@ fn an_error_in_the_one_read_that_crosses_a_long_insertion_is_outvoted() {
 /// Mates from the two copies seem to overlap, and no read crosses both copies.
 #[test]
 fn a_tandem_duplication_is_homozygous_or_heterozygous_as_surely_as_the_reads_can_tell() {
-    for (genotype, duplicated_chromosomes) in [("1/1", 2), ("0/1", 1)] {
+    let cases = [40, 300].map(|depth| [(depth, "1/1", 2), (depth, "0/1", 1)]);
+    for (depth, genotype, duplicated_chromosomes) in cases.concat() {
         let (mut cohort, mut rng) = (Cohort::new(&[33_000], &[]), Rng::with_seed(1));
         let copy = |step: usize| (2500 * step, 0, &cohort.genome[2500 * step..][..100 + 5 * step]);
         let edits: Vec<Edit> = (1..=12).map(copy).collect();
@@ -210,7 +211,7 @@ fn a_tandem_duplication_is_homozygous_or_heterozygous_as_surely_as_the_reads_can
         let mut fragments = Vec::new();
         for bases in [&chromosomes[0], &chromosomes[2 - duplicated_chromosomes]] {
             let fragment = |_| &bases[rng.usize(..bases.len() - 400)..][..rng.usize(200..400)];
-            fragments.extend((0..bases.len() / 10).map(fragment));
+            fragments.extend((0..bases.len() * depth / 400).map(fragment));
         }
         cohort.sequence("a", &fragments);
         let records = cohort.call(Builtin, "");
@@ -218,7 +219,8 @@ fn a_tandem_duplication_is_homozygous_or_heterozygous_as_surely_as_the_reads_can
         let wrong: Vec<_> = calls.filter(|call| call[0] != genotype).collect();
         assert_eq!(records.len(), 12, "{records:?}");
         // A doubtful call leans towards two copies.
-        assert!(wrong.len() <= if genotype == "1/1" { 0 } else { 6 }, "{wrong:?}");
+        let doubtful = if genotype == "0/1" && depth < 300 { 6 } else { 0 };
+        assert!(wrong.len() <= doubtful, "{depth}x: {wrong:?}");
         assert!(wrong.iter().all(|call| call[3].parse::<u8>().unwrap() < 20), "{wrong:?}");
     }
 }

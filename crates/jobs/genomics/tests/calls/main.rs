@@ -171,6 +171,40 @@ fn amplicons_thousands_deep_are_called_if_duplicates_are_kept() {
 }
 
 #[test]
+fn a_shallow_amplicon_keeps_its_reads_between_deep_ones() {
+    let mut cohort = Cohort::new(&[3000], &[(1152, "T"), (1175, "GTCAGA"), (1215, "T")]);
+    for start in [1000, 1220] {
+        let amplicon = cohort.chromosome(start..start + 150, &[]);
+        cohort.sequence("a", &vec![amplicon.as_str(); 10_000]);
+    }
+    for edits in [&[(1152, 1, "G"), (1177, 3, ""), (1215, 1, "G")][..], &[]] {
+        let amplicon = cohort.chromosome(1100..1270, edits);
+        cohort.sequence("a", &[amplicon.as_str(); 40]);
+    }
+    for caller in callers() {
+        let records = cohort.call(caller, "--keep-duplicates");
+        let calls: Vec<_> = records.iter().map(|record| (&*record[1], &record[9][..3])).collect();
+        assert_eq!(calls, [("1153", "0/1"), ("1177", "0/1"), ("1216", "0/1")], "{caller}");
+        for record in records.iter().filter(|_| caller == Builtin) {
+            assert!(record[9].starts_with("0/1:80:40,40:"), "{record:?}");
+        }
+    }
+}
+
+/// Those reads reach further than the others, into a stretch that is shallow.
+#[test]
+fn the_few_reads_of_a_deep_amplicon_that_have_a_deletion_are_not_favoured() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    for (edits, pairs) in [(&[][..], 20_000), (&[(1060, 3, "")], 150), (&[(1050, 20, "")], 150)] {
+        let amplicon = cohort.chromosome(1000..1300, edits);
+        cohort.sequence("a", &vec![amplicon.as_str(); pairs]);
+    }
+    for caller in callers() {
+        assert_eq!(cohort.genotypes_with(caller, "--keep-duplicates"), [""; 0], "{caller}");
+    }
+}
+
+#[test]
 fn odd_reads_do_no_harm() {
     let mut cohort = Cohort::new(&[9000], &[(1500, "T")]);
     let read = |span| cohort.chromosome(span, &[(1500, 1, "G")]);

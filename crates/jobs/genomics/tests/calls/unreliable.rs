@@ -9,6 +9,9 @@ use crate::{callers, cohort::Cohort};
 
 const GENOME: usize = 40_000;
 
+/// That of most genomes, and one at which reads are thinned everywhere.
+const DEPTHS: [usize; 2] = [30, 300];
+
 /// Where something happens, in most tests.
 const ODD: Range<usize> = 20_000..24_000;
 
@@ -99,7 +102,7 @@ fn snps_with_odd(apart: usize) -> Vec<usize> {
 #[test]
 fn a_missing_paralogue_is_masked_against_each_samples_own_depth() {
     let (own, differences) = (snps_with_odd(GENOME), snps(ODD.start + 50..ODD.end, 100));
-    for depth in [20, 60] {
+    for depth in [20, 60, 300] {
         let mut lab = Lab::of_one_contig();
         lab.heterozygote("a", 0..GENOME, depth, &own);
         lab.copy("a", ODD, depth, &differences);
@@ -115,13 +118,30 @@ fn a_missing_paralogue_is_masked_against_each_samples_own_depth() {
 
 #[test]
 fn a_copy_among_many_is_known_by_its_small_share_of_the_reads() {
-    let (mut lab, differences) = (Lab::of_one_contig(), snps(ODD, 200));
-    lab.heterozygote("a", 0..GENOME, 30, &[]);
-    lab.copy("a", ODD, 90, &[]);
-    lab.copy("a", ODD, 30, &differences);
-    let Calls { unreliable, bed, .. } = lab.call(Builtin, "");
-    assert_eq!(unreliable, differences);
-    assert!(bed.ends_with("\tDeepImbalance\n"), "{bed}");
+    for depth in DEPTHS {
+        let (mut lab, differences) = (Lab::of_one_contig(), snps(ODD, 200));
+        lab.heterozygote("a", 0..GENOME, depth, &[]);
+        lab.copy("a", ODD, 3 * depth, &[]);
+        lab.copy("a", ODD, depth, &differences);
+        let Calls { unreliable, bed, .. } = lab.call(Builtin, "");
+        assert_eq!(unreliable, differences, "{depth}x");
+        assert!(bed.ends_with("\tDeepImbalance\n"), "{bed}");
+    }
+}
+
+#[test]
+fn the_relative_depth_is_that_before_thinning() {
+    for depth in [150, 300, 600] {
+        let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(1300));
+        lab.heterozygote("a", 0..GENOME, depth, &own);
+        lab.heterozygote("a", ODD, depth, &own);
+        for record in lab.cohort.call(Builtin, "--keep-duplicates") {
+            let copies = if ODD.contains(&record[1].parse().unwrap()) { 2.0 } else { 1.0 };
+            let figure = record[7].split(';').find_map(|it| it.strip_prefix("RD="));
+            let figure: f64 = figure.unwrap().parse().unwrap();
+            assert!((0.75..1.25).contains(&(figure / copies)), "{depth}x: {record:?}");
+        }
+    }
 }
 
 #[test]
@@ -155,7 +175,7 @@ fn a_paralogue_is_masked_alike_under_targets_and_reuse() {
 fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
     // A block is several windows of the first cohort, and one of the second. In the second,
     // few of the paralogue's reads are placed.
-    for (people, depth) in [(24, 30), (130, 14)] {
+    for (people, usual, depth) in [(24, 30, 30), (130, 30, 14), (24, 300, 300)] {
         let (mut lab, span) = (Lab::new(&["c0"], &[16_000]), 8000..12_000);
         // The paralogue differs too seldom for one sample to give it away.
         let (variants, differences) = (snps(0..16_000, 300), snps(span.clone(), 970));
@@ -163,39 +183,44 @@ fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
             for _ in 0..2 {
                 let own: Vec<_> =
                     variants.iter().copied().filter(|_| lab.rng.u8(..5) == 0).collect();
-                lab.copy(&person, 0..16_000, 15, &own);
+                lab.copy(&person, 0..16_000, usual / 2, &own);
             }
             lab.copy(&person, span.clone(), depth, &differences);
         }
         let Calls { passing, unreliable, .. } = lab.call(Builtin, "");
-        assert_eq!((passing, unreliable), (variants, differences), "{people} people");
+        assert_eq!((passing, unreliable), (variants, differences), "{people} people at {usual}x");
     }
 }
 
 #[test]
 fn depth_alone_condemns_nothing() {
-    for (times, apart) in [(2, 1300), (3, 1300), (50, 1300), (50, 40)] {
+    let shallow = [(30, 2, 1300), (30, 3, 1300), (30, 50, 1300), (30, 50, 40)];
+    for (depth, times, apart) in shallow.into_iter().chain([(300, 2, 1300), (300, 5, 40)]) {
         let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(apart));
-        lab.heterozygote("a", 0..GENOME, 30, &own);
-        lab.heterozygote("a", ODD, 30 * (times - 1), &own);
+        lab.heterozygote("a", 0..GENOME, depth, &own);
+        lab.heterozygote("a", ODD, depth * (times - 1), &own);
         lab.assert_all_pass("", &own);
     }
 }
 
 #[test]
 fn a_divergent_haplotype_passes_even_if_some_of_its_reads_are_lost() {
-    let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(40));
-    lab.copy("a", 0..GENOME, 25, &[]);
-    lab.copy("a", 0..GENOME, 12, &own);
-    lab.assert_all_pass("", &own);
+    for times in [1, 10] {
+        let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(40));
+        lab.copy("a", 0..GENOME, 25 * times, &[]);
+        lab.copy("a", 0..GENOME, 12 * times, &own);
+        lab.assert_all_pass("", &own);
+    }
 }
 
 #[test]
 fn a_true_duplication_and_its_neighbours_pass() {
-    let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(1300));
-    lab.heterozygote("a", 0..GENOME, 40, &own);
-    lab.copy("a", ODD, 20, &[]);
-    lab.assert_all_pass("", &own);
+    for depth in [40, 300] {
+        let (mut lab, own) = (Lab::of_one_contig(), snps_with_odd(1300));
+        lab.heterozygote("a", 0..GENOME, depth, &own);
+        lab.copy("a", ODD, depth / 2, &[]);
+        lab.assert_all_pass("", &own);
+    }
 }
 
 #[test]

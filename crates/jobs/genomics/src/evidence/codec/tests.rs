@@ -1,6 +1,7 @@
 use fastrand::Rng;
 
 use super::*;
+use crate::evidence::Thinning;
 
 fn arbitrary(rng: &mut Rng) -> Evidence {
     let offsets = |rng: &mut Rng| {
@@ -41,7 +42,9 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         reads: rng.u32(1..9),
         quality: rng.u8(..64),
     };
+    let level = |offset, rng: &mut Rng| Level { offset, steps: rng.u8(..) };
     Evidence {
+        thinning: Thinning(offsets(rng).into_iter().map(|offset| level(offset, rng)).collect()),
         stray_gaps: offsets(rng).into_iter().map(|offset| gap(offset, rng)).collect(),
         arrivals: rng.u32(..1 << 31),
         sites: offsets(rng).into_iter().map(|offset| site(offset, rng)).collect(),

@@ -1,6 +1,7 @@
 //! The stretches in which one sample seems to have more copies than the reference allows for.
 //!
 //! Scores are natural logarithms of how much likelier the reads are with a paralogue than without.
+//! They go by the depth before thinning.
 
 use std::{collections::BTreeMap, f64::consts::LN_2, ops::Range};
 
@@ -8,7 +9,8 @@ use super::Reason;
 use crate::{
     allele::Kind,
     baseline::Histogram,
-    evidence::{Site, genotypes},
+    evidence::{Site, Thinning, genotypes},
+    grid::WINDOW,
     study::{Inheritance, Ploidy},
 };
 
@@ -18,6 +20,8 @@ pub struct Witness {
     histogram: Histogram,
     /// What `histogram` comes to. There is none where depth is too uneven to tell anything.
     baselines: BTreeMap<Inheritance, Baseline>,
+    /// By their first positions, the windows that were thinned.
+    thinned: BTreeMap<u64, Thinning>,
     hets: Vec<Het>,
     stretches: Vec<Stretch>,
 }
@@ -67,8 +71,9 @@ const PARALOGOUS_HETS: f64 = 0.003;
 const SURELY_DEEP: f64 = 12.0;
 const SURELY_SUSPECT: f64 = 6.0;
 
-/// About where piles begin to be thinned, so that their true depth is unknown.
-const THINNED: f64 = 200.0;
+/// A deeper sample's reads are scaled down to this before they are scored. Its depth and its alleles'
+/// shares vary by much more than chance, so the further reads prove nothing more.
+const SCORED_DEPTH: f64 = 40.0;
 
 impl Witness {
     pub fn add_histogram(&mut self, histogram: &Histogram) {
@@ -79,6 +84,20 @@ impl Witness {
             nuclear.filter_map(|it| Some((it, Baseline::of(&self.histogram, it)?))).collect();
     }
 
+    /// Takes that of the window at `origin`, before its sites.
+    pub fn add_thinning(&mut self, origin: u64, thinning: &Thinning) {
+        if !thinning.is_empty() {
+            self.thinned.insert(origin, thinning.clone());
+        }
+    }
+
+    /// What so many `reads` at `position` stand for.
+    pub fn before_thinning(&self, position: u64, reads: u32) -> f64 {
+        let offset = position % WINDOW as u64;
+        let thinning = self.thinned.get(&(position - offset));
+        thinning.map_or(reads.into(), |thinning| thinning.undo(offset as u32, reads))
+    }
+
     pub fn add_site(
         &mut self,
         position: u64,
@@ -87,7 +106,8 @@ impl Witness {
         ploidy: Ploidy,
     ) {
         if let Some(baseline) = self.baselines.get(&inheritance) {
-            self.hets.extend(Het::new(position, site, *baseline, ploidy));
+            let stands_for = self.before_thinning(position, 1);
+            self.hets.extend(Het::new(position, site, stands_for, *baseline, ploidy));
         }
     }
 
@@ -115,10 +135,11 @@ impl Witness {
         self.baselines.get(&inheritance).map(|baseline| baseline.usual)
     }
 
-    /// Whether so many `reads` are much likelier with twice the usual copies.
-    pub fn is_deep(&self, reads: u32, inheritance: Inheritance) -> bool {
+    /// Whether so many `reads` at `position` are much likelier with twice the usual copies.
+    pub fn is_deep(&self, position: u64, reads: u32, inheritance: Inheritance) -> bool {
+        let reads = self.before_thinning(position, reads);
         let baseline = self.baselines.get(&inheritance);
-        baseline.is_some_and(|baseline| doubled(reads.into(), baseline.lenient) > 2.0)
+        baseline.is_some_and(|it| it.scale() * doubled(reads, it.lenient) > 2.0)
     }
 
     /// The stretch that comes within `distance` of `position`.
@@ -166,11 +187,22 @@ impl Baseline {
         let is_telling = histogram.windows(inheritance) >= LEAST_WINDOWS && spread <= WIDEST_SPREAD;
         is_telling.then_some(Self { usual, lenient })
     }
+
+    /// What one read counts for in a score.
+    fn scale(self) -> f64 {
+        (SCORED_DEPTH / self.usual).min(1.0)
+    }
 }
 
 impl Het {
     /// Indels are left out, since slips and the aligner's bias put true ones out of balance.
-    fn new(position: u64, site: &Site, baseline: Baseline, ploidy: Ploidy) -> Option<Self> {
+    fn new(
+        position: u64,
+        site: &Site,
+        stands_for: f64,
+        baseline: Baseline,
+        ploidy: Ploidy,
+    ) -> Option<Self> {
         let all = genotypes(site.alleles.len()).zip(&site.likelihoods);
         let (best, _) = all.min_by_key(|&(_, likelihood)| likelihood)?;
         let [first, second] = best.map(|index| site.alleles[index].1.reads);
@@ -178,7 +210,7 @@ impl Het {
         if site.kind != Kind::Snp || best[0] == best[1] || minor_reads < 2 {
             return None;
         }
-        let [major, minor] = [first.max(second), minor_reads].map(f64::from);
+        let [major, minor] = [first.max(second), minor_reads].map(|it| stands_for * f64::from(it));
 
         // A true heterozygote has half of the usual reads for each allele. With a paralogue, one
         // allele has all of them, however few of the paralogue's reads were placed here.
@@ -199,9 +231,9 @@ impl Het {
             reads: first + second,
             minor_reads,
             // Real reads stray further than chance would, so no one site may say much.
-            depth_score: depth_score.clamp(-6.0, 6.0),
-            balance_score: balance_score.clamp(0.0, 2.0),
-            is_piled_up: major + minor > (3.0 * baseline.usual).min(THINNED),
+            depth_score: (baseline.scale() * depth_score).clamp(-6.0, 6.0),
+            balance_score: (baseline.scale() * balance_score).clamp(0.0, 2.0),
+            is_piled_up: major + minor > 3.0 * baseline.usual,
         })
     }
 }

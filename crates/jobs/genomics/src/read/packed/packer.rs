@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use logstep_align::Genome;
 
-use super::{Call, Head, POOR_QUALITY, PoorMatches};
+use super::{Body, Call, Gap, Head, POOR_QUALITY, PoorMatches};
 use crate::{
     allele,
     lanes::{LANES, mask, pop_lowest},
@@ -127,6 +127,50 @@ impl<'a> Packer<'a> {
         }
         poor_matches.qualities.map_or(0, |[first, _]| first)
     }
+}
+
+/// What the packed `body` has within `part`: the offsets that this covers, and a body of its own.
+/// It neither starts nor ends with a deletion, so there may be nothing.
+pub fn cut(body: &[u8], mut part: Range<u16>) -> Result<Option<(Range<u16>, Vec<u8>)>> {
+    let Body { quality, probe, turn, gaps, mismatches, poor_matches } = Body::parse(body)?;
+    let deleted = |gap: &Gap| gap.offset..gap.offset.saturating_add(gap.deleted);
+    for deleted in gaps.map(|gap| deleted(&gap)) {
+        if deleted.contains(&part.start) {
+            part.start = deleted.end;
+        }
+        if deleted.start < part.end && part.end <= deleted.end {
+            part.end = deleted.start;
+        }
+    }
+    if part.is_empty() {
+        return Ok(None);
+    }
+
+    let mut lists: [Vec<u8>; 3] = Default::default();
+    // An insertion at which the read is cut becomes a clip.
+    for gap in gaps.filter(|gap| part.start <= gap.offset && deleted(gap).end <= part.end) {
+        append(&Gap { offset: gap.offset - part.start, ..gap }, &mut lists[0])?;
+    }
+    let mut marks = MarkList { bytes: &mut lists[1], offset: part.start.into() };
+    for (offset, call) in mismatches.filter(|(offset, _)| part.contains(offset)) {
+        marks.push(offset.into(), call);
+    }
+    let mut poor = PoorList { bytes: &mut lists[2], offset: part.start.into(), qualities: None };
+    for (offset, quality) in poor_matches.filter(|(offset, _)| part.contains(offset)) {
+        poor.push(offset.into(), quality);
+    }
+    let head = Head {
+        quality,
+        probe,
+        turn: turn.saturating_sub(part.start),
+        poor_quality: poor.qualities.map_or(0, |[first, _]| first),
+        gap_bytes: lists[0].len(),
+        mismatch_bytes: lists[1].len(),
+    };
+    let mut out = Vec::new();
+    head.write(&mut out)?;
+    out.extend(lists.concat());
+    Ok(Some((part, out)))
 }
 
 const LEGIBLE_QUALITY: u8 = 8;

@@ -1,7 +1,8 @@
 # The journal
 
 Why logstep is as it is: each problem, the options with their figures, and the wrong guesses. A hash
-names a commit on main, which is often where the option that lost can still be built. Commit 1202b75 is *the first
+names a commit on main, which is often where the option that lost can still be built. Those between bc4a6a6 and
+27d24a8 were squashed into the latter, so their hashes only tell one build from another. Commit 1202b75 is *the first
 version*. A page keeps its figures as they were measured, and says at its top if its subject has since
 changed. [ARCHITECTURE.md](../ARCHITECTURE.md) has the glossary. Two more words are common here: a *floor*
 is the least time that the hardware allows, and *the rig* is `rig/rig.sh`, which makes several hosts and

@@ -114,7 +114,7 @@ killed and not paused, as the real guard would have done by then (seed 53316).
 Any change to the engine changes what the seeds do. All passed at db5e126, and four changes to the code later seed 23920 failed for a bug that had been there
 all along. So a pass says that failures are rarer than about one in 100,000, and not that there are none.
 
-### The last round
+### The latest runs
 New faults (choked and late writes, two sick hosts at once, wrong mounts while a host plans or joins) found the first five bugs below.
 With those mended, 12 of 100,000 seeds failed at 9261939, under the excuses of 99eb1e3. None of the 12 gave a wrong answer or hung. Two were the simulator's own mistakes,
 53316 and 61838 above.
@@ -140,7 +140,7 @@ A test on real processes found one that the seeds had not. After a reducer's cra
 work succeeding elsewhere, so sound hosts were excluded (dc38ebb). By the code, a reducer's *error* can still mislead the judge in that way, since it
 is reported without its keys. We have not seen that happen.
 
-### Earlier rounds
+### Earlier runs
 At 0f54ee5, 20 of those seeds failed again, 13597 first. Since b0b6d8e a blind host sees the files that it made itself. If it
 had made the folder's marker and was alone, nothing told it that it was blind, and it gave up sound packs. Since 2cfcfc0 a
 file is not missing while its folder lists it, and all 100,000 pass again.
@@ -269,7 +269,7 @@ these seeds were found between bfaa1ed and b0cfe54, with up to 6,000 for each bu
 | `record-not-synced` | It is announced before its record is | 5 | One phase was announced twice, differently |
 | `no-fence` | A record replaces one that has its number | 103 | Saved tasks were dealt |
 | `rename-not-synced` | The command exits before the output's name is durable | 1 | The output has changed |
-| | **From the last round** | | |
+| | **From the latest runs** | | |
 | `output-cached-as-absent` | A host exits while its cache hides the output | 98 | That machine does not see it |
 | `no-write-probe` | See above, for this and the rest | 893 | Hang |
 | `abandoned-output-in-turn` | | 1462 | A stall with no cause |

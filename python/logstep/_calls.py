@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import pickle
+import sys
 import traceback
 from itertools import islice
 from typing import Any, Callable, Iterable, Iterator
@@ -22,6 +23,9 @@ _PAIR_BYTES = 100
 # The engine keeps a value of up to 64 KiB in memory, and sends a larger one through storage.
 _VALUE_BYTES = 60_000
 _SCALARS = frozenset({int, float, bool, type(None)})
+_IMMUTABLE = _SCALARS | {str, bytes, complex}
+# How a pickle spells the order of bytes that is not this machine's.
+_FOREIGN_ORDER = b"\x8c\x01>" if sys.byteorder == "little" else b"\x8c\x01<"
 
 Frames = Iterator["tuple[bytes, bytes]"]
 Function = Callable[..., Any]
@@ -31,6 +35,7 @@ class Failure(Exception):
     """A function has raised an exception. The message is for the user."""
 
     def __init__(self, call: str, argument: Any, error: BaseException) -> None:
+        self.error = error
         frames = traceback.extract_tb(error.__traceback__)
         own = [it for it in frames if os.path.dirname(it.filename) != os.path.dirname(__file__)]
         lines = traceback.format_list(own) + traceback.format_exception_only(type(error), error)
@@ -70,11 +75,15 @@ class Step:
             try:
                 pairs = (task,) if self._map is None else self._map(task, *self._shared)
                 for key, value in pairs:
+                    if type(value) in _SCALARS:
+                        room -= _PAIR_BYTES
+                    else:
+                        room -= _size(value)
+                        value = _snapshot(value)
                     if key in batch:
                         batch[key].append(value)
                     else:
                         batch[key] = [value]
-                    room -= _PAIR_BYTES if type(value) in _SCALARS else _size(value)
                     if room < 0:
                         yield from self._flush(batch)
                         room = _BATCH_BYTES
@@ -153,15 +162,36 @@ def _size(value: Any) -> int:
         return _PAIR_BYTES + len(value)
     if type(value) in (list, dict, set):
         return _PAIR_BYTES * (1 + len(value))
-    return _PAIR_BYTES + getattr(value, "nbytes", 0)
+    size = getattr(value, "nbytes", 0) if hasattr(type(value), "nbytes") else 0
+    return _PAIR_BYTES + (size if isinstance(size, int) else 0)
+
+
+def _snapshot(value: Any) -> Any:
+    """The value as it is now. It waits in a batch, and the function may fill the same buffer again."""
+    kind, numpy = type(value), sys.modules.get("numpy")
+    if kind in _IMMUTABLE:
+        return value
+    if kind in (tuple, list) and _IMMUTABLE.issuperset(map(type, value)):
+        return value[:]
+    if kind is tuple:
+        return tuple(map(_snapshot, value))
+    if numpy and (kind is numpy.ndarray or isinstance(value, numpy.number)):
+        if not value.dtype.hasobject:
+            return value.copy("A") if kind is numpy.ndarray else value
+    try:
+        return pickle.loads(_dumps(value))
+    except (pickle.PicklingError, TypeError):
+        # A combiner may yet make something of it that pickles.
+        return value
 
 
 def _dumps(value: Any) -> bytes:
     try:
         pickled = pickle.dumps(value, 4)
-        if not _classes.BY_NAME or pickled.find(b"__main__") < 0:
+        names_own_class = _classes.NAMES and pickled.find(b"__main__") >= 0
+        if not names_own_class and pickled.find(_FOREIGN_ORDER) < 0:
             return pickled
     except (pickle.PicklingError, AttributeError):
         pass
-    # Its class is the script's own, which another script cannot import.
+    # Another script could not import its class, or NumPy would turn its bytes round.
     return _classes.dumps(value)

@@ -8,25 +8,26 @@ from __future__ import annotations
 
 import io
 import pickle
-from functools import lru_cache
+import sys
+from functools import lru_cache, reduce
 from typing import Any
 
 import cloudpickle
 
+from ._objects import is_a
+
 # Every host and launch gives a class the same name.
-BY_NAME: dict[str, type] = {}
-_NAMES: dict[type, str] = {}
+_BY_NAME: dict[str, type] = {}
+NAMES: dict[type, str] = {}
+_COPIES: dict[str, type] = {}
 
 
 def name(cls: type, digest: str) -> None:
     """Names a class, unless it has a name or can be imported."""
-    if cls not in _NAMES and (cls.__module__ == "__main__" or "<locals>" in cls.__qualname__):
-        twins = sum(known.startswith(digest) for known in BY_NAME)
-        _adopt(f"{digest}-{twins}", cls)
-
-
-def _adopt(name: str, cls: type) -> None:
-    BY_NAME[name], _NAMES[cls] = cls, name
+    if cls not in NAMES and (cls.__module__ == "__main__" or "<locals>" in cls.__qualname__):
+        twins = sum(known.startswith(digest) for known in _BY_NAME)
+        NAMES[cls] = f"{digest}-{twins}"
+        _BY_NAME[NAMES[cls]] = cls
 
 
 def dumps(value: Any) -> bytes:
@@ -37,8 +38,11 @@ def dumps(value: Any) -> bytes:
 
 class _Pickler(cloudpickle.CloudPickler):
     def reducer_override(self, thing: Any) -> Any:
-        if isinstance(thing, type) and thing in _NAMES:
-            return _find, (_NAMES[thing], _copy(thing))
+        if isinstance(thing, type) and thing in NAMES:
+            return _find, (NAMES[thing], _copy(thing))
+        if is_a(thing, "numpy.ndarray") and not thing.dtype.isnative and not thing.dtype.names:
+            # NumPy unpickles it in this machine's order of bytes, unless it seems to be in that.
+            return type(thing).view, (thing.view(thing.dtype.newbyteorder()), thing.dtype)
         return super().reducer_override(thing)
 
 
@@ -52,9 +56,20 @@ def _copy(cls: type) -> bytes:
 
 
 def _find(name: str, copy: bytes) -> type:
-    """The copy is for another script, which reads the output and lacks the class."""
-    if name not in BY_NAME:
-        if not copy:
-            raise pickle.UnpicklingError(f"only the script that made it has the class {name}")
-        _adopt(name, pickle.loads(copy))
-    return BY_NAME[name]
+    """The script's class of that name, as pickle would find it. The copy is for one that has none."""
+    if name in _BY_NAME:
+        return _BY_NAME[name]
+    path = name.partition("-")[0].split(".")
+    cls = reduce(lambda it, part: getattr(it, part, None), path, sys.modules["__main__"])
+    if not isinstance(cls, type):
+        cls = _unpickled(name, copy)
+    NAMES.setdefault(cls, name)
+    return cls
+
+
+def _unpickled(name: str, copy: bytes) -> type:
+    if not copy:
+        raise pickle.UnpicklingError(f"only the script that made it has the class {name}")
+    if name not in _COPIES:
+        _COPIES[name] = pickle.loads(copy)
+    return _COPIES[name]

@@ -56,10 +56,31 @@ def state(cursor: Any) -> Any:
     return None
 
 
+class Rewinds:
+    """The objects whose `seed` or `seek` some code calls."""
+
+    def __init__(self) -> None:
+        # A method's name, and the id of its object, or None if that may be any.
+        self.calls: set[tuple[str, int | None]] = set()
+        self.seeds_globals = False
+
+    def add(self, method: str, receiver: Any) -> None:
+        """`receiver` is None if the code does not show it."""
+        self.calls.add((method, None if receiver is None else id(receiver)))
+        self.seeds_globals |= method == "seed" and (
+            not is_generator(receiver) or bool(global_name(receiver))
+        )
+
+    def cover(self, cursor: Any) -> bool:
+        method = "seed" if is_generator(cursor) else "seek"
+        called = {(method, None), (method, id(cursor))} & self.calls
+        return bool(called) and hasattr(cursor, method)
+
+
 class Watch:
     """Notices when a call changes what tasks have in common. The script makes it for its workers.
 
-    Code that calls `seed` or `seek` is trusted to put a cursor where each task needs it.
+    `cursors` are those that the code does not put where each task needs them, with `seed` or `seek`.
     """
 
     def __init__(
@@ -67,14 +88,9 @@ class Watch:
         variables: list[tuple[str, Callable[[], Any]]],
         cursors: list[tuple[str, Any]],
         calls_seed: bool,
-        calls_seek: bool,
     ) -> None:
         self._variables = variables
-        self._cursors = [
-            (variable, it, state(it))
-            for variable, it in cursors
-            if not (calls_seed and hasattr(it, "seed") or calls_seek and hasattr(it, "seek"))
-        ]
+        self._cursors = [(variable, it, state(it)) for variable, it in cursors]
         self._calls_seed = calls_seed
         self._calls = 0
         # Each is a warning, what to look at after a call, and how that looked before the first.

@@ -19,13 +19,11 @@ import time
 import traceback
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Callable, Dict, Iterator, NamedTuple
+from typing import Any, Callable, Dict, Iterator, NamedTuple
 
-from . import _inherited
+from . import _inherited, _stops
 from ._trail import Trail
 
-# On these the nodes save and stop, and cancel their calls in their own time.
-_STOPS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LIBC = ctypes.CDLL(None)
@@ -43,14 +41,19 @@ Serve = Callable[[socket.socket, Trail, Dict[int, Death]], None]
 
 
 @contextmanager
-def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
+def workers(
+    prepare: Callable[[], None], serve: Serve, locks: list[tuple[str, Any]]
+) -> Iterator[str]:
     """Yields the abstract socket at which nodes find them. `prepare` runs once, outside the script."""
     address = f"logstep-workers-{secrets.token_hex(16)}"
-    limiters, inherited = _inherited.thread_limiters(len(sys.modules)), _inherited.descriptors()
+    limiters = _inherited.thread_limiters(len(sys.modules))
     ours, theirs = socket.socketpair()
 
     def dispatch() -> None:
         ours.close()
+        held.close()
+        # Only now, since the script's other threads open and close files up to the fork.
+        inherited = _inherited.descriptors() - {listener.fileno(), theirs.fileno()}
         # The script's garbage is not to be finalised here, nor its pages copied by a collection.
         gc.freeze()
         _ignore_stops()
@@ -69,7 +72,8 @@ def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
             listener.listen(4096)
             sys.stdout.flush()
             sys.stderr.flush()
-            dispatcher = _fork(dispatch)
+            with _inherited.holding(locks) as held:
+                dispatcher = _fork(dispatch)
         try:
             yield address
         finally:
@@ -80,7 +84,7 @@ def workers(prepare: Callable[[], None], serve: Serve) -> Iterator[str]:
 
 class _Dispatcher:
     def __init__(
-        self, listener: socket.socket, script: socket.socket, inherited: list[int], serve: Serve
+        self, listener: socket.socket, script: socket.socket, inherited: set[int], serve: Serve
     ) -> None:
         self._listener, self._script = listener, script
         self._inherited, self._serve = inherited, serve
@@ -137,7 +141,7 @@ class _Dispatcher:
         credentials = node.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
         process, user, _ = struct.unpack("3i", credentials)
         # Anyone can reach an abstract socket, and a worker unpickles what it is sent.
-        if user == os.getuid():
+        if user == os.geteuid():
             trail = Trail()
             worker = _fork(lambda: self._work(node, process, trail))
             self._nodes[worker], self._trails[worker] = node, trail
@@ -210,8 +214,9 @@ def _keep_freed_memory() -> None:
 
 
 def _ignore_stops() -> None:
-    """With a handler, since programs that a function runs would inherit SIG_IGN."""
-    for stop in _STOPS:
+    """The nodes save and stop on these, and cancel their calls in their own time."""
+    # With a handler, since programs that a function runs would inherit SIG_IGN.
+    for stop in _stops.SIGNALS:
         signal.signal(stop, lambda *_: None)
     # Outside the terminal's own process group, a `print` might otherwise stop the worker.
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)

@@ -10,17 +10,13 @@ import signal
 import subprocess
 import sys
 import sysconfig
-import threading
 import time
-from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Iterator, NamedTuple
+from typing import Any, NamedTuple
 
+from . import _stops
 from ._errors import JobFailed
-
-# The exit status of a job that has saved its work and stopped.
-STOPPED = 75
 
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
@@ -99,9 +95,19 @@ def flags(options: dict[str, Any]) -> list[str]:
 
 def _run_engine(arguments: list[str]) -> None:
     command = [_program(), "python-step", f"--module={_MODULE_DIGEST}", *arguments]
-    started, said = time.monotonic(), []
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:
-        with _forwarding_signals(engine) as signals:
+    started, said, engine, is_stopped = time.monotonic(), [], None, False
+
+    def forward() -> None:
+        nonlocal is_stopped
+        is_stopped = True
+        if engine:
+            # Ctrl-C may have reached the engine too, and it takes a second one to mean "quit at once".
+            engine.send_signal(signal.SIGTERM)
+
+    with _stops.diverted(forward):
+        with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE) as engine:
+            if is_stopped:
+                forward()
             for line in engine.stderr or ():
                 said = [*said[-200:], line.decode(errors="replace")]
                 if (
@@ -110,32 +116,11 @@ def _run_engine(arguments: list[str]) -> None:
                 ):
                     print(said[-1], end="", file=sys.stderr)
             status = engine.wait()
-    if status == STOPPED or signals:
-        print("logstep: stopped; run the script again to go on", file=sys.stderr)
-        raise SystemExit(STOPPED)
+    if status == _stops.STOPPED or is_stopped:
+        _stops.stop()
     if status != 0:
         cause = ("\n" + "".join(said)).rpartition("\nlogstep: ")[2].strip()
         raise JobFailed(cause if status > 0 else f"the engine was killed by signal {-status}")
-
-
-@contextmanager
-def _forwarding_signals(engine: subprocess.Popen[bytes]) -> Iterator[list[int]]:
-    """Has the engine save and stop when the script is asked to. Yields the signals that came."""
-    signals: list[int] = []
-
-    def forward(number: int, _: Any) -> None:
-        signals.append(number)
-        # Ctrl-C may have reached the engine too, and it takes a second one to mean "quit at once".
-        engine.send_signal(signal.SIGTERM)
-
-    is_main = threading.current_thread() is threading.main_thread()
-    stops = (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1) if is_main else ()
-    previous = {stop: signal.signal(stop, forward) for stop in stops}
-    try:
-        yield signals
-    finally:
-        for stop, handler in previous.items():
-            signal.signal(stop, handler)
 
 
 @lru_cache(maxsize=1)

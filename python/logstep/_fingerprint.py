@@ -9,6 +9,7 @@ from __future__ import annotations
 import hashlib
 import marshal
 import os
+import random
 import sys
 from argparse import Namespace
 from collections import Counter, defaultdict, deque
@@ -20,7 +21,7 @@ from typing import Any, Callable, Iterable
 from . import _classes, _common
 from ._errors import JobFailed
 from ._inputs import digest
-from ._objects import NotUnderstood, essence
+from ._objects import LOCKS, NotUnderstood, essence
 from ._own_code import (
     Uses,
     imported_by,
@@ -44,6 +45,8 @@ _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
 _IMPORTS_BY_STRING = {"import_module", "__import__"}
 # The name under which the salt of Python's hashes counts, for code that may go through a set.
 SALT = "the order of sets"
+# And the order of a set whose members may hash by their addresses, which no salt makes the same.
+ADDRESSES = "the order of sets of objects"
 
 
 class Fingerprint:
@@ -62,6 +65,7 @@ class Fingerprint:
         names: Of the globals and attributes in the code.
         variables: Each global or enclosing variable, with a function that reads its present value.
         cursors: The random generators and open files that it met, by their variables' names.
+        locks: Likewise.
     """
 
     def __init__(self, name: str, thing: Any) -> None:
@@ -74,11 +78,14 @@ class Fingerprint:
         self.classes: dict[type, None] = {}
         self.installed: set[str] = set()
         self.names: set[str] = set()
-        self.calls_seed = False
+        self.locks: list[tuple[str, Any]] = []
+        self.rewinds = _common.Rewinds()
         self.needs_salt = False
         # The ids of sets whose order depends on the salt, and whether a variable only follows `in`.
         self.salted_sets: set[int] = set()
         self.only_searched: dict[int, bool] = {}
+        # The present order of each set of objects, by its id.
+        self.set_orders: dict[int, str] = {}
         self.repeats_a_generator = False
         self._name = name
         self._queue: deque[tuple[str, Any]] = deque([("", thing)])
@@ -92,8 +99,10 @@ class Fingerprint:
         self._add_precision()
         if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
             self._put(SALT, digest(hash(SALT)))
+        if orders := [it for at, it in self.set_orders.items() if not self.only_searched.get(at)]:
+            self._put(ADDRESSES, digest(orders))
         for variable, cursor in self.cursors:
-            if _common.is_generator(cursor) and not (self.calls_seed and hasattr(cursor, "seed")):
+            if _common.is_generator(cursor) and not self.rewinds.cover(cursor):
                 self._put(variable, _Walk(self, variable, set()).digest(_common.state(cursor)))
 
     def _add(self, variable: str, value: Any) -> None:
@@ -145,7 +154,6 @@ class Fingerprint:
         self.names |= uses.names
         self.texts |= uses.texts
         self.installed.update(module for module, _, _ in uses.imports)
-        self.calls_seed |= uses.calls_seed
         self.modules.update(dict.fromkeys(imported_by(function)))
         if uses.names & _IMPORTS_BY_STRING:
             own = [sys.modules[name] for name in sorted(sys.modules) if is_own(name)]
@@ -155,6 +163,9 @@ class Fingerprint:
         places += [
             (scope, name, scope[name]) for name in _globals(uses, scope) if name not in cells
         ]
+        values = {"random": random, **{name: value for _, name, value in places}}
+        for method, name in uses.rewinds:
+            self.rewinds.add(method, values.get(name))
         for owner, name, value in places:
             variable = _qualified(scope, name) if owner is scope else name
             if isinstance(value, (set, frozenset)) and uses.variables.get(name) == {"in"}:
@@ -192,10 +203,14 @@ class _Walk:
         # Each is kept alive, so that its id is not used again.
         self._seen: dict[int, tuple[int, Any]] = {}
         self._generators: set[int] = set()
+        # While it is within an object of an installed class, the height of the stack below that.
+        self._installed_above: int | None = None
 
     def digest(self, root: Any) -> str:
         hasher, stack = hashlib.sha256(), [root]
         while stack:
+            if self._installed_above == len(stack):
+                self._installed_above = None
             thing = stack.pop()
             kind = type(thing)
             if kind in _ATOMS:
@@ -212,6 +227,8 @@ class _Walk:
                 if kind is not tuple:
                     self._seen[id(thing)] = len(self._seen), thing
                 parts = thing if kind is tuple or kind is list else self._parts(thing)
+                if self._installed_above is None and _keeps_its_files(kind):
+                    self._installed_above = len(stack)
                 hasher.update(b"%b %d" % (kind.__name__.encode(), len(parts)))
                 kinds = set(map(type, parts))
                 if kinds <= _ATOMS:
@@ -234,14 +251,16 @@ class _Walk:
         if isinstance(thing, (set, frozenset)):
             if not set(map(type, thing)) <= {int, float}:
                 found.salted_sets.add(id(thing))
+            if not set(map(type, thing)) <= {int, float, str, bytes}:
+                found.set_orders[id(thing)] = digest(list(map(_sketch, thing)))
             return [kind, sorted(thing, key=_sketch), getattr(thing, "__dict__", None)]
         if kind is CodeType:
             fields = [getattr(thing, f"co_{field}", None) for field in _CODE]
             # Its names and strings are not among the data.
-            sets = set(found.salted_sets)
+            sets = set(found.salted_sets), dict(found.set_orders)
             code = _Walk(found, "", set()).digest(fields)
             # Its constant sets are among `Uses`.
-            found.salted_sets = sets
+            found.salted_sets, found.set_orders = sets
             return [memoryview(code.encode())]
         if kind is FunctionType:
             return self._function(thing)
@@ -298,7 +317,9 @@ class _Walk:
         if isinstance(thing, (str, os.PathLike)):
             self._texts.add(os.fspath(thing))
         if _common.is_generator(getattr(thing, "__self__", None) if callable(thing) else None):
-            found.calls_seed |= thing.__name__ == "seed"
+            found.rewinds.add(thing.__name__, thing.__self__)
+        if isinstance(thing, LOCKS):
+            found.locks.append((self.variable, thing))
         try:
             parts = [kind, essence(thing)]
         except NotUnderstood as error:
@@ -306,9 +327,17 @@ class _Walk:
                 f"`{self.variable}` holds a {kind.__module__}.{kind.__qualname__}, which {error}: "
                 "make it inside the function that uses it"
             ) from None
-        if hasattr(kind, "readline") and not self._seen[id(thing)][0]:
+        is_output = thing is sys.stdout or thing is sys.stderr
+        if hasattr(kind, "readline") and self._installed_above is None and not is_output:
             found.cursors.append((self.variable, thing))
         return parts
+
+
+def _keeps_its_files(kind: type) -> bool:
+    """An installed package's reader of an indexed file seeks in it, in code that we do not read."""
+    package = str(kind.__module__).partition(".")[0]
+    holders = "builtins", "collections", "types", "argparse", "functools"
+    return package not in holders and not is_own(kind.__module__)
 
 
 def _name(module: str | None, name: str) -> str:

@@ -11,7 +11,7 @@ from typing import Any
 from . import _salt
 from ._common import Watch, is_generator
 from ._errors import warn
-from ._fingerprint import SALT, Fingerprint
+from ._fingerprint import ADDRESSES, SALT, Fingerprint
 from ._inputs import Inputs, digest, existing, remember, stamp
 from ._opened import Opened
 
@@ -28,6 +28,7 @@ class Identity:
         settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
         classes: The user's own classes that the step can reach.
         packages: The installed packages that it can reach.
+        locks: The locks that it can reach, by their variables' names.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class Identity:
         prints, tasks = self._prints.values(), self._prints["tasks"]
         self.classes = [cls for it in prints for cls in it.classes]
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
+        self.locks = [pair for it in prints for pair in it.locks]
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
         if chunksize:
             self.settings["tasks: chunksize"] = str(chunksize)
@@ -78,14 +80,14 @@ class Identity:
             )
 
     def uses_sets(self) -> bool:
-        return any(name.endswith(SALT) for name in self.settings)
+        return any(name.endswith((SALT, ADDRESSES)) for name in self.settings)
 
     def changes_from(self, saved: dict[str, str], *, but_for_sets: bool = False) -> str:
         """In words, or empty if there are none."""
         changed: dict[str, list[str]] = {}
         for name in sorted(self.settings.keys() | saved.keys()):
             part, _, variable = name.partition(": ")
-            if but_for_sets and variable == SALT:
+            if but_for_sets and (variable == ADDRESSES or variable == SALT and not _salt.is_fixed()):
                 continue
             if part in self._prints and self.settings.get(name) != saved.get(name):
                 changed.setdefault(part, []).extend([variable] if variable else [])
@@ -100,10 +102,10 @@ class Identity:
         cursors = [pair for it in prints for pair in it.cursors if pair[0] != "tasks"]
         if self._prints["tasks"].repeats_a_generator:
             cursors += self._generators_in_several_tasks()
-        calls_seek = any("seek" in it.names for it in prints)
+        cursors = [pair for pair in cursors if not any(it.rewinds.cover(pair[1]) for it in prints)]
         variables = [pair for it in prints for pair in it.variables]
         variables += [("shared", lambda: self._shared[0])] if self._shared else []
-        return Watch(variables, cursors, any(it.calls_seed for it in prints), calls_seek)
+        return Watch(variables, cursors, any(it.rewinds.seeds_globals for it in prints))
 
     def _generators_in_several_tasks(self) -> list[tuple[str, Any]]:
         """The first that it finds."""

@@ -1,4 +1,4 @@
-"""What a fork of the script cannot use as it finds it: descriptors, and pools of threads."""
+"""What a fork of the script cannot use as it finds it: descriptors, locks, and pools of threads."""
 
 from __future__ import annotations
 
@@ -8,7 +8,8 @@ import os
 import re
 import stat
 import sys
-from contextlib import suppress
+import time
+from contextlib import ExitStack, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,7 @@ _THREAD_LIMITS = [
 ]
 # Packages that would wait for ever in a fork, once they have started threads of these names.
 _POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
+_LOCK_SECONDS = 10
 
 
 def refuse_lost_pools(packages: set[str]) -> None:
@@ -67,17 +69,36 @@ def limit_threads(limiters: list[Any]) -> None:
         pool._executor = None
 
 
-def descriptors() -> list[int]:
+def holding(locks: list[tuple[str, Any]]) -> ExitStack:
+    """Takes the locks in these variables, for a fork. One that another thread held would stay held."""
+    deadline = time.monotonic() + _LOCK_SECONDS
+    while True:
+        with ExitStack() as held:
+            for variable, lock in {id(pair[1]): pair for pair in locks}.values():
+                # If it is busy we let go of all, since its holder may be waiting for one of them.
+                if not lock.acquire(timeout=0.1):
+                    break
+                held.callback(lock.release)
+            else:
+                return held.pop_all()
+        if time.monotonic() > deadline:
+            raise JobFailed(
+                f"the script holds the lock in `{variable}`, so workers would wait for it for ever: "
+                "release it before the step"
+            )
+
+
+def descriptors() -> set[int]:
     """Those that the script can read from, apart from the standard three."""
-    readable = []
+    readable = set()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if descriptor > 2 and _flags(descriptor) & os.O_ACCMODE != os.O_WRONLY:
-                readable.append(descriptor)
+                readable.add(descriptor)
     return readable
 
 
-def separate(descriptors: list[int]) -> None:
+def separate(descriptors: set[int]) -> None:
     """In a worker. Forks share a file's offset, and would take each other's bytes from a socket.
 
     So each file is opened again, and a socket or a pipe gives way to a descriptor that only fails.

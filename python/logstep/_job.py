@@ -10,7 +10,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _salt
+from . import _engine, _salt, _stops
 from ._calls import Step
 from ._dispatcher import workers
 from ._errors import JobFailed, warn
@@ -68,18 +68,30 @@ class Job:
         self._destination = Output(self._output, self._state)
         if self._destination.exists() and not any(Path(self._state).glob("step-*")):
             raise JobFailed(f"{self._output} exists and is not this job's output: remove it")
-        self._is_open = True
+        _stops.heed()
+        self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if os.getpid() != self._script:
+            # A fork of the script is on its way out.
+            return
         self._is_open = False
         self._series.close()
         if self._has_worked:
             self._mark_end()
             # The script may go on to write a summary beside its tasks' outputs.
             atexit.register(self._mark_end)
-        if error_type is None and self._results:
+        if isinstance(error, KeyboardInterrupt):
+            _stops.stop()
+        if isinstance(error, SystemExit) and not error.code and self._results:
+            # Nothing tells whether the latest step was meant to be the last.
+            raise JobFailed(
+                f"the script exits with status 0 inside the `with` block, before {self._output} is "
+                "made: leave the block first. Its steps are saved"
+            ) from None
+        if error is None and self._results:
             self._destination.publish(self._results[-1], self._place if self._overwrites else None)
 
     def run(
@@ -97,7 +109,7 @@ class Job:
         Args:
             tasks: A sequence, or an earlier step's result, whose pairs are then the tasks.
             map: `map(task)` yields `(key, value)`. Keys are bytes, strings, integers or tuples of
-                those. Values are anything that pickles, and must not be changed once yielded.
+                those. Values are anything that pickles, and count as they are when yielded.
                 Without it, the tasks are the pairs.
             combine: `combine(key, values)` returns one value in place of several that neighbouring
                 tasks made, before they travel.
@@ -136,7 +148,7 @@ class Job:
                 f"host's mount. If other hosts cannot read it either, remove {folder} and "
                 f"{folder}.state, and run the script again"
             ) from error
-        if changes := identity.changes_from(result._settings, but_for_sets=not _salt.is_fixed()):
+        if changes := identity.changes_from(result._settings, but_for_sets=True):
             raise JobFailed(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
                 "another output, or pass overwrite=True to do the step again"
@@ -163,7 +175,7 @@ class Job:
         if self._step_of_other_salt and identity.uses_sets():
             raise JobFailed(
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
-                f"{_salt.REMEDY}, and pass overwrite=True"
+                f"use sorted lists for sets of objects, {_salt.REMEDY}, and pass overwrite=True"
             )
         refuse_lost_pools(identity.packages)
         watch = identity.watch()
@@ -177,7 +189,7 @@ class Job:
             self._has_worked = True
             self._ended.unlink(missing_ok=True)
             self._destination.note_unfinished()
-        with workers(prepare, partial(serve, step, watch, identity.opened)) as address:
+        with workers(prepare, partial(serve, step, watch, identity.opened), identity.locks) as address:
             self._series.run_step(
                 [
                     f"--output={folder}",

@@ -21,10 +21,10 @@ from typing import Any, Iterator
 
 from ._inputs import stamp
 
+LOCKS = type(threading.Lock()), type(threading.RLock())
 # These hold nothing that an answer could depend on.
 _BY_TYPE_ALONE = (
-    type(threading.Lock()),
-    type(threading.RLock()),
+    *LOCKS,
     weakref.WeakKeyDictionary,
     weakref.WeakSet,
     GetSetDescriptorType,

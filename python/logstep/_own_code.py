@@ -29,7 +29,8 @@ class Uses(NamedTuple):
     arguments: set[int | None]
     # For each `import` statement: the module, the names after `import`, and the leading dots.
     imports: list[tuple[str, Any, int]]
-    calls_seed: bool
+    # For `seed` and `seek`, the variables whose method it calls. None stands for any other object.
+    rewinds: set[tuple[str, str | None]]
 
 
 def is_own(module: str | None) -> bool:
@@ -66,7 +67,7 @@ def is_importable(function: FunctionType) -> bool:
 @lru_cache(maxsize=1024)
 def uses_of(outermost: CodeType) -> Uses:
     names, texts, arguments = set(), set(), set()
-    variables, imports, calls_seed, makes_sets = {}, [], False, False
+    variables, imports, rewinds, makes_sets = {}, [], set(), False
     for code in _nested(outermost):
         names.update(code.co_names)
         texts.update(constant for constant in code.co_consts if type(constant) is str)
@@ -87,13 +88,15 @@ def uses_of(outermost: CodeType) -> Uses:
             elif step.opcode in dis.hasname and step.argval == "argv":
                 is_index = later.opname == "BINARY_SUBSCR" or later.argrepr == "[]"
                 arguments.add(after.argval if is_index and type(after.argval) is int else None)
-            elif step.opcode in dis.hasname and step.argval == "seed":
+            elif step.opcode in dis.hasname and step.argval in ("seed", "seek"):
+                if step.opname == "IMPORT_FROM" or before.argval == "random":
+                    rewinds.add((step.argval, "random"))
                 # As opposed to reading a number, such as `options.seed`.
-                is_method = step.opname == "LOAD_METHOD" or "self" in step.argrepr
-                calls_seed |= is_method or step.opname == "IMPORT_FROM" or before.argval == "random"
+                elif step.opname == "LOAD_METHOD" or "self" in step.argrepr or step.argval == "seek":
+                    rewinds.add((step.argval, before.argval if before.opname in _LOADS else None))
     if names & {"parse_args", "parse_known_args"}:
         arguments.add(None)
-    return Uses(names, texts, variables, makes_sets, arguments, imports, calls_seed)
+    return Uses(names, texts, variables, makes_sets, arguments, imports, rewinds)
 
 
 def imported_by(function: FunctionType) -> Iterator[ModuleType]:

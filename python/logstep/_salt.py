@@ -21,6 +21,8 @@ _HARMLESS = (
     *("Path", "pathlib.Path", "str", "warnings.", "matplotlib.use", "logging.getLogger"),
     *("set", "frozenset", "dict", "list", "tuple", "range", "len", "re.compile", "np.array"),
     *("namedtuple", "collections.namedtuple", "dataclass", "field", "TypeVar"),
+    *("dataclasses.dataclass", "functools.lru_cache", "functools.cache", "lru_cache", "cache"),
+    *("property", "staticmethod", "classmethod"),
 )
 _IMPORTERS = "logstep", "importlib", "_frozen_importlib", "runpy"
 
@@ -29,6 +31,9 @@ def fix() -> None:
     """Returns only if there is no need, or if it is too late."""
     environment = _first_environment()
     if environment.get(b"PYTHONHASHSEED") or sys.flags.ignore_environment or not _is_early():
+        return
+    if not os.path.samefile("/proc/self/exe", sys.executable or "/"):
+        # A loader or another program runs the interpreter, and the command line is that one's.
         return
     with open("/proc/self/cmdline", "rb") as file:
         command = [os.fsencode(sys.executable), *file.read().split(b"\0")[1:-1]]
@@ -78,18 +83,26 @@ def _is_main_guard(node: ast.AST) -> bool:
 
 
 def _has_effects(node: ast.AST, last_line: int) -> bool:
-    if getattr(node, "lineno", 0) > last_line or isinstance(node, (ast.FunctionDef, ast.Lambda)):
+    if getattr(node, "lineno", 0) > last_line:
         return False
-    if _dotted(node).rpartition(".")[2] == "stdin":
+    if {"stdin", "__stdin__"} & {getattr(node, it, None) for it in ("id", "attr", "name")}:
         # Even `list(sys.stdin)` leaves nothing for a second start to read.
         return True
-    if isinstance(node, ast.Call):
-        name = _dotted(node.func)
+    called = [node.func] if isinstance(node, ast.Call) else []
+    called += [it for it in getattr(node, "decorator_list", ()) if not isinstance(it, ast.Call)]
+    for name in map(_dotted, called):
         if not any(name == it or it[-1] == "." and name.startswith(it) for it in _HARMLESS):
             return True
+    if isinstance(node, ast.ClassDef) and node.keywords:
+        return True
+    inner = list(ast.iter_child_nodes(node))
+    # Python itself may call a method such as `__init_subclass__` or `__iter__`.
+    if isinstance(node, (ast.FunctionDef, ast.Lambda)):
+        if not getattr(node, "name", "").startswith("__"):
+            inner = [node.args, *getattr(node, "decorator_list", ())]
     # A loop may have gone on beyond the import, and come back to it.
     return isinstance(node, (ast.For, ast.While)) or any(
-        _has_effects(child, last_line) for child in ast.iter_child_nodes(node)
+        _has_effects(child, last_line) for child in inner
     )
 
 

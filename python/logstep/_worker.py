@@ -21,6 +21,7 @@ import socket
 import struct
 import sys
 import time
+import traceback
 from typing import Any, BinaryIO, TextIO
 
 from ._calls import Failure, Frames, Step
@@ -83,10 +84,14 @@ def serve(
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
+    worker = os.getpid()
+    # A child of a function's `os.fork()` must not speak for the worker.
+    os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
     requests, out = node.makefile("rb", _BUFFER_BYTES), node.makefile("wb", _BUFFER_BYTES)
     problem, leaks = b"", _Leaks()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
+        raised = None
         try:
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
@@ -98,18 +103,36 @@ def serve(
             watch.check()
             opened.note()
         except (Failure, JobFailed) as error:
-            problem = str(error).encode(errors="replace")
+            problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)
         except Exception as error:
+            raised = error
             call = ("reduce of", "a part") if kind == b"r" else ("task", number)
             problem = str(Failure(*call, error)).encode(errors="replace")
         sys.stdout.flush()
         stderr.flush()
+        if os.getpid() != worker:
+            os._exit(_status_after(raised))
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
         if leaks.are_too_large():
             out.write(_LENGTHS.pack(0, 1) + b"\1")
         out.write(_LENGTHS.pack(0, len(problem)) + problem)
         out.flush()
+
+
+def _cut_off(node: socket.socket) -> None:
+    nothing = socket.socket(socket.AF_UNIX)
+    with nothing:
+        os.dup2(nothing.fileno(), node.fileno(), inheritable=False)
+
+
+def _status_after(error: BaseException | None) -> int:
+    """With which Python would end a process that this has reached the top of."""
+    if isinstance(error, SystemExit) and isinstance(error.code or 0, int):
+        return error.code or 0
+    if error:
+        traceback.print_exception(type(error), error, error.__traceback__)
+    return int(error is not None)
 
 
 def _account(death: Death | None, step: Step) -> str:

@@ -51,3 +51,13 @@ fn workers() {
 fn overwrite() {
     pytest("test_overwrite.py");
 }
+
+#[test]
+fn meaning() {
+    pytest("test_meaning.py");
+}
+
+#[test]
+fn safety() {
+    pytest("test_safety.py");
+}

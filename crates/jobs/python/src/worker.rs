@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{Context, CpuWatch, Pairs, TaskId};
+use rustix::{net::sockopt::socket_peercred, process::geteuid};
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -104,10 +105,13 @@ impl Workers {
     fn connect(&self, cx: &Context) -> Result<Worker> {
         let connect = || {
             let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
+            // Once the script's dispatcher has died, anyone can bind its name.
+            let peer = socket_peercred(&stream)?.uid;
+            ensure!(peer == geteuid(), "another user has taken their socket");
             stream.set_read_timeout(Some(CANCEL_PERIOD))?;
             let mut pid = [0; 4];
             Patient { stream: &stream, cx, cpu: None }.read_exact(&mut pid)?;
-            io::Result::Ok(Worker { stream, mapped: HashSet::new(), pid: u32::from_le_bytes(pid) })
+            Ok(Worker { stream, mapped: HashSet::new(), pid: u32::from_le_bytes(pid) })
         };
         connect().context("cannot reach the script's Python workers")
     }

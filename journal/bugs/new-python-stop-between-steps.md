@@ -1,0 +1,12 @@
+# A script that was stopped between steps died by the signal
+
+**Showed.** SIGTERM gave -15, where 75 is promised.
+
+**Cause.** Handlers were set only while the engine ran.
+
+**Fix.** From its first job on, a script with no handler of its own exits with 75 on SIGTERM or SIGUSR1, and within the
+`with` block on Ctrl-C too. Once it is exiting, it keeps its status.
+
+**Test.** `test_a_stop_between_steps_gives_75` in `python/tests/test_meaning.py`.
+
+**Cost.** A long call into C in the script delays SIGTERM.

@@ -46,6 +46,7 @@ simulate:
 	cargo run --locked -p logstep-sim -- seeds 100000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz
+	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-cram --test reading
 	cargo test --locked -p logstep-engine --test commit_protocol -- --include-ignored --nocapture
 
 lint:

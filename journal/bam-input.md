@@ -21,11 +21,10 @@ position, the first pairs to be complete would be the shortest, from one spot of
 
 ## CRAM without a second copy of the reference
 
-htslib would load each chromosome from the FASTA into every process. We lend it blank pages, and before each
-container fill in only the letters under its reads, from the index that the host already holds. A container
-of several contigs does not say where its reads lie, so a second handle first decodes just their positions.
+The decoder is our own, since htslib [cannot be trusted with a file from outside](bugs/security-05-cram-overflows-heap.md). It
+takes the letters under each read from the index that the host already holds.
 
-htslib checks the reference's MD5 only for a container of one contig. For the others, a wrong reference gives
+A slice has an MD5 of the reference only if it is of one contig. For the others, a wrong reference would give
 wrong bases and no error, so each contig's MD5 is compared with the header's.
 
 ## Measured

@@ -1,5 +1,7 @@
 //! BAM and CRAM files as input: every read comes back, with its mate, whatever their order.
 
+use std::fs;
+
 use crate::harness::{Job, machine};
 
 /// Each read with its number in its pair, as `samtools fastq` gives them.
@@ -96,4 +98,58 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
     // Such a CRAM needs no reference. It also has a rarer codec.
     job.sh("samtools view -T other.fa -O cram,no_ref,use_bzip2,level=9 all.bam >in");
     job.check("--serial");
+}
+
+/// The checksums are in order, so only the decoder can tell.
+#[test]
+fn a_soft_clip_that_is_longer_than_its_read_is_refused() {
+    const READS: usize = 9000;
+    let (job, clip) = (tiny_campaign(), "CATTAG".repeat(15));
+    job.sh(&format!(
+        "seq {READS} | awk -v OFS='\t' -v s={clip}A -v q={} -v c=$(cut -f1 ref.fa.fai | head -n 1) \
+           '{{ print $1, 0, c, $1, 60, \"90S1M\", \"*\", 0, 0, s, q }}' |
+         samtools view -T ref.fa -O cram,version=3.0,level=0 >in",
+        "F".repeat(91)
+    ));
+    let mut file = fs::read(job.path("in")).unwrap();
+    let clips = format!("{clip}\0").repeat(READS).into_bytes();
+    let start = file.windows(clips.len()).position(|bytes| bytes == clips).unwrap();
+    let end = start + clips.len();
+    let checksum = |bytes: &[u8]| crc32fast::hash(bytes).to_le_bytes();
+    let head = (0..start).rfind(|&at| checksum(&file[at..end]) == file[end..end + 4]).unwrap();
+    // Each clip ends with a zero. All become one letter, but the last, which gets the rest.
+    for (offset, byte) in file[start..end - 1].iter_mut().enumerate() {
+        *byte = if offset % 2 == 1 && offset < 2 * (READS - 1) { 0 } else { b'C' };
+    }
+    let forged = checksum(&file[head..end]);
+    file[end..end + 4].copy_from_slice(&forged);
+    job.write("in", file);
+    job.run("--serial").assert_refused(&["in", "corrupt"]);
+}
+
+#[test]
+fn a_record_far_larger_than_the_memory_is_refused_without_being_held() {
+    let job = tiny_campaign();
+    for format in ["bam", "cram"] {
+        job.sh(&format!(
+            r"long() {{ head -c 100000000 /dev/zero | tr '\0' $1; }}
+              {{ printf 'r\t4\t*\t0\t0\t*\t*\t0\t0\t'; long A; printf '\t'; long F; echo; }} |
+              samtools view -T ref.fa -O {format},level=1 >in"
+        ));
+        let timed = ["time", "--quiet", "--format=%M", "--output=peak"];
+        let exit = job.start_under(&timed, "--threads 1 --memory 32MiB").wait();
+        let peak_kib: usize = job.sh("cat peak").trim().parse().unwrap();
+        assert!(peak_kib < (32 + 48) << 10, "{format}: {peak_kib} KiB");
+        exit.assert_refused(&["in", "raise --memory"]);
+        job.reset();
+    }
+}
+
+/// A job that reads `in`, which the test has yet to make.
+fn tiny_campaign() -> Job {
+    let job = Job::new();
+    job.sh("logstep simulate --output sim --patients 1 --genome-size 50k --depth 1 &&
+            cp sim/ref.fa . && logstep index ref.fa && samtools faidx ref.fa");
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in\n");
+    job.args(["logstep", "call", "--reference", "ref.fa", "--samples", "sheet.csv"])
 }

@@ -1,7 +1,6 @@
-//! All calls into htslib.
+//! All calls into htslib. It only writes: it is not safe to give it a file from outside.
 #![expect(unsafe_code)]
 
-mod reader;
 mod writer;
 
 use std::{
@@ -11,7 +10,6 @@ use std::{
 
 use anyhow::{Result, bail};
 use hts_sys as sys;
-pub use reader::{Container, Handle, StoredRead};
 pub use writer::{READS_PER_CONTAINER, Writer};
 
 unsafe extern "C" {
@@ -39,7 +37,7 @@ fn open(descriptor: OwnedFd, mode: &CStr) -> Result<*mut sys::htsFile> {
         let file = sys::hts_hopen(stream, c"logstep".as_ptr(), mode.as_ptr());
         if file.is_null() {
             sys::hclose_abruptly(stream);
-            bail!("htslib cannot open it as BAM or CRAM");
+            bail!("htslib cannot open it as CRAM");
         }
         Ok(file)
     }

@@ -13,7 +13,7 @@ mod reader;
 mod record;
 
 pub use encoder::Encoder;
-pub use htslib::{READS_PER_CONTAINER, StoredRead};
+pub use htslib::READS_PER_CONTAINER;
 pub use layout::{Frame, IndexEntry};
-pub use reader::{Bookmark, Reader, Reference};
+pub use reader::{Bookmark, Limits, Reader, Reference, StoredRead};
 pub use record::{Position, Record, flags};

@@ -1,14 +1,30 @@
 //! The reads of a stretch of a BAM or CRAM file.
+//!
+//! These files come from outside, so htslib, which trusts what they say, never sees them. All here is
+//! safe Rust, and memory whose size the file names is first drawn from an `Allowance`.
+#![forbid(unsafe_code)]
 
+mod allowance;
+mod bam;
+mod bgzf;
 mod cram;
 mod header;
+mod input;
 
-use std::fs::File;
+use std::{fs::File, os::unix::fs::FileExt};
 
 use anyhow::{Result, ensure};
 
-use self::cram::Cram;
-use crate::{StoredRead, flags, htslib::Handle};
+pub use self::allowance::Limits;
+use self::{bam::Bam, cram::Cram};
+use crate::flags;
+
+const CORRUPT: &str = "it is corrupt";
+const OTHER_FORMAT: &str = "it is neither BAM nor CRAM";
+const NO_END: &str = "it is truncated: its end-of-file marker is missing";
+
+/// The letter of each of BAM's codes for a base.
+const LETTERS: &[u8; 16] = b"=ACMGRSVTWYHKDBN";
 
 /// The genome that a CRAM was aligned to.
 pub trait Reference {
@@ -23,6 +39,24 @@ pub trait Reference {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bookmark(pub u64);
 
+/// A read as the file has it.
+#[derive(Clone, Copy)]
+pub struct StoredRead<'a> {
+    /// Its name.
+    pub name: &'a [u8],
+    /// The name of its read group, if it has one.
+    pub read_group: &'a [u8],
+    /// See [`flags`]. Those that describe its mate may be missing.
+    pub flags: u16,
+    /// Two bases a byte, as the genome runs.
+    packed_bases: &'a [u8],
+    /// Phred scores, as the genome runs. All are 255 if it has none.
+    qualities: &'a [u8],
+}
+
+/// Is given each read.
+type Take<'t> = dyn FnMut(StoredRead) -> Result<()> + 't;
+
 /// Reads a BAM or CRAM file, whichever its content says that it is.
 ///
 /// A read *lies before* a file offset if the BGZF block or the container in which it starts does.
@@ -33,21 +67,24 @@ pub struct Reader<'a> {
 }
 
 enum Format<'a> {
-    Bam(Handle),
-    Cram(Box<Cram<'a>>),
+    Bam(Bam<'a>),
+    Cram(Cram<'a>),
 }
 
 impl<'a> Reader<'a> {
-    /// Reads the header. `open` is called once or twice, and must open the file anew each time.
-    pub fn open(open: impl Fn() -> Result<File>, reference: &'a dyn Reference) -> Result<Self> {
-        let mut handle = Handle::open(open()?)?;
-        let header = String::from_utf8_lossy(handle.header()).into_owned();
-        let (first, samples) = (Bookmark(handle.tell()), header::samples(&header));
-        let format = match handle.is_cram() {
-            true => Format::Cram(Box::new(Cram::new(handle, open()?, &header, reference)?)),
-            false => Format::Bam(handle),
+    /// Reads the header. Refuses any other format, and a file that lacks its end marker.
+    pub fn open(file: File, reference: &'a dyn Reference, limits: Limits<'a>) -> Result<Self> {
+        let mut magic = [0; 4];
+        ensure!(file.metadata()?.len() >= magic.len() as u64, OTHER_FORMAT);
+        file.read_exact_at(&mut magic, 0)?;
+        let (first, samples, format) = if magic == *b"CRAM" {
+            let (cram, samples) = Cram::open(file, reference, limits)?;
+            (cram.first(), samples, Format::Cram(cram))
+        } else {
+            let (bam, samples) = Bam::open(file, limits)?;
+            (bam.tell(), samples, Format::Bam(bam))
         };
-        Ok(Self { format, first, samples })
+        Ok(Self { format, first: Bookmark(first), samples })
     }
 
     /// The place of the file's first read.
@@ -55,7 +92,7 @@ impl<'a> Reader<'a> {
         self.first
     }
 
-    /// The samples that its read groups name.
+    /// The samples that its read groups name, or the first few of them.
     pub fn samples(&self) -> &[String] {
         &self.samples
     }
@@ -63,7 +100,7 @@ impl<'a> Reader<'a> {
     /// Finds, as quickly as it can, the first read from `start` on that does not lie before `end`.
     pub fn skim(&mut self, start: Bookmark, end: u64) -> Result<Bookmark> {
         match &mut self.format {
-            Format::Bam(handle) => read_bam(handle, start, end, |_| Ok(())),
+            Format::Bam(bam) => bam.skim(start.0, end).map(Bookmark),
             Format::Cram(cram) => cram.skim(start.0, end).map(Bookmark),
         }
     }
@@ -76,19 +113,24 @@ impl<'a> Reader<'a> {
         mut take: impl FnMut(StoredRead) -> Result<()>,
     ) -> Result<()> {
         match &mut self.format {
-            Format::Bam(handle) => read_bam(handle, start, end, |it| take(it.read())).map(drop),
+            Format::Bam(bam) => bam.read(start.0, end, &mut take),
             Format::Cram(cram) => cram.read(start.0, end, &mut take),
         }
     }
 }
 
 impl StoredRead<'_> {
+    /// How many bases it has.
+    pub fn bases(&self) -> usize {
+        self.qualities.len()
+    }
+
     /// Appends its bases and then its qualities, as FASTQ has them: in the order of sequencing.
     pub fn append_as_sequenced(&self, text: &mut Vec<u8>) -> Result<()> {
-        let (name, length) = (self.name.escape_ascii(), self.qualities.len());
+        let (name, length) = (self.name.escape_ascii(), self.bases());
         ensure!(self.qualities.first() != Some(&255), "the read `{name}` has no qualities");
         let is_reversed = self.flags & flags::REVERSE != 0;
-        let letters = if is_reversed { b"=TGKCYSBAWRDMHVN" } else { b"=ACMGRSVTWYHKDBN" };
+        let letters = if is_reversed { b"=TGKCYSBAWRDMHVN" } else { LETTERS };
         let both = |&pair: &u8| [pair >> 4, pair & 15].map(|code| letters[usize::from(code)]);
         let start = text.len();
         text.extend(self.packed_bases.iter().flat_map(both));
@@ -103,15 +145,7 @@ impl StoredRead<'_> {
     }
 }
 
-fn read_bam(
-    handle: &mut Handle,
-    start: Bookmark,
-    end: u64,
-    mut take: impl FnMut(&Handle) -> Result<()>,
-) -> Result<Bookmark> {
-    handle.seek(start.0)?;
-    while handle.tell() >> 16 < end && handle.advance()? {
-        take(handle)?;
-    }
-    Ok(Bookmark(handle.tell()))
+/// What precedes the first zero byte.
+fn text(bytes: &[u8]) -> &[u8] {
+    &bytes[..memchr::memchr(0, bytes).unwrap_or(bytes.len())]
 }

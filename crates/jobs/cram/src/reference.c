@@ -1,10 +1,9 @@
-/* htslib loads a whole chromosome, up to 250 MB, into every process that writes or reads a CRAM.
+/* htslib loads a whole chromosome, up to 250 MB, into every process that writes a CRAM.
  * It has no call to be handed the bases instead, so this fills in its table of references. */
 
 #include <stdlib.h>
 
 #include "cram/cram.h"
-#include "htslib/hfile.h"
 
 /* The name of every entry that `logstep_cram_declare` has made. htslib does not own those. */
 static char declared[] = "";
@@ -61,32 +60,4 @@ int logstep_cram_close(htsFile *file) {
     }
     refs_free(references);
     return status;
-}
-
-/* The decoder must be lent the bases of each container before it reads that, and htslib's public
- * calls do not say which those are. */
-struct container {
-    int64_t contig, start, span, records, next_offset;
-};
-
-/* Reads and checks the head of the container at `offset`. */
-int logstep_cram_container(htsFile *file, int64_t offset, struct container *head) {
-    cram_fd *cram = file->fp.cram;
-    cram_container *found = cram_seek(cram, offset, SEEK_SET) ? NULL : cram_read_container(cram);
-    if (!found) return -1;
-    *head = (struct container){found->ref_seq_id, found->ref_seq_start, found->ref_seq_span,
-                               found->num_records, htell(cram->fp) + found->length};
-    int status = found->length < 0 ? -1 : 0;
-    cram_free_container(found);
-    return status;
-}
-
-/* Where the file's next byte lies. */
-int64_t logstep_cram_tell(htsFile *file) { return htell(file->fp.cram->fp); }
-
-/* Whether the latest read was decoded with bases that were lent, and not with the file's own. */
-int logstep_cram_used_lent_bases(htsFile *file) {
-    cram_container *current = file->fp.cram->ctr;
-    if (!current || !current->slice) return 1;
-    return !current->comp_hdr->no_ref && current->slice->hdr->ref_base_id < 0;
 }

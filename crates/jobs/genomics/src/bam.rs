@@ -16,7 +16,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, FileStamp, Handover, SequenceId};
-use logstep_cram::{Bookmark, Reader, flags};
+use logstep_cram::{Bookmark, Limits, Reader, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::reference::Reference;
@@ -30,6 +30,11 @@ use crate::{
     fastq::{Reads, source},
     slice::Slice,
 };
+
+/// What each thread's decoder may hold unless the memory is tiny: a CRAM slice of the usual size.
+const USUAL_DECODER_BYTES: usize = 8 << 20;
+/// What one decoder at a time may hold, beyond a large pair's quarter of the memory.
+const LARGE_DECODER_BYTES: usize = 32 << 20;
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -100,7 +105,15 @@ impl Task<'_> {
         slice: Slice,
         starts: Option<&mut (dyn Handover + 'static)>,
     ) -> Result<Sorted> {
-        let mut reader = Reader::open(|| source::open(&self.path, self.stamp), &self.reference)?;
+        // The scratch space is an eighth of the thread's share of the memory.
+        let scratch_bytes = self.cx.scratch_bytes();
+        let limits = Limits {
+            usual_bytes: USUAL_DECODER_BYTES.clamp(scratch_bytes, 8 * scratch_bytes),
+            most_bytes: self.cx.max_pair_bytes() + LARGE_DECODER_BYTES,
+            take_turn: &|| Box::new(self.cx.hold_large_pair()),
+        };
+        let mut reader =
+            Reader::open(source::open(&self.path, self.stamp)?, &self.reference, limits)?;
         let samples = reader.samples();
         ensure!(
             samples.len() < 2,

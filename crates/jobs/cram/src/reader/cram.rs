@@ -1,130 +1,288 @@
-//! Decodes a CRAM with a reference that is in memory, but not as the letters that htslib needs.
+//! CRAM 2 and 3, as the specification (samtools.github.io/hts-specs) has them.
 //!
-//! Before each container, only the letters under its reads are filled in. A container of one contig
-//! says which those are. For any other, a second handle first decodes where its reads lie.
+//! A file is a row of containers. Each has a *scheme*, which says how its reads are encoded, and
+//! some slices. A slice is a set of compressed blocks, over which the fields of its reads are spread.
+
+mod codecs;
+mod encoding;
+mod genome;
+mod records;
+mod scheme;
 
 use std::{fs::File, ops::Range};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 
-use super::{Reference, header};
-use crate::{
-    StoredRead,
-    htslib::{Container, Handle},
+use self::{
+    encoding::Streams,
+    genome::{Genome, Letters, MissingContig},
+    records::Records,
+    scheme::Scheme,
 };
+use super::{
+    CORRUPT, Limits, NO_END, Reference, Take,
+    allowance::Allowance,
+    header,
+    input::{Input, Source, split},
+};
+use crate::container::FILE_DEFINITION_BYTES;
 
-const SEVERAL_CONTIGS: i64 = -2;
+/// The kinds of block.
+const FILE_HEADER: u8 = 0;
+const SCHEME: u8 = 1;
+const SLICE_HEAD: u8 = 2;
+const EXTERNAL: u8 = 4;
+const CORE: u8 = 5;
 
 pub struct Cram<'a> {
-    decoder: Handle,
-    /// Looks at each container before the decoder does.
-    scout: Handle,
-    size: u64,
-    reference: &'a dyn Reference,
-    /// Each contig's number in the reference, or why it has none.
-    contigs: Vec<Result<usize, String>>,
+    file: Containers,
+    first: u64,
+    genome: Genome<'a>,
+    read_groups: Vec<Box<[u8]>>,
+    limits: Limits<'a>,
+}
+
+/// Reads the heads of containers, and blocks.
+struct Containers {
+    source: Source,
+    /// Version 3 has checksums, and counts reads in 64 bits.
+    is_version_3: bool,
+    /// Of what has been read of the current head or block.
+    checksum: crc32fast::Hasher,
+}
+
+struct ContainerHead {
+    start: i32,
+    records: usize,
+    blocks: usize,
+    next_offset: u64,
+}
+
+struct Block {
+    kind: u8,
+    id: i32,
+    bytes: Vec<u8>,
+}
+
+struct SliceHead {
+    /// -1 for unmapped reads, and -2 for reads of several contigs.
+    contig: i32,
+    /// From 1.
+    span: Range<u64>,
+    records: usize,
+    /// How many reads the file has before these.
+    counter: u64,
+    blocks: usize,
+    /// The block that holds the reference under the span, unless it is negative.
+    embedded: i32,
+    /// Of the reference under the span, unless it is zero.
+    md5: [u8; 16],
 }
 
 impl<'a> Cram<'a> {
-    pub fn new(
-        mut decoder: Handle,
-        again: File,
-        header: &str,
+    /// Reads the header, and gives its samples.
+    pub fn open(
+        file: File,
         reference: &'a dyn Reference,
-    ) -> Result<Self> {
-        let (size, mut scout) = (again.metadata()?.len(), Handle::open(again)?);
-        let contigs = header::contigs(header)?;
-        let lengths: Vec<_> = contigs.iter().map(|contig| contig.length).collect();
-        // The scout is lent blanks too, so that htslib never goes looking for a reference.
-        decoder.lend(&lengths).and_then(|()| decoder.skip_derived_tags())?;
-        scout.lend(&lengths).and_then(|()| scout.decode_only_places())?;
-        let contigs = contigs.iter().map(|contig| find(contig, reference)).collect();
-        Ok(Self { decoder, scout, size, reference, contigs })
+        limits: Limits<'a>,
+    ) -> Result<(Self, Vec<String>)> {
+        let (mut file, mut allowance) = (Containers::open(file)?, Allowance::new(limits));
+        let (text, first) = file.header(&mut allowance)?;
+        let group_bytes = header::read_groups(&text).map(|name| name.len() + 48).sum::<usize>();
+        limits.keep(group_bytes + Genome::bytes_for(&text))?;
+        let read_groups = header::read_groups(&text).map(Box::from).collect();
+        let genome = Genome::new(&text, reference)?;
+        Ok((Self { file, first, genome, read_groups, limits }, header::samples(&text)))
+    }
+
+    /// The offset of the first container of reads.
+    pub fn first(&self) -> u64 {
+        self.first
     }
 
     /// Gives the offset of the first container from `offset` on that does not start before `end`.
     pub fn skim(&mut self, mut offset: u64, end: u64) -> Result<u64> {
-        while offset < end.min(self.size) {
-            offset = self.container(offset)?.next_offset as u64;
+        while offset < end.min(self.file.source.file_bytes()) {
+            offset = self.file.head(offset)?.next_offset;
         }
         Ok(offset)
     }
 
-    pub fn read(
-        &mut self,
-        mut offset: u64,
-        end: u64,
-        take: &mut dyn FnMut(StoredRead) -> Result<()>,
-    ) -> Result<()> {
-        while offset < end.min(self.size) {
-            let container = self.container(offset)?;
-            let missing = self.fill_letters(offset, container)?;
-            let blame = |error| missing.as_ref().map_or(error, |why| anyhow!("{why}"));
-            self.decoder.seek(offset)?;
-            for _ in 0..container.records {
-                ensure!(self.decoder.advance().map_err(blame)?, "a container ends too soon");
-                // htslib checks the letters only for a container of one contig.
-                if missing.is_some() && self.decoder.used_lent_bases() {
-                    return Err(blame(anyhow!("its reference is missing")));
-                }
-                take(self.decoder.read())?;
+    pub fn read(&mut self, mut offset: u64, end: u64, take: &mut Take) -> Result<()> {
+        while offset < end.min(self.file.source.file_bytes()) {
+            let head = self.file.head(offset)?;
+            if head.records > 0 {
+                self.read_container(&head, take).map_err(|error| self.explain(error))?;
             }
-            offset = container.next_offset as u64;
+            offset = head.next_offset;
         }
         Ok(())
     }
 
-    fn container(&mut self, offset: u64) -> Result<Container> {
-        let container = self.scout.container(offset)?;
-        ensure!(container.next_offset as u64 <= self.size, "it is truncated");
-        Ok(container)
-    }
-
-    /// Fills in the letters for a container. If some are not to be had, says why. It may not need
-    /// them: a CRAM can hold its own reference, or do without.
-    fn fill_letters(&mut self, offset: u64, container: Container) -> Result<Option<String>> {
-        self.decoder.blank_letters()?;
-        let mut missing = None;
-        if let Ok(contig) = usize::try_from(container.contig) {
-            let start = (container.start - 1).max(0) as u64;
-            missing = self.fill(contig, start..start + container.span.max(0) as u64);
-        } else if container.contig == SEVERAL_CONTIGS {
-            self.scout.seek(offset)?;
-            for _ in 0..container.records {
-                ensure!(self.scout.advance()?, "a container ends too soon");
-                let lacking = self.scout.place().and_then(|(contig, span)| self.fill(contig, span));
-                missing = missing.or(lacking);
-            }
+    fn read_container(&mut self, head: &ContainerHead, take: &mut Take) -> Result<()> {
+        let mut allowance = Allowance::new(self.limits);
+        let scheme = self.file.block_of_kind(SCHEME, &mut allowance)?;
+        let scheme = Scheme::parse(&scheme, &mut allowance)?;
+        let mut left = head.records;
+        while left > 0 {
+            let records = allowance.briefly(|it| self.read_slice(&scheme, it, take))?;
+            left = left.checked_sub(records).context(CORRUPT)?;
+            ensure!(self.file.source.offset() <= head.next_offset, CORRUPT);
         }
-        Ok(missing)
+        Ok(())
     }
 
-    fn fill(&mut self, contig: usize, span: Range<u64>) -> Option<String> {
-        let (Some(number), Some(letters)) =
-            (self.contigs.get(contig), self.decoder.letters(contig))
-        else {
-            return Some("a read is on a contig that the header does not list".to_owned());
+    /// Says how many reads it had.
+    fn read_slice(
+        &mut self,
+        scheme: &Scheme,
+        allowance: &mut Allowance,
+        take: &mut Take,
+    ) -> Result<usize> {
+        let head = self.file.slice_head(allowance)?;
+        allowance.draw(head.blocks * 3 * size_of::<Block>())?;
+        let blocks = (0..head.blocks).map(|_| self.file.block(allowance));
+        let blocks = blocks.collect::<Result<Vec<_>>>()?;
+        let core = blocks.iter().find(|block| block.kind == CORE).context(CORRUPT)?;
+        let external = blocks.iter().filter(|block| block.kind == EXTERNAL);
+        let external = external.map(|block| (block.id, &*block.bytes));
+
+        let letters = if head.contig >= 0 && head.embedded >= 0 {
+            let (_, letters) =
+                external.clone().find(|&(id, _)| id == head.embedded).context(CORRUPT)?;
+            Letters::Embedded { start: head.span.start.saturating_sub(1), letters }
+        } else if scheme.needs_reference {
+            Letters::Lent
+        } else {
+            Letters::None
         };
-        let Ok(number) = number else { return number.clone().err() };
-        let [start, end] = [span.start, span.end].map(|at| letters.len().min(at as usize));
-        self.reference.fetch(*number, start as u64, &mut letters[start..end.max(start)]);
-        None
+        if head.contig >= 0 && scheme.needs_reference && head.md5 != [0; 16] {
+            let span = head.span.start.saturating_sub(1)..head.span.end.saturating_sub(1);
+            self.genome.check(letters, head.contig, span, head.md5)?;
+        }
+        let streams = Streams::new(&core.bytes, &scheme.blocks, external);
+        let (genome, read_groups) = (&self.genome, &*self.read_groups);
+        Records { scheme, head: &head, streams, genome, letters, read_groups }
+            .decode(allowance, take)?;
+        Ok(head.records)
+    }
+
+    /// Names the contig that is missing. Names are not kept, since there may be millions.
+    fn explain(&mut self, error: anyhow::Error) -> anyhow::Error {
+        let Some(&MissingContig(index)) = error.downcast_ref() else { return error };
+        let mut allowance = Allowance::new(self.limits);
+        let Ok((text, _)) = self.file.header(&mut allowance) else { return error };
+        let Some(Ok(contig)) = header::contigs(&text).nth(index) else { return error };
+        let how = if self.genome.has_name_of(&contig) { "differs from" } else { "is not in" };
+        anyhow!(
+            "{error}: its contig {} {how} the one given. Convert it to BAM with its own reference \
+             first",
+            header::shown(contig.name)
+        )
     }
 }
 
-fn find(contig: &header::Contig, reference: &dyn Reference) -> Result<usize, String> {
-    let is_same = |length, md5: [u8; 16]| {
-        let has_md5 = |stated| u128::from_str_radix(stated, 16) == Ok(u128::from_be_bytes(md5));
-        length == contig.length && length > 0 && contig.md5.is_none_or(has_md5)
-    };
-    let how = match reference.find(contig.name) {
-        Some((number, length, md5)) if is_same(length, md5) => return Ok(number),
-        Some(_) => "differs from",
-        None => "is not in",
-    };
-    Err(format!(
-        "it was made with another reference: its contig {} {how} the one given. Convert it to BAM \
-         with its own reference first",
-        contig.name
-    ))
+impl Containers {
+    fn open(file: File) -> Result<Self> {
+        let mut source = Source::new(file)?;
+        let [.., major, minor] = source.array::<6>()?;
+        ensure!(
+            major == 2 || major == 3,
+            "it is CRAM {major}.{minor}, and only 2 and 3 are read: convert it with `samtools view`"
+        );
+        let mut file = Self { source, is_version_3: major == 3, checksum: Default::default() };
+        // The marker is an empty container at a position that spells "EOF". CRAM 2.0 has none.
+        if (major, minor) != (2, 0) {
+            let marker_bytes = if file.is_version_3 { 38 } else { 30 };
+            let offset = file.source.file_bytes().saturating_sub(marker_bytes);
+            let head = match file.head(offset) {
+                Err(error) if error.is::<std::io::Error>() => return Err(error),
+                head => head.ok().context(NO_END)?,
+            };
+            ensure!(head.records == 0 && head.start.to_be_bytes() == *b"\0EOF", NO_END);
+        }
+        Ok(file)
+    }
+
+    /// The text of the SAM header, and the offset of the next container.
+    fn header(&mut self, allowance: &mut Allowance) -> Result<(Vec<u8>, u64)> {
+        let head = self.head(FILE_DEFINITION_BYTES as u64)?;
+        let mut text = self.block_of_kind(FILE_HEADER, allowance)?;
+        let mut rest = &text[..];
+        let bytes = rest.u32()? as usize;
+        split(&mut rest, bytes)?;
+        text.drain(..size_of::<u32>());
+        text.truncate(bytes);
+        // Some old writers understate this container's size.
+        for _padding in 1..head.blocks {
+            allowance.briefly(|it| self.block(it).map(drop))?;
+        }
+        Ok((text, head.next_offset.max(self.source.offset())))
+    }
+
+    fn head(&mut self, offset: u64) -> Result<ContainerHead> {
+        self.source.seek(offset)?;
+        self.checksum.reset();
+        let body_bytes = self.u32()?;
+        let (_contig, start, _span) = (self.itf8()?, self.itf8()?, self.itf8()?);
+        let records = self.size()?;
+        let _counter = if self.is_version_3 { self.ltf8()? } else { self.itf8()? as u64 };
+        let (_bases, blocks) = (self.ltf8()?, self.size()?);
+        for _slice in 0..self.size()? {
+            self.itf8()?;
+        }
+        self.check()?;
+        let next_offset = self.source.offset() + u64::from(body_bytes);
+        ensure!(next_offset <= self.source.file_bytes(), "it is truncated");
+        Ok(ContainerHead { start, records, blocks, next_offset })
+    }
+
+    fn slice_head(&mut self, allowance: &mut Allowance) -> Result<SliceHead> {
+        let mut bytes = &self.block_of_kind(SLICE_HEAD, allowance)?[..];
+        let (contig, start, length) = (bytes.itf8()?, bytes.size()? as u64, bytes.size()? as u64);
+        let records = bytes.size()?;
+        let counter = if self.is_version_3 { bytes.ltf8()? } else { bytes.size()? as u64 };
+        let blocks = bytes.size()?;
+        for _id in 0..bytes.size()? {
+            bytes.itf8()?;
+        }
+        let (span, embedded, md5) = (start..start + length, bytes.itf8()?, bytes.array()?);
+        Ok(SliceHead { contig, span, records, counter, blocks, embedded, md5 })
+    }
+
+    fn block_of_kind(&mut self, kind: u8, allowance: &mut Allowance) -> Result<Vec<u8>> {
+        let block = self.block(allowance)?;
+        ensure!(block.kind == kind, CORRUPT);
+        Ok(block.bytes)
+    }
+
+    fn block(&mut self, allowance: &mut Allowance) -> Result<Block> {
+        self.checksum.reset();
+        let ([codec, kind], id) = (self.array()?, self.itf8()?);
+        let (packed_bytes, size) = (self.size()?, self.size()?);
+        ensure!(packed_bytes as u64 <= self.source.file_bytes() - self.source.offset(), CORRUPT);
+        let mut bytes = allowance.zeros(size)?;
+        allowance.briefly(|allowance| {
+            let mut packed = allowance.zeros(packed_bytes)?;
+            self.fill(&mut packed)?;
+            self.check()?;
+            codecs::decode(codec, &packed, &mut bytes, allowance)
+        })?;
+        Ok(Block { kind, id, bytes })
+    }
+
+    /// Reads the checksum that ends a head or a block.
+    fn check(&mut self) -> Result<()> {
+        let checksum = self.checksum.clone().finalize();
+        ensure!(!self.is_version_3 || self.source.u32()? == checksum, CORRUPT);
+        Ok(())
+    }
+}
+
+impl Input for Containers {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<()> {
+        self.source.fill(bytes)?;
+        self.checksum.update(bytes);
+        Ok(())
+    }
 }

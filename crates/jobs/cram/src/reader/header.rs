@@ -1,37 +1,57 @@
-//! What a SAM header says about contigs and samples.
+//! What a SAM header says about contigs, read groups and samples.
+
+use std::{borrow::Cow, collections::BTreeSet};
 
 use anyhow::{Context, Result};
 
+/// Enough for a message.
+const MOST_SAMPLES: usize = 10;
+const MOST_SHOWN_BYTES: usize = 256;
+
 /// One `@SQ` line.
 pub struct Contig<'a> {
-    pub name: &'a str,
-    pub length: u64,
+    pub name: &'a [u8],
+    pub length: u32,
     /// In hexadecimal.
-    pub md5: Option<&'a str>,
+    pub md5: Option<&'a [u8]>,
 }
 
-pub fn contigs(header: &str) -> Result<Vec<Contig<'_>>> {
+pub fn contigs(header: &[u8]) -> impl Iterator<Item = Result<Contig<'_>>> {
     let contig = |line| {
-        let length = field(line, "LN:")?.parse::<u32>().ok()?.into();
-        Some(Contig { name: field(line, "SN:")?, length, md5: field(line, "M5:") })
+        let length = str::from_utf8(field(line, b"LN:")?).ok()?.parse().ok()?;
+        Some(Contig { name: field(line, b"SN:")?, length, md5: field(line, b"M5:") })
     };
-    let parse = |line| contig(line).with_context(|| format!("its header has the line `{line}`"));
-    lines(header, "@SQ\t").map(parse).collect()
+    lines(header, b"@SQ\t").map(move |line| {
+        contig(line).with_context(|| format!("its header has the line `{}`", shown(line)))
+    })
 }
 
-/// The different samples of the read groups.
-pub fn samples(header: &str) -> Vec<String> {
-    let mut samples: Vec<_> =
-        lines(header, "@RG\t").filter_map(|line| field(line, "SM:")).collect();
-    samples.sort_unstable();
-    samples.dedup();
-    samples.into_iter().map(str::to_owned).collect()
+/// The names of the read groups, in order.
+pub fn read_groups(header: &[u8]) -> impl Iterator<Item = &[u8]> {
+    lines(header, b"@RG\t").map(|line| field(line, b"ID:").unwrap_or_default())
 }
 
-fn lines<'a>(header: &'a str, kind: &str) -> impl Iterator<Item = &'a str> {
-    header.lines().filter(move |line| line.starts_with(kind))
+/// The first few different samples of the read groups.
+pub fn samples(header: &[u8]) -> Vec<String> {
+    let mut samples = BTreeSet::new();
+    for sample in lines(header, b"@RG\t").filter_map(|line| field(line, b"SM:")) {
+        if samples.len() < MOST_SAMPLES {
+            samples.insert(sample);
+        }
+    }
+    samples.into_iter().map(|sample| shown(sample).into_owned()).collect()
 }
 
-fn field<'a>(line: &'a str, tag: &str) -> Option<&'a str> {
-    line.split('\t').find_map(|field| field.strip_prefix(tag))
+/// The start of some text, for a message.
+pub fn shown(text: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&text[..text.len().min(MOST_SHOWN_BYTES)])
+}
+
+fn lines<'a>(header: &'a [u8], kind: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+    let lines = header.split(|byte| b"\n\r\0".contains(byte));
+    lines.filter(move |line| line.starts_with(kind))
+}
+
+fn field<'a>(line: &'a [u8], tag: &[u8]) -> Option<&'a [u8]> {
+    line.split(|&byte| byte == b'\t').find_map(|field| field.strip_prefix(tag))
 }

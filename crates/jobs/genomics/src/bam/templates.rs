@@ -58,19 +58,18 @@ impl<'a> Entry<'a> {
         };
         // Some tools keep FASTQ's suffixes.
         let name = read.name.strip_suffix(&[b'/', b'0' + number]).unwrap_or(read.name);
+        let (shown, length) = (name.escape_ascii(), read.bases());
+        ensure!(
+            length <= LONGEST_READ,
+            "`{shown}` has {length} bases, and the limit is {LONGEST_READ}"
+        );
+        ensure!(read.read_group.len() <= LONGEST_READ, "the read group of `{shown}` is too long");
         bytes.clear();
         bytes.extend(xxh3_64_with_seed(name, xxh3_64(read.read_group)).to_be_bytes());
         for part in [read.read_group, b"\0@", name, b"\0", &serial.to_be_bytes(), &[number]] {
             bytes.extend_from_slice(part);
         }
-        let start = bytes.len();
-        read.append_as_sequenced(bytes)?;
-        let (name, length) = (name.escape_ascii(), (bytes.len() - start) / 2);
-        ensure!(
-            length <= LONGEST_READ,
-            "`{name}` has {length} bases, and the limit is {LONGEST_READ}"
-        );
-        Ok(())
+        read.append_as_sequenced(bytes)
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {

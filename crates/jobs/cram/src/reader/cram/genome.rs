@@ -1,0 +1,128 @@
+//! The letters that a CRAM's reads are stored as differences from.
+
+use std::{fmt, ops::Range};
+
+use anyhow::{Context, Result, ensure};
+use md5::{Digest, Md5};
+
+use crate::reader::{CORRUPT, Reference, header};
+
+/// The contigs of a file's header, and where they are in the reference.
+pub struct Genome<'a> {
+    reference: &'a dyn Reference,
+    contigs: Vec<Contig>,
+}
+
+#[derive(Clone, Copy)]
+struct Contig {
+    length: u32,
+    /// Its number in the reference, if that has the same name, length and MD5.
+    number: Option<u32>,
+}
+
+/// Where a slice gets its letters from.
+#[derive(Clone, Copy)]
+pub enum Letters<'a> {
+    /// Its reads have all their bases.
+    None,
+    Lent,
+    /// It holds them itself, from the offset `start` on.
+    Embedded {
+        start: u64,
+        letters: &'a [u8],
+    },
+}
+
+/// The reference lacks the contig that has this place in the header, or has other letters for it.
+#[derive(Debug)]
+pub struct MissingContig(pub usize);
+
+impl fmt::Display for MissingContig {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("it was made with another reference")
+    }
+}
+
+impl std::error::Error for MissingContig {}
+
+impl<'a> Genome<'a> {
+    /// The memory that it takes for this header.
+    pub fn bytes_for(header: &[u8]) -> usize {
+        header::contigs(header).count() * size_of::<Contig>()
+    }
+
+    pub fn new(header: &[u8], reference: &'a dyn Reference) -> Result<Self> {
+        let mut genome = Self { reference, contigs: Vec::new() };
+        for contig in header::contigs(header) {
+            let contig = contig?;
+            genome.contigs.push(Contig { length: contig.length, number: genome.number(&contig) });
+        }
+        genome.contigs.shrink_to_fit();
+        Ok(genome)
+    }
+
+    pub fn has_name_of(&self, contig: &header::Contig) -> bool {
+        self.find(contig).is_some()
+    }
+
+    fn find(&self, contig: &header::Contig) -> Option<(usize, u64, [u8; 16])> {
+        self.reference.find(str::from_utf8(contig.name).ok()?)
+    }
+
+    fn number(&self, contig: &header::Contig) -> Option<u32> {
+        let (number, length, md5) = self.find(contig)?;
+        let has_md5 = |stated| {
+            let stated = str::from_utf8(stated).map(|digits| u128::from_str_radix(digits, 16));
+            stated == Ok(Ok(u128::from_be_bytes(md5)))
+        };
+        let is_same = length == contig.length.into() && contig.md5.is_none_or(has_md5);
+        is_same.then_some(number as u32)
+    }
+
+    /// Fills `out` with a contig's letters from the offset `start` on. Past its end they are `N`.
+    pub fn fetch(&self, from: Letters, contig: i32, start: u64, out: &mut [u8]) -> Result<()> {
+        if matches!(from, Letters::None) || contig == -1 {
+            out.fill(b'=');
+            return Ok(());
+        }
+        let Contig { length, number } = self.contig(contig)?;
+        let inside = out.len().min(u64::from(length).saturating_sub(start) as usize);
+        let (inside, beyond) = out.split_at_mut(inside);
+        beyond.fill(b'N');
+        if inside.is_empty() {
+            return Ok(());
+        }
+        if let Letters::Embedded { start: first, letters } = from {
+            let held = || letters.get(start.checked_sub(first)? as usize..)?.get(..inside.len());
+            let held = held().context(CORRUPT)?;
+            inside.copy_from_slice(held);
+        } else {
+            let number = number.ok_or(MissingContig(contig as usize))?;
+            self.reference.fetch(number as usize, start, inside);
+        }
+        Ok(())
+    }
+
+    /// Checks the letters under a slice against the MD5 that it has for them.
+    pub fn check(&self, from: Letters, contig: i32, span: Range<u64>, md5: [u8; 16]) -> Result<()> {
+        let mut hasher = Md5::new();
+        if let Letters::Embedded { letters, .. } = from {
+            hasher.update(letters.get(..(span.end - span.start) as usize).context(CORRUPT)?);
+            ensure!(hasher.finalize()[..] == md5, CORRUPT);
+            return Ok(());
+        }
+        let (end, mut piece) = (span.end.min(self.contig(contig)?.length.into()), [0; 16 << 10]);
+        for start in (span.start..end).step_by(piece.len()) {
+            let bytes = piece.len().min((end - start) as usize);
+            self.fetch(from, contig, start, &mut piece[..bytes])?;
+            hasher.update(&piece[..bytes]);
+        }
+        ensure!(hasher.finalize()[..] == md5, MissingContig(contig as usize));
+        Ok(())
+    }
+
+    fn contig(&self, index: i32) -> Result<Contig> {
+        let contig = usize::try_from(index).ok().and_then(|index| self.contigs.get(index));
+        contig.copied().context("a read is on a contig that the header does not list")
+    }
+}

@@ -1,0 +1,288 @@
+//! Puts the reads of a slice together, one at a time.
+//!
+//! Fields may share a block, so each must be decoded in its turn, even if nobody wants it.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{
+    SliceHead,
+    encoding::Streams,
+    genome::{Genome, Letters},
+    scheme::Scheme,
+};
+use crate::{
+    flags,
+    reader::{CORRUPT, LETTERS, StoredRead, Take, allowance::Allowance, text},
+};
+
+/// CRAM's own flags of a read.
+const HAS_QUALITIES: i32 = 0x1;
+const IS_DETACHED: i32 = 0x2;
+const HAS_LATER_MATE: i32 = 0x4;
+const LACKS_BASES: i32 = 0x8;
+
+const SEVERAL_CONTIGS: i32 = -2;
+const LONGEST_NAME: usize = 254;
+const NO_QUALITY: u8 = 255;
+/// What the other bases get, by convention, if only some have a quality.
+const ASSUMED_QUALITY: u8 = 30;
+
+/// BAM's code for each letter.
+const CODES: [u8; 256] = {
+    let (mut codes, mut code) = ([15; 256], 0);
+    while code < LETTERS.len() {
+        codes[LETTERS[code] as usize] = code as u8;
+        codes[LETTERS[code].to_ascii_lowercase() as usize] = code as u8;
+        code += 1;
+    }
+    codes
+};
+
+pub struct Records<'a> {
+    pub scheme: &'a Scheme,
+    pub head: &'a SliceHead,
+    pub streams: Streams<'a>,
+    pub genome: &'a Genome<'a>,
+    pub letters: Letters<'a>,
+    pub read_groups: &'a [Box<[u8]>],
+}
+
+/// The read that is being decoded.
+#[derive(Default)]
+struct Read<'a> {
+    flags: u16,
+    cram_flags: i32,
+    contig: i32,
+    /// From 1.
+    position: i64,
+    name: Cow<'a, [u8]>,
+    read_group: Cow<'a, [u8]>,
+    bases: Vec<u8>,
+    qualities: Vec<u8>,
+}
+
+/// How far an alignment has come, in the read and on the contig. Both count from 0.
+struct Progress {
+    read: usize,
+    contig: u64,
+}
+
+impl<'a> Records<'a> {
+    pub fn decode(mut self, allowance: &mut Allowance, take: &mut Take) -> Result<()> {
+        allowance.draw(self.head.records * size_of::<u32>())?;
+        let mut first_mates: Vec<_> = (0..self.head.records as u32).collect();
+        let mut read = Read { position: self.head.span.start as i64, ..Read::default() };
+        let mut packed_bases = Vec::new();
+        for index in 0..self.head.records {
+            self.decode_place(&mut read, allowance)?;
+            self.decode_name_and_mate(&mut read, index, &mut first_mates)?;
+            self.decode_tags(&mut read)?;
+            self.decode_bases(&mut read)?;
+
+            let code = |letter: Option<&u8>| letter.map_or(0, |&it| CODES[usize::from(it)]);
+            let pack = |pair: &[u8]| code(pair.first()) << 4 | code(pair.get(1));
+            packed_bases.clear();
+            packed_bases.extend(read.bases.chunks(2).map(pack));
+            take(StoredRead {
+                name: text(&read.name),
+                read_group: text(&read.read_group),
+                flags: read.flags,
+                packed_bases: &packed_bases,
+                qualities: &read.qualities,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Its flags, length, position and read group.
+    fn decode_place(&mut self, read: &mut Read<'a>, allowance: &mut Allowance) -> Result<()> {
+        let (fields, streams) = (&self.scheme.fields, &mut self.streams);
+        read.flags = streams.size(&fields.flags)?.try_into().ok().context(CORRUPT)?;
+        read.cram_flags = streams.integer(&fields.cram_flags)?;
+        read.contig = match self.head.contig {
+            SEVERAL_CONTIGS => streams.integer(&fields.contig)?,
+            contig => contig,
+        };
+        let length = streams.size(&fields.length)?;
+        allowance.draw(3 * length.saturating_sub(read.bases.capacity()))?;
+        for (bytes, blank) in [(&mut read.bases, b'N'), (&mut read.qualities, NO_QUALITY)] {
+            bytes.clear();
+            bytes.reserve_exact(length);
+            bytes.resize(length, blank);
+        }
+        let origin = if self.scheme.has_relative_positions { read.position } else { 0 };
+        read.position = origin + i64::from(streams.integer(&fields.position)?);
+        read.read_group = match streams.integer(&fields.read_group)? {
+            -1 => Cow::default(),
+            index => match &**self.read_groups.get(index as usize).context(CORRUPT)? {
+                // Old writers made this group up for reads that had none.
+                b"UNKNOWN" if index as usize + 1 == self.read_groups.len() => Cow::default(),
+                name => name.into(),
+            },
+        };
+        Ok(())
+    }
+
+    /// `first_mates` has, for each read, the first of those that it is known to be linked with.
+    fn decode_name_and_mate(
+        &mut self,
+        read: &mut Read<'a>,
+        index: usize,
+        first_mates: &mut [u32],
+    ) -> Result<()> {
+        let (fields, streams) = (&self.scheme.fields, &mut self.streams);
+        read.name =
+            if self.scheme.has_names { streams.bytes(&fields.name)? } else { Cow::default() };
+        let first_mate = first_mates[index];
+        let mut is_paired = first_mate as usize != index;
+        if read.cram_flags & IS_DETACHED != 0 {
+            let is_mate_reversed = streams.integer(&fields.mate_flags)? & 1 != 0;
+            is_paired |= is_mate_reversed;
+            if !self.scheme.has_names {
+                read.name = streams.bytes(&fields.name)?;
+            }
+            for field in [&fields.mate_contig, &fields.mate_position, &fields.template_length] {
+                streams.integer(field)?;
+            }
+        } else if read.cram_flags & HAS_LATER_MATE != 0 {
+            let mate = index + 1 + streams.size(&fields.mate_distance)?;
+            *first_mates.get_mut(mate).context(CORRUPT)? = first_mate;
+            is_paired = true;
+        }
+        if is_paired {
+            read.flags |= flags::PAIRED;
+        }
+        if read.name.is_empty() {
+            let number = self.head.counter.wrapping_add(u64::from(first_mate) + 1);
+            read.name = format!("logstep:{number}").into_bytes().into();
+        }
+        ensure!(read.name.len() <= LONGEST_NAME, CORRUPT);
+        Ok(())
+    }
+
+    fn decode_tags(&mut self, read: &mut Read<'a>) -> Result<()> {
+        let set = self.streams.size(&self.scheme.fields.tag_set)?;
+        for (tag, place) in self.scheme.tag_sets.get(set).context(CORRUPT)? {
+            let value = self.streams.bytes(&self.scheme.tags[place.context(CORRUPT)?])?;
+            // A read group that the header does not list is an ordinary tag.
+            if tag == b"RGZ" {
+                read.read_group = value;
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_bases(&mut self, read: &mut Read) -> Result<()> {
+        let (fields, is_mapped) = (&self.scheme.fields, read.flags & flags::UNMAPPED == 0);
+        if is_mapped {
+            self.decode_alignment(read)?;
+            self.streams.integer(&fields.mapping_quality)?;
+        } else {
+            self.streams.fill(&fields.base, &mut read.bases)?;
+        }
+        if read.cram_flags & HAS_QUALITIES != 0 {
+            self.streams.fill(&fields.quality, &mut read.qualities)?;
+        }
+        if self.scheme.has_qualities_as_sequenced && read.flags & flags::REVERSE != 0 {
+            read.qualities.reverse();
+        }
+        if is_mapped && read.cram_flags & LACKS_BASES != 0 {
+            read.bases.clear();
+            read.qualities.clear();
+        }
+        Ok(())
+    }
+
+    /// A mapped read is the reference, but for its *features*.
+    fn decode_alignment(&mut self, read: &mut Read) -> Result<()> {
+        let fields = &self.scheme.fields;
+        let start = u64::try_from(read.position - 1).ok().context(CORRUPT)?;
+        let (mut done, mut place) = (Progress { read: 0, contig: start }, 0);
+        let features = self.streams.size(&fields.features)?;
+        // Few share a base, and they may take no room in the file.
+        ensure!(features <= 8 * read.bases.len() + (1 << 10), CORRUPT);
+        for _ in 0..features {
+            let kind = self.streams.byte(&fields.feature_kind)?;
+            place += self.streams.size(&fields.feature_distance)?;
+            let offset = place.checked_sub(1).context(CORRUPT)?;
+            self.match_up_to(offset, read, &mut done)?;
+            self.decode_feature(kind, offset, read, &mut done)?;
+        }
+        self.match_up_to(read.bases.len(), read, &mut done)
+    }
+
+    fn decode_feature(
+        &mut self,
+        kind: u8,
+        offset: usize,
+        read: &mut Read,
+        done: &mut Progress,
+    ) -> Result<()> {
+        let (fields, streams) = (&self.scheme.fields, &mut self.streams);
+        let mut put = |read: &mut Read, bases: &[u8], is_aligned: bool| {
+            done.read += bases.len();
+            done.contig += if is_aligned { bases.len() as u64 } else { 0 };
+            read.put_bases(offset, bases)
+        };
+        match kind {
+            b'S' => put(read, &streams.bytes(&fields.soft_clip)?, false)?,
+            b'I' => put(read, &streams.bytes(&fields.insertion)?, false)?,
+            b'i' => put(read, &[streams.byte(&fields.base)?], false)?,
+            b'b' => put(read, &streams.bytes(&fields.bases)?, true)?,
+            b'B' => {
+                put(read, &[streams.byte(&fields.base)?], true)?;
+                read.put_qualities(offset, &[streams.byte(&fields.quality)?])?;
+            }
+            b'X' => {
+                let code = streams.byte(&fields.substitution)?;
+                self.match_up_to(done.read + 1, read, done)?;
+                let letter = read.bases.get(offset).copied().unwrap_or(b'N');
+                read.put_bases(offset, &[self.scheme.substitute(letter, code).context(CORRUPT)?])?;
+            }
+            b'Q' => read.put_qualities(offset, &[streams.byte(&fields.quality)?])?,
+            b'q' => read.put_qualities(offset, &streams.bytes(&fields.qualities)?)?,
+            b'D' => done.contig += streams.size(&fields.deletion)? as u64,
+            b'N' => done.contig += streams.size(&fields.skip)? as u64,
+            b'H' => drop(streams.integer(&fields.hard_clip)?),
+            b'P' => drop(streams.integer(&fields.padding)?),
+            _ => bail!(CORRUPT),
+        }
+        Ok(())
+    }
+
+    /// Takes the bases from the reference, up to the offset `end` of the read.
+    fn match_up_to(&self, end: usize, read: &mut Read, done: &mut Progress) -> Result<()> {
+        if end <= done.read {
+            return Ok(());
+        }
+        if read.cram_flags & LACKS_BASES == 0 {
+            let bases = read.bases.get_mut(done.read..end).context(CORRUPT)?;
+            self.genome.fetch(self.letters, read.contig, done.contig, bases)?;
+        }
+        *done = Progress { read: end, contig: done.contig + (end - done.read) as u64 };
+        Ok(())
+    }
+}
+
+impl Read<'_> {
+    fn put_bases(&mut self, offset: usize, bases: &[u8]) -> Result<()> {
+        if self.cram_flags & LACKS_BASES == 0 {
+            let room = self.bases.get_mut(offset..offset + bases.len()).context(CORRUPT)?;
+            room.copy_from_slice(bases);
+        }
+        Ok(())
+    }
+
+    fn put_qualities(&mut self, offset: usize, qualities: &[u8]) -> Result<()> {
+        if self.cram_flags & (LACKS_BASES | HAS_QUALITIES) == 0 {
+            if self.qualities.first() == Some(&NO_QUALITY) {
+                self.qualities.fill(ASSUMED_QUALITY);
+            }
+            let room = self.qualities.get_mut(offset..offset + qualities.len()).context(CORRUPT)?;
+            room.copy_from_slice(qualities);
+        }
+        Ok(())
+    }
+}

@@ -28,9 +28,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use logstep_api::{
-    Context, Emit, FileStamp, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
-};
+use logstep_api::{Context, Emit, FileStamp, Job, Pairs, Part, Plan, Result, Setting, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::tasks::TaskSize;
@@ -80,16 +78,17 @@ struct Commands {
 }
 
 /// What planning has made of one command.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Command {
     text: Watched,
     scripts: Scripts,
 }
 
 impl Command {
-    fn plan(given: Option<&str>) -> Result<Self> {
-        let given = given.unwrap_or_default();
-        Ok(Self { text: Watched::new(given), scripts: Scripts::of(given)? })
+    fn plan(option: &str, given: Option<&str>) -> Result<Self> {
+        let Some(given) = given else { return Ok(Self::default()) };
+        let text = Watched::new(given).with_context(|| format!("cannot run {option}"))?;
+        Ok(Self { text, scripts: Scripts::of(given)? })
     }
 }
 
@@ -130,9 +129,9 @@ impl Job for Stream {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;
         let commands = Commands {
-            map: Command::plan(map.as_deref())?,
-            combine: Command::plan(combine.as_deref())?,
-            reduce: Command::plan(reduce.as_deref())?,
+            map: Command::plan("--map", map.as_deref())?,
+            combine: Command::plan("--combine", combine.as_deref())?,
+            reduce: Command::plan("--reduce", reduce.as_deref())?,
         };
         let settings = (commands.map.scripts.settings("--map"))
             .chain(commands.combine.scripts.settings("--combine"))
@@ -193,14 +192,6 @@ impl Job for Stream {
         }
         let Command { text, scripts } = self.planned(cx)?.0.reduce;
         scripts.guard(|| Shell::new("--reduce", &text, cx).filter(source, sink))
-    }
-
-    fn finish(&self, _: &WrittenPart, cx: &Context) -> Result<Finish> {
-        let Commands { map, combine, reduce } = self.planned(cx)?.0;
-        let warnings = [("--map", map), ("--combine", combine), ("--reduce", reduce)]
-            .into_iter()
-            .filter_map(|(option, command)| command.text.warning(option));
-        Ok(Finish { warnings: warnings.collect(), ..Finish::default() })
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

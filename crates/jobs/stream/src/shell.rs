@@ -8,13 +8,12 @@ use std::{
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
     process::{Child, Command},
-    sync::Once,
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
-use logstep_io::process::{kill_tree, print_line};
+use logstep_io::process::kill_tree;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -24,7 +23,7 @@ use rustix::{
 use crate::{
     Sink, buffer_bytes,
     memory::Sampler,
-    stages::{self, FailedStage, Report},
+    stages::{self, FailedStage},
     watchers::Watched,
 };
 
@@ -75,20 +74,6 @@ impl<'a> Shell<'a> {
         });
         fed.or_else(|error| error.downcast().map(|Unwanted| ()))?;
         running.finish()
-    }
-
-    /// Each node says it once.
-    fn warn_of_unjudged_sigpipe(&self) {
-        static WARNED: Once = Once::new();
-        WARNED.call_once(|| {
-            print_line(&format!(
-                "logstep: warning: in {}, a stage ended by SIGPIPE, and logstep cannot tell \
-                 whether the next stage had had enough. If not, lines are missing. Write that \
-                 pipeline in the command itself, not in an `eval`, a sourced file or an exported \
-                 function",
-                self.option
-            ));
-        });
     }
 
     fn spawn(self, sink: Sink<'a>) -> io::Result<Running<'a>> {
@@ -232,11 +217,8 @@ impl Running<'_> {
     fn read_stderr(&mut self) -> Result<usize> {
         let bytes = read(&mut self.stderr, &mut self.buffer)?;
         self.stderr_end.extend_from_slice(bytes);
-        while let Some(report) = Report::extract(&mut self.stderr_end) {
-            match report {
-                Report::Failed(stage) => _ = self.failed_stage.get_or_insert(stage),
-                Report::Unjudged => self.shell.warn_of_unjudged_sigpipe(),
-            }
+        while let Some(stage) = FailedStage::extract(&mut self.stderr_end) {
+            self.failed_stage.get_or_insert(stage);
         }
         self.stderr_end.drain(..self.stderr_end.len().saturating_sub(STDERR_KEPT_BYTES));
         Ok(bytes.len())

@@ -13,13 +13,6 @@ pub static PROLOGUE: LazyLock<String> = LazyLock::new(|| {
 const MARK: &[u8] = b"\0logstep stages: ";
 const SIGPIPE_STATUS: i32 = 141;
 
-/// What the prologue says on a command's stderr.
-pub enum Report {
-    Failed(FailedStage),
-    /// A stage with no watcher ended by SIGPIPE, which may or may not have been harmless.
-    Unjudged,
-}
-
 /// A command that failed within the script.
 pub struct FailedStage {
     pub status: i32,
@@ -27,19 +20,17 @@ pub struct FailedStage {
     place: Option<(i32, i32)>,
 }
 
-impl Report {
-    /// Takes the first report out of a command's stderr.
+impl FailedStage {
+    /// Takes the first report of one out of a command's stderr.
     pub fn extract(stderr: &mut Vec<u8>) -> Option<Self> {
         let start = memmem::find(stderr, MARK)?;
         let end = start + MARK.len() + memchr(0, &stderr[start + MARK.len()..])?;
         let report: Vec<u8> = stderr.drain(start..=end).collect();
         let text = String::from_utf8_lossy(&report[MARK.len()..report.len() - 1]);
-        if text == "unjudged" {
-            return Some(Self::Unjudged);
-        }
         let mut numbers = text.split(' ').flat_map(str::parse);
         let status = numbers.next().unwrap_or(1);
-        Some(Self::Failed(FailedStage { status, place: numbers.next().zip(numbers.next()) }))
+        let place = numbers.next().zip(numbers.next()).filter(|&(_, stages)| stages > 1);
+        Some(Self { status, place })
     }
 }
 

@@ -1,5 +1,7 @@
 //! The job's calls, made directly. The command's own tests run it on nodes.
 
+mod against_bash;
+
 use std::{
     fs,
     num::NonZeroU64,
@@ -294,8 +296,6 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "( (false) | (cat) ); echo",
         "echo $( (false) | (cat) )",
         "cat <( (false) | while read l; do :; done)",
-        "eval 'false | cat'",
-        "c='false | cat'; eval $c >/dev/null; echo",
         "false | cat & wait",
         "(false) | cat >/dev/null & wait; echo",
         "if true; then (false) | { cat; }; fi",
@@ -317,7 +317,6 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "cat <<E | false &\nx\nE\nwait",
         "false <<E | cat &\nx\nE\nwait",
         "cat | false & wait",
-        "sleep 9 & p=$!; false | cat & wait $!; kill $p",
         "tee >(false)",
         "tee >(cat >/dev/null; exit 1) | cat",
         "echo `(false) | (cat)`",
@@ -361,17 +360,6 @@ fn sigpipe_fails_the_attempt_if_the_next_stage_still_reads() {
 }
 
 #[test]
-fn what_cannot_be_watched_gets_a_warning() {
-    let warnings = |script| {
-        let fixture = Fixture::one_task(b"", Some(script));
-        fixture.job.finish(&WrittenPart::default(), &fixture.cx).unwrap().warnings.concat()
-    };
-    assert_eq!(warnings("sort | head -n 1 & wait"), "");
-    assert!(warnings("sleep 9 & kill $!").contains("--map uses `kill`"));
-    assert!(warnings("shopt -s extglob\necho @(y) | cat").contains("cannot parse --map"));
-}
-
-#[test]
 fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
     for script in [
         "yes | head -n 1",
@@ -382,8 +370,6 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "{ grep absent || test $? = 1; } | cat; echo y",
         "false; test $? = 1 && echo y",
         "false; (test $? = 1 && echo y | cat)",
-        "eval 'yes | head -n 1 # comment'",
-        "eval false || eval set -- y; echo $1",
         "yes | head -n 1 & wait",
         "head -n 1 <(yes)",
         "yes | head -n 100000 | sort | head -n 1",
@@ -395,8 +381,6 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "set -euo pipefail; IFS=$'\\n'; yes | head -n 1",
         "false; echo $? | tr 1 y",
         "x=n; x=y && echo $x 2>/dev/null | cat; test $x = y",
-        "sleep 600 & jobs -p | xargs kill -9; echo y",
-        "echo | false || echo ${PIPESTATUS[1]} | tr 1 y",
         "echo y | cat 2>/dev/null | cat",
         "! echo n | grep -q y && echo y",
         "time -p echo y | cat",
@@ -410,18 +394,13 @@ fn sigpipe_and_failures_that_the_command_deals_with_are_excused() {
         "[[ y =~ n|y ]] && ((1 | 2)) && echo y",
         "tee >(wc -l | tr 1 y) >/dev/null",
         "grep -q absent & wait; echo y",
-        "sleep 600 & kill -9 $!; echo y",
-        "yes | (: >up; exec sleep 600) & until [ -e up ]; do :; done; kill -9 $!; echo y",
-        "sh -c ': >up; exec sleep 600' | cat & until [ -e up ]; do :; done; kill $(jobs -p); echo y",
         "join <(echo y) <(echo y | sort # comment\n)",
-        "cat <(cat <(eval echo y))",
-        "(yes | eval head -n 1 & wait)",
+        "cat <(cat <(echo y))",
+        "(yes | head -n 1 & wait)",
         "echo $(( 1 | 2 )) '( (a) | b ) &' | grep -q '^3 ( (a) | b ) &$' && echo y",
     ] {
         let mapped = Fixture::one_task(b"line\n", Some(script)).map(0);
         assert_eq!(mapped.expect(script), pairs(&[("y", "")]), "{script}");
-        let warning = Watched::new(script).warning("--map");
-        assert_eq!(warning.is_some(), script.contains("kill"), "{script}");
     }
 }
 

@@ -1,217 +1,413 @@
-//! Gives a *watcher* to each part of a command whose status the shell would drop.
+//! Rewrites a command so that no failure in it goes unseen, or refuses it.
 //!
-//! Those are a pipeline's early stages, background jobs and process substitutions. Such a part `a`
-//! becomes `( _ls_watch ...; ( a ); exit )`, a shell that waits for `a` and judges its status, as
-//! `stages.bash` says. Nothing else changes, not even a line number.
+//! Which statuses the command deals with is decided here, from its text. Two things are put in, and
+//! both keep `$?`, `$_`, `set -e` and the line numbers as they were. `stages.bash` has the functions.
+//!
+//! - A *check* follows each pipeline and each program: `a` becomes `{ a; _ls_after ...; }`.
+//! - A *watcher* waits for each part whose status the shell would drop: a pipeline's stage, a
+//!   substitution or a background job. `a` becomes `( _ls_watch ...; ( a ); _ls_judge )`.
+//!
+//! What could see either, or would run text that is not here to be read, is refused.
 
-use std::{
-    iter::{from_fn, successors},
-    ops::Range,
-    process::{Command, Stdio},
+mod refusals;
+mod syntax;
+
+use std::{env, process};
+
+use anyhow::{Context as _, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use self::syntax::{
+    Command, Form, Kind, List, Pipeline, Role, Script, Span, Statement, Substitution,
 };
 
-use serde::{Deserialize, Serialize};
-use tree_sitter::{Node, Parser, Tree};
+/// They start no program, so no check need slow them down.
+const BUILTINS: [&str; 19] = [
+    ":", "[", "break", "cd", "continue", "declare", "echo", "exit", "export", "false", "local",
+    "printf", "read", "return", "set", "shift", "test", "trap", "true",
+];
 
-/// The least status that is a failure, for a stage and for a command that is in no pipeline.
-const ANY_ERROR: u8 = 1;
-const ANY_SIGNAL: u8 = 129;
+/// Follows a call of ours. It keeps a status that is passed on from setting off `set -e` or a trap.
+const QUIETLY: &str = r#"&& : "$_""#;
+
+/// Starts the subshell that a watcher waits for.
+const SUBSHELL: &str = r#"( _ls_restore "${_ls_watched[4]}" && : "$_"; "#;
+
+/// A function that is exported takes its checks along to another shell.
+const EXPORTS: &str = "export -f _ls_fail _ls_had_enough _ls_was_killed _ls_after _ls_watch \
+                       _ls_judge _ls_restore; : \"$_ls_found\"; ";
 
 /// A user's command.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Watched {
     pub given: String,
+    /// The definitions of the functions that it gets from the environment.
+    pub inherited: String,
     /// What bash is to run.
     pub rewritten: String,
-    gap: Option<Gap>,
-}
-
-/// Why some part has no watcher.
-#[derive(Serialize, Deserialize)]
-enum Gap {
-    Unparsed,
-    /// A script that kills its background jobs must find their own processes in `$!`.
-    KilledJobs,
 }
 
 impl Watched {
-    pub fn new(given: &str) -> Self {
-        let (rewritten, gap) = match Rewriter::rewrite(given) {
-            // The grammar is not bash's own, so bash has the last word.
-            Some((text, gap)) if text == given || is_valid(&text) => (text, gap),
-            _ => (given.to_owned(), given.contains(['|', '&', '(']).then_some(Gap::Unparsed)),
-        };
-        Self { given: given.to_owned(), rewritten, gap }
+    pub fn new(given: &str) -> Result<Self> {
+        check_syntax(given)?;
+        let inherited =
+            inherited_functions(given, |name| env::var(format!("BASH_FUNC_{name}%%")).ok())?;
+        let text = inherited.clone() + given;
+        let script = Script::parse(&text)?;
+        let exports = if script.functions.is_empty() { "" } else { EXPORTS };
+        let surroundings =
+            Surroundings { functions: &script.functions, words: &script.plain_words };
+        let rewritten = exports.to_owned() + &rewrite(&text, &script, surroundings)?;
+        check_syntax(&rewritten).context("logstep cannot follow it. Move it to a script")?;
+        Ok(Self { given: given.to_owned(), inherited, rewritten })
+    }
+}
+
+/// Defines the exported functions that a command may call, so that they are rewritten with it.
+fn inherited_functions(command: &str, exported: impl Fn(&str) -> Option<String>) -> Result<String> {
+    let (mut names, mut definitions) = (Vec::new(), String::new());
+    let mut words = Script::parse(command)?.plain_words;
+    while let Some(word) = words.pop() {
+        let Some(body) = exported(&word).filter(|_| !names.contains(&word)) else { continue };
+        let definition = format!("{word} {body}\n");
+        let whose = || format!("it calls the exported function `{word}`");
+        let script = Script::parse(&definition).with_context(whose)?;
+        rewrite(&definition, &script, Surroundings::default()).with_context(whose)?;
+        words.extend(script.plain_words);
+        definitions += &definition;
+        names.push(word);
+    }
+    Ok(definitions)
+}
+
+fn check_syntax(text: &str) -> Result<()> {
+    let mut bash = process::Command::new("bash");
+    let said =
+        bash.args(["-O", "extglob", "-n", "-c", text]).output().context("cannot run bash")?;
+    ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim_end());
+    Ok(())
+}
+
+fn rewrite(text: &str, script: &Script, surroundings: Surroundings) -> Result<String> {
+    refusals::variables(text)?;
+    let mut rewriter = Rewriter { text, surroundings, edits: Vec::new() };
+    let top = Place { status: Status::Unchecked, has_plain_stdin: true };
+    rewriter.list(&script.body, top)?;
+    for substitution in &script.in_documents {
+        rewriter.substitution(substitution, top)?;
+    }
+    Ok(rewriter.cut(0..text.len(), 0))
+}
+
+/// What is known of the whole command, also while a trap of its is rewritten.
+#[derive(Clone, Copy, Default)]
+struct Surroundings<'a> {
+    functions: &'a [String],
+    words: &'a [String],
+}
+
+/// What becomes of a command's status.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    /// Nothing deals with a failure.
+    Unchecked,
+    /// An `if`, `while`, `until`, `!` or `||` does.
+    Tested,
+    /// It is a function's, so it depends on the call, which says so in `$_ls_tested`.
+    Returned,
+}
+
+/// Where a command stands.
+#[derive(Clone, Copy)]
+struct Place {
+    status: Status,
+    /// No watcher can be above it. Otherwise bash may judge differently whether a background job
+    /// gets the shell's input or `/dev/null`.
+    has_plain_stdin: bool,
+}
+
+impl Status {
+    /// For the functions of `stages.bash`.
+    fn argument(self) -> &'static str {
+        match self {
+            Self::Unchecked => "''",
+            Self::Tested => "tested",
+            Self::Returned => r#""${_ls_tested-}""#,
+        }
+    }
+}
+
+impl Place {
+    fn with(self, status: Status) -> Self {
+        Self { status, ..self }
     }
 
-    /// Says which failures would go unseen, if any would.
-    pub fn warning(&self, option: &str) -> Option<String> {
-        Some(match self.gap.as_ref()? {
-            Gap::Unparsed => format!(
-                "logstep cannot parse {option}, so it would not have seen a background job, a \
-                 `<(...)` or a `>(...)` fail. Simplify the command, or move it to a script that \
-                 checks its own stages"
-            ),
-            Gap::KilledJobs => format!(
-                "{option} uses `kill`, so logstep would not have seen the last stage of a \
-                 background job fail. Check those that matter with `wait $!`"
-            ),
-        })
+    fn watched(status: Status) -> Self {
+        Self { status, has_plain_stdin: false }
+    }
+}
+
+/// What a watcher takes for a failure.
+#[derive(Clone, Copy)]
+enum Duty {
+    /// Any error of a stage, which has a number from 1, among so many.
+    Stage(usize, usize),
+    Errors,
+    Signals,
+}
+
+impl Duty {
+    /// The start of a watcher.
+    fn opening(self, status: Status) -> String {
+        let duty = match self {
+            Self::Stage(stage, stages) => format!("errors {stage} {stages}"),
+            Self::Errors => "errors 0 0".to_owned(),
+            Self::Signals => "signals 0 0".to_owned(),
+        };
+        format!(" _ls_watch {} {duty} \"$_\"; ", status.argument())
     }
 }
 
 struct Rewriter<'a> {
-    script: &'a str,
-    /// In the order in which those at one offset are to appear.
-    openings: Vec<(usize, String)>,
-    closings: Vec<(usize, &'static str)>,
-    gap: Option<Gap>,
+    text: &'a str,
+    surroundings: Surroundings<'a>,
+    /// Replacements. Those that start at one offset are in the order in which they are to appear.
+    edits: Vec<(Span, String)>,
 }
 
-impl<'a> Rewriter<'a> {
-    fn rewrite(script: &'a str) -> Option<(String, Option<Gap>)> {
-        let tree = parse(&without_here_documents(script)?)?;
-        if tree.root_node().has_error() {
-            return None;
-        }
-        let mut this = Self { script, openings: Vec::new(), closings: Vec::new(), gap: None };
-        descendants(tree.root_node()).try_for_each(|node| this.visit(node))?;
-        // Where two parts end together, the inner one, which was visited later, must close first.
-        let closings = this.closings.iter().rev().copied();
-        let openings = this.openings.iter().map(|(offset, text)| (*offset, text.as_str()));
-        let mut insertions: Vec<_> = closings.chain(openings).collect();
-        insertions.sort_by_key(|&(offset, _)| offset);
-        let mut script = script.to_owned();
-        insertions.iter().rev().for_each(|&(offset, text)| script.insert_str(offset, text));
-        Some((script, this.gap))
-    }
-
-    /// Goes by the operators, because the grammar groups redirections otherwise than bash does.
-    fn visit(&mut self, node: Node) -> Option<()> {
-        let parent = node.parent().map_or("", |parent| parent.kind());
-        match node.kind() {
-            "|" | "|&" if parent == "pipeline" => self.visit_pipe(node)?,
-            "&" if parent != "binary_expression" => self.visit_background(node)?,
-            // One was missed, so its text may have been taken for commands.
-            "<<" | "<<-" if parent != "binary_expression" => return None,
-            "process_substitution" => {
-                // The newline ends any comment or here-document.
-                self.openings.push((node.start_byte() + 2, opening(&ANY_ERROR.to_string())));
-                self.closings.push((node.end_byte() - 1, "\n); exit )"));
+impl Rewriter<'_> {
+    fn list(&mut self, list: &List, place: Place) -> Result<()> {
+        for (index, statement) in list.iter().enumerate() {
+            if statement.is_background {
+                self.background(statement, place)?;
+                continue;
             }
-            // The pipeline that ends an `eval` leaves only its last status behind.
-            "command"
-                if node.child_by_field_name("name").is_some_and(|it| self.text(it) == "eval") =>
-            {
-                self.closings.push((node.end_byte(), r" $'\n_ls_nothing'"));
+            let is_last = index + 1 == list.len();
+            self.statement(statement, if is_last { place } else { place.with(Status::Unchecked) })?;
+        }
+        Ok(())
+    }
+
+    fn statement(&mut self, statement: &Statement, place: Place) -> Result<()> {
+        statement.pipelines.iter().try_for_each(|pipeline| {
+            self.pipeline(
+                pipeline,
+                if pipeline.is_tested { place.with(Status::Tested) } else { place },
+            )
+        })
+    }
+
+    fn pipeline(&mut self, pipeline: &Pipeline, place: Place) -> Result<()> {
+        let Pipeline { span, stages, .. } = pipeline;
+        if let [lone] = &stages[..]
+            && (place.status == Status::Tested || !self.may_be_killed(lone))
+        {
+            return self.command(lone, place);
+        }
+        self.insert(span.start, " { ");
+        match &stages[..] {
+            [lone] => self.command(lone, place)?,
+            _ => {
+                for (stage, number) in stages.iter().zip(1..) {
+                    let status =
+                        if number < stages.len() { Status::Unchecked } else { place.status };
+                    let opening = Duty::Stage(number, stages.len()).opening(status);
+                    self.insert(stage.span.start, format!(" ({opening}{SUBSHELL}"));
+                    self.command(stage, Place::watched(status))?;
+                    self.close_watcher(stage);
+                }
             }
-            _ => {}
         }
-        Some(())
+        let tested = place.status.argument();
+        self.insert(
+            span.end,
+            format!(r#"; _ls_after {tested} "${{PIPESTATUS[@]}}" "$_" {QUIETLY}; }}"#),
+        );
+        Ok(())
     }
 
-    fn visit_pipe(&mut self, pipe: Node) -> Option<()> {
-        let is_same_pipeline = |it: &Node| matches!(it.kind(), "pipeline" | "redirected_statement");
-        let whole = successors(pipe.parent(), Node::parent).take_while(is_same_pipeline).last()?;
-        let stage = *last_pipeline(pipe.prev_sibling()?).last()?;
-        // These ask about the shell that started the pipeline, and would get the watcher's answer.
-        let text = self.text(stage);
-        if text.split(' ').next() == Some("jobs") || text.contains("PIPESTATUS") {
-            return Some(());
-        }
-        let stages = last_pipeline(whole);
-        let number = 1 + stages.iter().position(|it| *it == stage)?;
-        let arguments = format!("{ANY_ERROR} {number} {}", stages.len());
-        self.watch(stage.start_byte(), pipe.start_byte(), &arguments);
-        if pipe.kind() == "|&" {
-            // It must still come straight after the stage's own redirections.
-            self.closings.push((pipe.start_byte(), " 2>&1"));
-        }
-        Some(())
+    fn close_watcher(&mut self, stage: &Command) {
+        // What `|&` stands for must still come straight after the stage's own redirections.
+        let stderr = if stage.stderr_pipe.is_some() { " 2>&1" } else { "" };
+        self.insert(stage.span.end, format!("{stderr} ); _ls_judge )"));
+        self.edits.extend(stage.stderr_pipe.map(|at| (at..at + 1, String::new())));
     }
 
-    fn visit_background(&mut self, ampersand: Node) -> Option<()> {
-        let pipeline = last_pipeline(ampersand.prev_sibling()?);
-        let (last, stages) = (pipeline.last()?, pipeline.len());
-        let is_redirected = self.script[last.end_byte()..ampersand.start_byte()].contains('>');
-        if self.mentions(&["kill", "pkill", "killall"]) {
-            self.gap = Some(Gap::KilledJobs);
-        } else if stages > 1 {
-            let arguments = format!("{ANY_ERROR} {stages} {stages}");
-            self.watch(last.start_byte(), ampersand.start_byte(), &arguments);
-        } else if !is_redirected || self.mentions(&["wait"]) {
-            // Otherwise it is a daemon, and a watcher would hold the command's output open for ever.
-            self.watch(last.start_byte(), ampersand.start_byte(), &ANY_SIGNAL.to_string());
-        }
-        Some(())
-    }
-
-    fn watch(&mut self, start: usize, end: usize, arguments: &str) {
-        self.openings.push((start, opening(arguments)));
-        self.closings.push((end, " ); exit ) "));
-    }
-
-    fn text(&self, node: Node) -> &'a str {
-        &self.script[node.byte_range()]
-    }
-
-    fn mentions(&self, words: &[&str]) -> bool {
-        self.script.split(|c: char| !c.is_alphanumeric()).any(|word| words.contains(&word))
-    }
-}
-
-/// `&& :` keeps the status that `_ls_watch` passes on from ending a script that has `set -e`.
-fn opening(arguments: &str) -> String {
-    format!(" ( _ls_watch {arguments} && :; ( ")
-}
-
-/// The commands of the pipeline that ends a statement, without their redirections.
-fn last_pipeline(statement: Node) -> Vec<Node> {
-    let mut cursor = statement.walk();
-    let parts = statement.named_children(&mut cursor).filter(|it| it.kind() != "comment");
-    match (statement.kind(), statement.child_by_field_name("body")) {
-        ("pipeline", _) => parts.flat_map(last_pipeline).collect(),
-        ("list" | "negated_command", _) => parts.last().map(last_pipeline).unwrap_or_default(),
-        ("redirected_statement", Some(body)) => last_pipeline(body),
-        _ => vec![statement],
-    }
-}
-
-/// Turns each `<<END` into `< END`, and blanks its text, so that all else keeps its offset. The
-/// grammar finds here-documents, but makes nonsense of the rest of their first line.
-fn without_here_documents(script: &str) -> Option<String> {
-    let (tree, mut blanked) = (parse(script)?, script.to_owned());
-    let mut blank =
-        |bytes: Range<usize>| blanked.replace_range(bytes.clone(), &" ".repeat(bytes.len()));
-    for document in descendants(tree.root_node()).filter(|it| it.kind() == "heredoc_redirect") {
-        let part = |kinds: &[&str]| {
-            document.children(&mut document.walk()).find(|it| kinds.contains(&it.kind()))
+    fn background(&mut self, job: &Statement, place: Place) -> Result<()> {
+        let stages = match &job.pipelines[..] {
+            [pipeline] if pipeline.span == job.span => &pipeline.stages[..],
+            _ => &[],
         };
-        let (operator, text) = (part(&["<<", "<<-"])?, part(&["heredoc_body"])?);
-        let first_line = &script[operator.end_byte()..text.start_byte()];
-        if document.has_error() && first_line.trim_end().contains('\n') {
-            return None;
+        refusals::background(self.text, stages, place.has_plain_stdin, self.surroundings)?;
+        if stages.is_empty() {
+            self.insert(
+                job.span.start,
+                format!(" ({}{SUBSHELL}", Duty::Signals.opening(Status::Unchecked)),
+            );
+            self.statement(job, Place::watched(Status::Unchecked))?;
+            self.insert(job.span.end, " ); _ls_judge )");
         }
-        blank(operator.start_byte() + 1..operator.end_byte());
-        blank(text.start_byte()..part(&["heredoc_end"])?.end_byte());
+        for (stage, number) in stages.iter().zip(1..) {
+            let duty =
+                if stages.len() > 1 { Duty::Stage(number, stages.len()) } else { Duty::Signals };
+            self.background_stage(stage, duty)?;
+        }
+        Ok(())
     }
-    Some(blanked)
-}
 
-fn parse(script: &str) -> Option<Tree> {
-    let mut parser = Parser::new();
-    parser.set_language(&tree_sitter_bash::LANGUAGE.into()).ok()?;
-    parser.parse(script, None)
-}
+    /// Its watcher takes over its redirections, and so holds nothing open that it has let go of.
+    fn background_stage(&mut self, stage: &Command, duty: Duty) -> Result<()> {
+        let first_edit = self.edits.len();
+        self.command(stage, Place::watched(Status::Unchecked))?;
+        let mut opening = format!(" ({}", duty.opening(Status::Unchecked));
+        if !stage.redirections.is_empty() {
+            opening += "exec";
+            for redirection in &stage.redirections {
+                opening = format!("{opening} {}", self.cut(redirection.span.clone(), first_edit));
+            }
+            opening += " || _ls_judge; ";
+        }
+        let start = stage.span.start;
+        self.edits.insert(first_edit, (start..start, opening + SUBSHELL));
+        self.close_watcher(stage);
+        // Bash gives `/dev/null` to a job that does not redirect its input.
+        if stage.redirections.iter().any(|it| it.is_of_stdin) {
+            self.insert(stage.span.end, " <&0");
+        }
+        Ok(())
+    }
 
-/// Each node comes before those within it.
-fn descendants(root: Node) -> impl Iterator<Item = Node> {
-    let mut nodes = vec![root];
-    from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.children(&mut node.walk()))))
-}
+    fn command(&mut self, command: &Command, place: Place) -> Result<()> {
+        match &command.kind {
+            Kind::Simple(words) => self.simple(command.span.start, words, place.status)?,
+            Kind::Subshell(body) => self.list(body, place)?,
+            Kind::Function(body) => self.command(body, Place::watched(Status::Returned))?,
+            Kind::Compound(parts) => {
+                for (role, body) in parts {
+                    let status = match role {
+                        Role::Condition => Status::Tested,
+                        Role::Branch => place.status,
+                        Role::Repeated => Status::Unchecked,
+                    };
+                    self.list(body, place.with(status))?;
+                }
+            }
+        }
+        // Assignments have the status of their last substitution.
+        let is_assignment = matches!(&command.kind, Kind::Simple(words) if words.is_empty());
+        for (substitution, number) in command.substitutions.iter().zip(1..) {
+            let is_passed_on = is_assignment && number == command.substitutions.len();
+            let place = if is_passed_on { place } else { place.with(Status::Unchecked) };
+            self.substitution(substitution, place)?;
+        }
+        Ok(())
+    }
 
-fn is_valid(script: &str) -> bool {
-    let mut bash = Command::new("bash");
-    bash.args(["-O", "extglob", "-n", "-c", script]).stdin(Stdio::null()).stderr(Stdio::null());
-    bash.status().is_ok_and(|status| status.success())
+    fn simple(&mut self, start: usize, spans: &[Span], status: Status) -> Result<()> {
+        let words: Vec<_> = spans.iter().map(|span| &self.text[span.clone()]).collect();
+        refusals::command(&words, self.surroundings)?;
+        if words.first().is_some_and(|name| self.may_be_function(name))
+            && status != Status::Returned
+        {
+            self.insert(start, format!("_ls_tested={} ", status.argument()));
+        }
+        if let Some(handler) = refusals::handler_of_trap(&words)? {
+            let span = spans[words.len() - handler.len()].clone();
+            let handler = self.handler(handler[0])?;
+            self.edits.push((span, handler));
+        }
+        Ok(())
+    }
+
+    /// Rewrites the word that a trap is to run.
+    fn handler(&self, word: &str) -> Result<String> {
+        let quoted = |text: &str| format!("'{}'", text.replace('\'', r"'\''"));
+        let inside = word.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
+        if let Some(text) = inside.filter(|text| !text.contains('\'')) {
+            return Ok(quoted(&rewrite(text, &Script::parse(text)?, self.surroundings)?));
+        }
+        refusals::expanded_handler(word)?;
+        let check = format!("\n_ls_after '' \"$?\" \"$_\" {QUIETLY}");
+        Ok(format!("{word}{}", quoted(&check)))
+    }
+
+    fn substitution(&mut self, substitution: &Substitution, place: Place) -> Result<()> {
+        let Substitution { form, inside, body, has_document } = substitution;
+        let (duty, status) = match form {
+            Form::Output | Form::Backquoted => (Duty::Signals, place.status),
+            Form::Producer | Form::Consumer => (Duty::Errors, Status::Unchecked),
+        };
+        let lone = match &body[..] {
+            [] => return Ok(()),
+            [Statement { pipelines, is_background: false, .. }] => match &pipelines[..] {
+                [Pipeline { stages, is_tested: false, .. }] if stages.len() == 1 => stages.first(),
+                _ => None,
+            },
+            _ => None,
+        };
+        // Bash 5.2 prints a substitution and reads it again, and drops a `;` after a here-document.
+        ensure!(
+            !has_document || lone.is_some_and(|it| matches!(it.kind, Kind::Simple(_))),
+            "a substitution has a here-document and more than one command. Write `<<<\"TEXT\"`"
+        );
+        // `$(<file)` runs nothing, and means that only as it stands.
+        if let Some(lone @ Command { kind: Kind::Simple(words), redirections, .. }) = lone
+            && words.is_empty()
+            && !redirections.is_empty()
+        {
+            return self.command(lone, place);
+        }
+        let Span { start, end } = *inside;
+        let is_backquoted = *form == Form::Backquoted;
+        self.edits.extend(is_backquoted.then(|| (start - 1..start, "$(".to_owned())));
+        self.insert(start, duty.opening(status) + SUBSHELL);
+        match lone {
+            // The watcher sees all that a check would.
+            Some(lone) => self.command(lone, Place::watched(status))?,
+            None => self.list(body, Place::watched(status))?,
+        }
+        self.insert(end, if *has_document { " )\n_ls_judge " } else { " ); _ls_judge " });
+        self.edits.extend(is_backquoted.then(|| (end..end + 1, ")".to_owned())));
+        Ok(())
+    }
+
+    /// Whether the command's own status may be that of a process.
+    fn may_be_killed(&self, command: &Command) -> bool {
+        match &command.kind {
+            Kind::Simple(words) => match words.first().map(|name| &self.text[name.clone()]) {
+                Some(name) => !BUILTINS.contains(&name) || self.may_be_function(name),
+                None => !command.substitutions.is_empty(),
+            },
+            Kind::Subshell(_) => true,
+            Kind::Compound(_) | Kind::Function(_) => false,
+        }
+    }
+
+    fn may_be_function(&self, name: &str) -> bool {
+        let is_named =
+            |function: &String| name.contains('$') || *function == syntax::unquoted(name);
+        self.surroundings.functions.iter().any(is_named)
+    }
+
+    fn insert(&mut self, at: usize, text: impl Into<String>) {
+        self.edits.push((at..at, text.into()));
+    }
+
+    /// Takes a stretch out of the text, and gives it as it has been edited since `first_edit`.
+    fn cut(&mut self, span: Span, first_edit: usize) -> String {
+        let is_whole = span == (0..self.text.len());
+        let is_within = |(edit, _): &mut (Span, String)| {
+            is_whole || span.start < edit.start && edit.start < span.end
+        };
+        let mut edits: Vec<_> = self.edits.extract_if(first_edit.., is_within).collect();
+        edits.sort_by_key(|(edit, _)| (edit.start, edit.end));
+        let (mut edited, mut at) = (String::new(), span.start);
+        for (edit, text) in edits {
+            edited.extend([&self.text[at..edit.start], &text]);
+            at = edit.end;
+        }
+        edited += &self.text[at..span.end];
+        self.edits.push((span, String::new()));
+        edited
+    }
 }

@@ -1,0 +1,288 @@
+//! Commands under logstep and under plain bash, with and without a program that is killed.
+
+use std::{os::unix::fs::PermissionsExt, process::Command};
+
+use fastrand::Rng;
+
+use super::*;
+
+const INPUT: &[u8] = b"a 1\nb 2\nc 3\nd 4\n";
+
+/// `./tool N` prints a line, and is then killed if there is a file `kill-N`.
+const TOOL: &str = "#!/bin/sh\necho tool $1\n[ ! -e kill-$1 ] || { : >killed; kill -9 $$; }\n";
+
+/// A command in a folder that has the tool.
+struct Trial(Fixture);
+
+impl Trial {
+    fn new(script: &str) -> Self {
+        let fixture = Fixture::one_task(INPUT, Some(script));
+        // A file that this process wrote could be busy, while another test's child holds it open.
+        let mut install = Command::new("sh");
+        install.args(["-c", r#"printf %s "$0" >tool"#, TOOL]).current_dir(&fixture.dir);
+        assert!(install.status().unwrap().success());
+        fs::set_permissions(fixture.dir.path().join("tool"), PermissionsExt::from_mode(0o755))
+            .unwrap();
+        Self(fixture)
+    }
+
+    fn doom(&self, tool: usize) {
+        fs::write(self.0.dir.path().join(format!("kill-{tool}")), "").unwrap();
+    }
+
+    fn under_logstep(&self) -> Result<String> {
+        let lines =
+            self.0.map(0)?.into_iter().map(|(key, value)| [key, value, "\n".into()].concat());
+        Ok(String::from_utf8(lines.flatten().collect())?)
+    }
+
+    fn assert_as_in_bash(&self) {
+        let script = self.0.job.options.map.as_deref().unwrap();
+        let mut bash = Command::new("sh");
+        bash.args(["-c", r#"cat 0 | bash -c "$0""#, script]).current_dir(&self.0.dir);
+        let bash = bash.output().unwrap();
+        let expected = bash.status.success().then(|| String::from_utf8(bash.stdout).unwrap());
+        let found = self.under_logstep();
+        assert!(found.as_ref().ok() == expected.as_ref(), "{script}\n{found:?}\n{expected:?}");
+    }
+
+    /// Says whether the doomed tool ran at all.
+    fn assert_fails_if_killed(&self) -> bool {
+        let (found, script) = (self.under_logstep(), self.0.job.options.map.as_deref().unwrap());
+        let was_killed = self.0.dir.path().join("killed").exists();
+        assert_eq!(found.is_err(), was_killed, "{script}\n{found:?}");
+        was_killed
+    }
+}
+
+/// In a form, `L` stands for a list and `C` for one command. `l` and `c` are the same where the
+/// form deals with a failure, and `Z` is a list that has the form's own status. `N` is a new number.
+const FORMS: [&str; 44] = [
+    "{ Z; }",
+    "( Z )",
+    "{ C && { Z; }; }",
+    "{ c || echo \"or $?\"; }",
+    "{ c && c || echo or; }",
+    "{ ! c || echo \"not $?\"; }",
+    "if l; then L; else echo \"else $?\"; fi",
+    "if false; then :; elif true; then Z; fi",
+    "for i in 1 2; do L; done",
+    "for ((j = 0; j < 1 << 0; j++))\ndo L\ndone",
+    "until l; do break; done",
+    "case $(echo x) in y | z) ;; (x) Z;; esac",
+    "{ fN() { Z; }; fN; }",
+    "{ function gN\n( Z )\nv=gN; $v; }",
+    "{ { L; } | cat; }",
+    "{ C | tr a-z A-Z | sort; }",
+    "{ echo in | { cat; Z; }; }",
+    "{ C | while read -r x; do echo \"<$x>\"; done; }",
+    "{ { { L; } 2>/dev/null; echo e >&2; } 2>/dev/null |& # it's a comment\n cat; }",
+    "{ { L; yes; } | head -n 1000 | uniq; }",
+    "echo \"$( L )\"",
+    "{ v=$( L ); echo \"$v\"; }",
+    "{ v=$( l ) || echo \"v $?\"; }",
+    "{ w=(x \"$( L )\" # y\n); echo \"${w[1]}\"; }",
+    "echo \"${absent:-$( L )}\" '$(|)&' $'\\'|'",
+    "[[ x$( L ) =~ (x|y) && a < b ]]",
+    "echo $(( $({ L; } | wc -l) | 0 ))",
+    "cat <( L )",
+    "{ { echo out >(:) >/dev/null; echo in > >(cat; L); } | cat; }",
+    "{ cat <<EN | sort\n$( L ) | &\nEN\n}",
+    "{ { L; } </dev/null & wait; }",
+    "{ { cat; L; } <0 >outN & wait $!; cat outN; }",
+    "{ cat <0 | { cat; L; } & wait; }",
+    "{ { L; } >fileN && cat fileN; rm -f fileN; }",
+    "( set -e; L )",
+    "( trap 'echo bye $?' EXIT; L )",
+    "( trap 'echo oops >&2' ERR; L )",
+    "( trap finish EXIT; finish() { L; } )",
+    "( set -u; IFS=:; L )",
+    "( exec 2>/dev/null; L; exit )",
+    "{ time -p C; } 2>/dev/null",
+    "{ hN() { L; }; export -f hN; bash -c hN; }",
+    "{ kN() { L; echo done; }; kN && echo \"and $?\"; }",
+    "{ tN() { l; }; if tN; then echo yes; else echo \"no $?\"; fi; }",
+];
+
+const LEAVES: [&str; 9] = [
+    "echo \"status $?\"",
+    "{ : last; echo \"$_\"; }",
+    "{ env true last && echo \"$_\" | cat; }",
+    "{ env false || echo \"$? $_\"; }",
+    "{ read -r line || :; echo \"read $line\"; }",
+    "{ echo a | grep -q b || echo \"none $?\"; }",
+    "echo `echo a | tr a b`",
+    "{ cat <<-'E'\n\t$(a | b) `\n\tE\n}",
+    "{ tr a-z A-Z <&0 & wait $!; }",
+];
+
+/// Makes commands in which nothing fails that they do not deal with.
+struct Generator {
+    rng: Rng,
+    numbers: usize,
+    /// For each call of the tool, whether the command deals with its failure.
+    is_tested: Vec<bool>,
+}
+
+impl Generator {
+    fn list(&mut self, depth: u32, is_tested: bool) -> String {
+        let first = self.rng.bool().then(|| self.command(depth, false) + "; ");
+        first.unwrap_or_default() + &self.command(depth, is_tested)
+    }
+
+    fn command(&mut self, depth: u32, is_tested: bool) -> String {
+        if depth == 0 || self.rng.u8(..5) == 0 {
+            if self.rng.u8(..3) == 0 {
+                return self.rng.choice(LEAVES).unwrap().to_owned();
+            }
+            self.is_tested.push(is_tested);
+            return format!("./tool {}", self.is_tested.len() - 1);
+        }
+        self.numbers += 1;
+        let (form, number) = (self.rng.choice(FORMS).unwrap(), self.numbers.to_string());
+        // These end with an `L` whose status is the form's own, so that a test of the form covers it.
+        let is_ambiguous = is_tested && form.contains(['L', 'C']) && !form.contains('Z');
+        let words = form.split_inclusive(|c: char| !c.is_alphanumeric() && c != '-');
+        let made: String = words
+            .map(|piece| {
+                let word = piece.trim_end_matches(|c: char| !c.is_alphanumeric());
+                let made = match word {
+                    "L" | "l" => self.list(depth - 1, word == "l"),
+                    "Z" => self.list(depth - 1, is_tested),
+                    "C" => self.command(depth - 1, is_tested && !is_ambiguous),
+                    "c" => self.command(depth - 1, true),
+                    _ => {
+                        word.strip_suffix('N').map_or(word.to_owned(), |it| it.to_owned() + &number)
+                    }
+                };
+                made + &piece[word.len()..]
+            })
+            .collect();
+        if is_ambiguous { format!("{{ {made}; true; }}") } else { made }
+    }
+}
+
+#[test]
+fn generated_commands_give_bashs_answer_and_fail_if_a_program_is_killed() {
+    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(300, |it| it.parse().unwrap());
+    let mut kills = 0;
+    for seed in 0..seeds {
+        let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, is_tested: vec![] };
+        let script = generator.list(3, false) + "; echo end";
+        if Watched::new(&script).is_err_and(|it| it.to_string().contains("has a here-document")) {
+            continue;
+        }
+        let trial = Trial::new(&script);
+        trial.assert_as_in_bash();
+        let Generator { mut rng, is_tested, .. } = generator;
+        let Some(tool) = rng.choice(0..is_tested.len()) else { continue };
+        trial.doom(tool);
+        match is_tested[tool] {
+            true => trial.assert_as_in_bash(),
+            false => kills += u64::from(trial.assert_fails_if_killed()),
+        }
+    }
+    assert!(kills > seeds / 3, "{kills}");
+}
+
+#[test]
+fn a_program_that_is_killed_to_the_left_of_an_and_fails_the_attempt() {
+    for script in [
+        "./tool 0 >t && cat t; rm -f t",
+        "sort | ./tool 0 >t && cat t; rm -f t",
+        "work() { sort | ./tool 0; echo finished >&2; }; work && echo ok >&2",
+        "work() { ./tool 0; echo finished; }; work || echo failed",
+        "trap 'echo oops >&2' ERR; sort | ./tool 0; echo finished >&2",
+        "echo $(set -e; ./tool 0; echo)",
+        "echo $(exec ./tool 0)",
+        "./tool 0 && echo & wait",
+        "n=0; trap \"./tool $n\" EXIT",
+    ] {
+        let trial = Trial::new(script);
+        trial.assert_as_in_bash();
+        trial.doom(0);
+        assert!(trial.assert_fails_if_killed());
+    }
+}
+
+#[test]
+fn odd_commands_give_bashs_answer() {
+    for script in [
+        "tr a-z A-Z <&0 & wait $!",
+        "tr a-z A-Z </dev/stdin & wait $!",
+        "tr a-z A-Z & wait; echo then; cat",
+        "cat | tr a-z A-Z & wait; echo then; cat",
+        "cat <&0 | tr a-z A-Z & wait; echo then; cat",
+        "cat <&0 && cat & wait; echo then; cat",
+        "{ cat & wait; } <0; (cat & wait) <0; (cat & wait)",
+        "cat | { tr a-z A-Z <&0 & wait; } | cat",
+        "cat <<E >f &\nin $((1 + 1))\nE\nwait; cat f",
+        "false; echo $? >f & wait; cat f",
+        "while read -r line; do : \"${line%% *}\"; echo \"$_\"; done",
+        "mkdir -p d && cd \"$_\" && basename $PWD",
+        "trap 'echo failed $?' ERR; f() { env false; }; f; env false && :; (env false); echo",
+        "set -e; env false && echo no; f() { env false; echo on; }; f || :; echo end",
+        "set -e; env false; echo no",
+        "set -e; f() { env false && :; }; f; echo no",
+        "has() { echo $1 | grep -q a; }; not() { has $1; }; has b || echo no; ! not b && echo not",
+        "f() { v=$(echo a | grep b); }; f || echo none",
+        "sh -c 'exit 255'; echo $?",
+        "echo \"$(<0)\" $() `cut -d'\t' -f1 0`",
+        "declare -A n; while read -r k v; do n[$k x]=$v; done; echo ${#n[@]} \"${n[b x]}\"",
+        "shopt -s extglob\necho @(0|x) | cat",
+        "{ echo é >&2; } 2>&1 >/dev/null | cat; exec {fd}<0; echo $fd; cat <&$fd",
+        "case a in a) echo 1;& b) echo 2;;& *) echo 3; esac",
+        "v=$(tr a b <<E\na $(echo c)\nE\n); echo $v; cat <(cat <<E\nd\nE\n)",
+        "true | true\necho $LINENO",
+        "# nothing",
+    ] {
+        Trial::new(script).assert_as_in_bash();
+    }
+}
+
+#[test]
+fn a_background_job_that_has_let_go_of_the_output_does_not_hold_up_the_task() {
+    // It lives until the folder is deleted, so a task that waits for it never ends.
+    let daemon = "sh -c 'while [ -e 0 ]; do sleep 0.1; done'";
+    for script in [
+        format!("{daemon} >/dev/null 2>&1 & cat; sleep 0 & wait $!"),
+        format!("{daemon} 2>&1 | cat &>/dev/null & cat"),
+    ] {
+        let fixture = Fixture::one_task(b"y\n", Some(&script));
+        thread::scope(|scope| {
+            let task = scope.spawn(|| fixture.map(0).unwrap());
+            wait_until(|| task.is_finished());
+            assert_eq!(task.join().unwrap(), pairs(&[("y", "")]));
+        });
+    }
+}
+
+#[test]
+fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
+    for (script, remedy) in [
+        ("eval 'false | cat'", "script of your own"),
+        ("c='false | cat'; eval $c >/dev/null; echo", "script of your own"),
+        ("eval 'yes | head -n 1 # comment'", "script of your own"),
+        ("cat <(cat <(builtin eval echo y))", "script of your own"),
+        ("if . ./lib.sh; then f; fi", "before you start logstep"),
+        ("sleep 9 & p=$!; false | cat & wait $!; kill $p", "`timeout`"),
+        ("sleep 600 & kill -9 $!; echo y", "`timeout`"),
+        ("trap 'kill $p' EXIT; sleep 600 & p=$!", "`timeout`"),
+        ("sleep 600 & jobs -p | xargs kill -9; echo y", "`timeout`"),
+        ("echo | false || echo ${PIPESTATUS[1]}", "|| true"),
+        ("cat | { tr a-z A-Z & wait; } | cat", "<&0"),
+        ("tee >(wc) >f & wait", "braces"),
+        (r"echo `echo \`echo a | cat\` | cat`", "$(...)"),
+        ("set -e; trap 'exit 0' EXIT; a", "|| true"),
+        ("trap \"a | b\" EXIT", "single quotes"),
+        ("trap 'echo' DEBUG", "Leave it out"),
+        ("shopt -s lastpipe", "Leave it out"),
+        ("echo $((a) | b)", "( ("),
+        ("coproc cat", "more plainly"),
+        ("cat |", "syntax error"),
+    ] {
+        let job = Stream::new(Options { reduce: Some(script.into()), ..Options::default() });
+        let error = format!("{:#}", job.plan().unwrap_err());
+        assert!(error.contains("--reduce") && error.contains(remedy), "{script}: {error}");
+    }
+}

@@ -1,0 +1,118 @@
+//! What a command may not do, since it would hide a failure or mean something else once rewritten.
+//! Each refusal says what to write instead.
+
+use anyhow::{Result, bail, ensure};
+
+use super::{
+    Surroundings,
+    syntax::{Command, Form, Kind, unquoted},
+};
+
+const USE_A_SCRIPT: &str = "move that part to a script of your own, which starts with \
+                            `#!/bin/bash` and `set -eo pipefail`";
+
+/// Looks at the text of a whole command.
+pub fn variables(text: &str) -> Result<()> {
+    ensure!(
+        !text.contains("PIPESTATUS"),
+        "it uses PIPESTATUS. Leave that out, since logstep checks every stage. To let one fail, \
+         write `{{ STAGE || true; }}`"
+    );
+    ensure!(!text.contains("BASH_SUBSHELL"), "it uses BASH_SUBSHELL. Use $BASHPID");
+    Ok(())
+}
+
+/// Looks at the words of a simple command.
+pub fn command(words: &[&str], surroundings: Surroundings) -> Result<()> {
+    let words: Vec<_> = without_prefixes(words).iter().map(|word| unquoted(word)).collect();
+    let Some((name, arguments)) = words.split_first() else { return Ok(()) };
+    let has = |word: &str| arguments.iter().any(|it| it == word);
+    let has_flag = |flag| {
+        let mut flags = arguments.iter().take_while(|it| *it != "--");
+        flags.any(|it| it.starts_with('-') && it.contains(flag))
+    };
+    let mentions = |word: &str| surroundings.words.iter().any(|it| it == word);
+    let what = match name.as_str() {
+        "eval" | "source" | "." | "alias" => bail!(
+            "logstep could not see a failure in what `{name}` runs. Set up the environment before \
+             you start logstep, write those commands out, or {USE_A_SCRIPT}"
+        ),
+        "jobs" => "`jobs`",
+        "shopt" if has("lastpipe") => "`lastpipe`",
+        "set" if has_flag('m') || has("monitor") => "job control",
+        "set" if (has_flag('E') || has("errtrace")) && mentions("ERR") => {
+            "`set -E` with an ERR trap"
+        }
+        "trap" if has("DEBUG") || has("RETURN") || has("CHLD") || has("SIGCHLD") => "that trap",
+        "declare" | "typeset" if has("-f") => "`declare -f`",
+        _ => return Ok(()),
+    };
+    bail!("{what} would work otherwise under logstep's checks. Leave it out, or {USE_A_SCRIPT}")
+}
+
+/// Looks at a background job. `stages` is empty unless it is just one pipeline.
+pub fn background(
+    text: &str,
+    stages: &[Command],
+    has_plain_stdin: bool,
+    surroundings: Surroundings,
+) -> Result<()> {
+    let is_killer = |word: &str| ["kill", "pkill", "killall"].contains(&word);
+    let in_word = |word: &String| word.split([' ', ';']).next().is_some_and(is_killer);
+    let in_trap = text.lines().any(|line| line.contains("trap ") && line.contains("kill "));
+    ensure!(
+        !surroundings.words.iter().any(in_word) && !in_trap,
+        "it has a background job and uses `kill`, so logstep could not tell a failure of that job \
+         from its planned end. Use `timeout`, or {USE_A_SCRIPT}"
+    );
+    let redirects_stdin = |stage: &Command| stage.redirections.iter().any(|it| it.is_of_stdin);
+    ensure!(
+        has_plain_stdin || stages.first().is_some_and(redirects_stdin),
+        "a background job within a pipeline, a function, a substitution or another job must say \
+         what it reads. Write `{{ JOB; }} </dev/null &`, or `{{ JOB; }} <&0 &`"
+    );
+    for stage in stages.iter().filter(|stage| !stage.redirections.is_empty()) {
+        // Bash expands a simple command's words before it redirects, and the watcher after.
+        let Kind::Simple(words) = &stage.kind else { continue };
+        let is_redirected = |at| stage.redirections.iter().any(|it| it.span.contains(at));
+        let mut early = stage.substitutions.iter().filter(|it| !is_redirected(&it.inside.start));
+        ensure!(
+            !words.is_empty()
+                && !early.any(|it| it.form == Form::Consumer || redirects_stdin(stage)),
+            "a background job has both a substitution and a redirection. Write `{{ JOB; }} &`, \
+             with the redirection outside the braces unless the substitution must not see it"
+        );
+    }
+    Ok(())
+}
+
+/// If this sets a trap, its words from the one that the trap is to run.
+pub fn handler_of_trap<'a>(words: &'a [&'a str]) -> Result<Option<&'a [&'a str]>> {
+    let rest = match without_prefixes(words) {
+        ["trap", "--", rest @ ..] | ["trap", rest @ ..] if rest.len() > 1 => rest,
+        _ => return Ok(None),
+    };
+    let handler = unquoted(rest[0]);
+    ensure!(
+        !handler.contains("exit 0"),
+        "a trap's `exit 0` would hide a failure. Leave it out, and allow a failure with `|| true`"
+    );
+    let runs_nothing = handler.is_empty() || handler.starts_with('-');
+    Ok((!runs_nothing).then_some(rest))
+}
+
+/// Looks at a trap's text that is expanded before it is read as a command.
+pub fn expanded_handler(word: &str) -> Result<()> {
+    ensure!(
+        !word.contains(['|', '&', ';', '(', '`', '\n']) && !unquoted(word).starts_with('$'),
+        "logstep cannot see what the trap {word} will run. Put it in single quotes, or in a function"
+    );
+    command(&unquoted(word).split(' ').collect::<Vec<_>>(), Surroundings::default())
+}
+
+fn without_prefixes<'a>(mut words: &'a [&'a str]) -> &'a [&'a str] {
+    while let ["builtin" | "command", rest @ ..] = words {
+        words = rest;
+    }
+    words
+}

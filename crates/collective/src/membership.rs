@@ -360,7 +360,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
                     self.actions.push_back(Action::Stop);
                 }
                 let intent = member.step(host_state, view, beat, may_propose);
-                (intent, member.look_every(host_state.now), member.probe_every(host_state))
+                (intent, member.look_every(), member.probe_every(host_state))
             }
             (Role::Outsider(outsider), view) => {
                 let intent = outsider.step(host_state, view, beat, may_propose);

@@ -97,6 +97,20 @@ fn a_stall_of_the_whole_file_system_is_only_a_delay() {
 }
 
 #[test]
+fn a_host_that_is_cut_off_from_a_busy_file_server_is_left_out() {
+    each_victim(4, |world, victim| {
+        world.inject(Fault::CutFromStorage(victim, true));
+        for _ in 0..5 {
+            for (is_stalled, seconds) in [(true, 2), (false, 6)] {
+                world.inject(Fault::StallStorage(is_stalled));
+                world.run_for(Duration::from_secs(seconds));
+            }
+        }
+        assert_eq!(members(world), Vec::from_iter((0..4).filter(|&host| host != victim)));
+    });
+}
+
+#[test]
 fn the_larger_side_of_a_cut_goes_on_and_is_never_unseated() {
     for small in [vec![0], vec![0, 1, 2], vec![1, 4, 6], vec![0, 3, 7]] {
         for (seed, one_way, rejects) in (0..12).map(|seed| (seed, seed % 2 == 0, seed % 3 == 0)) {

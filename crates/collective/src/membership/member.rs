@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem::take,
+    mem::{replace, take},
     time::Duration,
 };
 
@@ -27,8 +27,10 @@ const FLAKY_STRIKES: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct Member {
-    /// Since when a new epoch has been called for, while storage has answered this host.
-    called_for_since: Option<Duration>,
+    /// For how long a new epoch has been called for. Time in which nobody could be expected to open
+    /// it is left out.
+    called_for: Duration,
+    last_step: Duration,
     /// Whether the leader, if it is here, lets hosts join.
     admission: Admission,
     /// What it said last, other than [`Admission::Closed`].
@@ -72,7 +74,8 @@ impl Member {
             host_state.links.beat(neighbour.seat, host_state.now + host_state.timing.suspect_after);
         }
         Self {
-            called_for_since: None,
+            called_for: Duration::ZERO,
+            last_step: host_state.now,
             admission: Default::default(),
             between_waves: Admission::OnlyMany,
             is_epoch_due: false,
@@ -170,10 +173,8 @@ impl Member {
             host_state.links.ping(doubt.seat, keep_until);
         }
         self.speak(host_state, view);
-        let is_called_for = host_state.roll.calls_for_an_epoch()
-            && host_state.probe.has_been_sound(host_state.now, Duration::ZERO);
-        self.called_for_since =
-            is_called_for.then(|| self.called_for_since.unwrap_or(host_state.now));
+        host_state.probe.handle_complaint(host_state.roll.last.stall);
+        self.count_the_wait(host_state);
         let turn = self.turn(host_state);
         let verdict =
             |admission| ViewPlanner::new(host_state, view).verdict(self.index, turn, admission);
@@ -201,11 +202,11 @@ impl Member {
     /// while it was paused. Other members do only if a new epoch is long overdue: its proposer may
     /// be waiting for a sealed output that has been removed, and otherwise each member would make
     /// that wait in turn.
-    pub fn look_every(&self, now: Duration) -> Option<Duration> {
+    pub fn look_every(&self) -> Option<Duration> {
         if self.index == 0 {
             return Some(FALTERING);
         }
-        self.called_for_since.filter(|&since| now > since + SECOND_OPINION).map(|_| SECOND_OPINION)
+        (self.called_for > SECOND_OPINION).then_some(SECOND_OPINION)
     }
 
     pub fn probe_every(&self, host_state: &HostState) -> Duration {
@@ -220,8 +221,18 @@ impl Member {
     /// How many of the most senior members have had their time to open the epoch that is called
     /// for. Such a member may be alive and yet unable to, as when its writes never return.
     fn turn(&self, host_state: &HostState) -> usize {
-        let waited = self.called_for_since.map_or(Duration::ZERO, |since| host_state.now - since);
-        waited.div_duration_f64(host_state.timing.takeover) as usize
+        self.called_for.div_duration_f64(host_state.timing.takeover) as usize
+    }
+
+    /// A pause of storage only stops the count. If it began again, a busy server would keep it from
+    /// ever ending.
+    fn count_the_wait(&mut self, HostState { roll, probe, now, .. }: &HostState) {
+        let elapsed = *now - replace(&mut self.last_step, *now);
+        if !roll.calls_for_an_epoch() {
+            self.called_for = Duration::ZERO;
+        } else if probe.has_been_sound(*now, Duration::ZERO) && !roll.awaits_nodes() {
+            self.called_for += elapsed;
+        }
     }
 
     /// Updates this member's notice, and starts or answers a roll call.

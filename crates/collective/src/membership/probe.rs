@@ -14,6 +14,10 @@ pub(super) struct Probe {
     last_answered: Duration,
     /// The end of the last call that failed, or of the last probe that was slow.
     last_trouble: Option<Duration>,
+    last_reply: Duration,
+    /// When another host last complained of a stall, and for how long in all storage has been seen
+    /// to answer since.
+    complaint: (Duration, Duration),
 }
 
 impl Probe {
@@ -29,7 +33,9 @@ impl Probe {
 
     pub fn handle_reply(&mut self, answered: bool, now: Duration) {
         self.under_way = false;
+        let since_last = now - std::mem::replace(&mut self.last_reply, now);
         if answered {
+            self.complaint.1 += since_last.min(HEARTBEAT);
             (self.unanswered_since, self.last_answered) = (None, self.last_start);
         }
         if !answered || now > self.last_start + HEARTBEAT {
@@ -46,11 +52,21 @@ impl Probe {
         self.unanswered_since.is_some_and(|since| now > since + limit)
     }
 
-    /// Whether this host's probes show that another host's stall, reported at `complaint`, is that
-    /// host's own. Storage must have answered since, and have been healthy for `recovery`:
-    /// otherwise the other may just be the last to recover from a stall of the whole file system.
-    pub fn refutes(&self, complaint: Duration, now: Duration, recovery: Duration) -> bool {
-        self.last_answered > complaint && self.has_been_sound(now, recovery)
+    /// Takes the time at which a member last said that storage had stopped answering it.
+    pub fn handle_complaint(&mut self, at: Duration) {
+        if self.complaint.0 != at {
+            self.complaint = (at, Duration::ZERO);
+        }
+    }
+
+    /// Whether this host's probes show that the stall of the last complaint is its host's own.
+    /// Storage must have answered for `recovery`: otherwise that host may just be the last to recover
+    /// from a stall of the whole file system. A busy server does so only with pauses in between.
+    pub fn refutes_complaint(&self, now: Duration, recovery: Duration) -> bool {
+        let (at, answered_for) = self.complaint;
+        self.last_answered > at
+            && (self.has_been_sound(now, recovery)
+                || answered_for >= recovery && self.has_been_sound(now, Duration::ZERO))
     }
 
     pub fn has_been_sound(&self, now: Duration, time: Duration) -> bool {

@@ -147,6 +147,11 @@ impl RollCall {
         self.renew || self.member_statements().any(|(_, says)| complains(says))
     }
 
+    /// Whether a member that has answered is still starting nodes.
+    pub fn awaits_nodes(&self) -> bool {
+        self.member_statements().any(|(index, says)| !says.ready && self.members.contains(index))
+    }
+
     pub fn stop(&self) -> bool {
         self.stop
     }

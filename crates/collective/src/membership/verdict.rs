@@ -74,7 +74,7 @@ impl<'a> ViewPlanner<'a> {
         let mut wait = self.wait_for_absent(&stay)?;
 
         for (index, says) in roll.member_statements().filter(|&(index, _)| self.is_here(index)) {
-            let alone_in_stall = || probe.refutes(roll.last.stall, *now, timing.suspect_after);
+            let alone_in_stall = || probe.refutes_complaint(*now, timing.suspect_after);
             if !says.ready || (says.stalled && !alone_in_stall()) {
                 return None;
             }

@@ -27,7 +27,10 @@ use self::liveness::Life;
 use crate::{
     host::{epoch_log::EpochLog, messages::Ending},
     output,
-    state::{commit_log::CommitLog, heartbeat::Heartbeat},
+    state::{
+        commit_log::CommitLog,
+        heartbeat::{Heartbeat, HeartbeatReader},
+    },
 };
 
 pub use crate::rate::Rate;
@@ -179,7 +182,7 @@ impl LogTail {
     fn read(state: &Path) -> Result<Self> {
         let unreadable = || format!("cannot read the state folder {}", state.display());
         fs::read_dir(state).with_context(unreadable)?;
-        let heartbeat = Heartbeat::read(state).with_context(unreadable)?;
+        let heartbeat = HeartbeatReader::default().read(state).with_context(unreadable)?;
         let mut epoch_log =
             EpochLog::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
         block_on(epoch_log.look(heartbeat.as_ref()))?;

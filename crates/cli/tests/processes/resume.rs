@@ -117,7 +117,7 @@ fn a_finished_job_exits_at_once_and_changes_nothing() {
 fn a_host_whose_first_read_hangs_says_so() {
     let job = Job::grouping(b"a\n");
     job.finish([job.start("")]);
-    job.sh("rm -f out.state/heartbeat; mkfifo out.state/heartbeat");
+    job.sh("for record in $(find out.state/log -type f); do rm $record; mkfifo $record; done");
     let _host = job.start("");
     wait_until("it says so", || job.sh("cat host-1.log").contains("waiting for the file system"));
 }

@@ -64,3 +64,19 @@ fn a_save_whose_write_never_returns_is_done_again() {
     job.finish(hosts);
     assert_eq!((job.count("epoch"), job.excluded()), (2, vec![]));
 }
+
+/// A file server may keep the file locked like this if its writer has vanished.
+#[test]
+fn a_heartbeat_that_cannot_be_read_holds_up_neither_a_successor_nor_a_rerun_nor_the_status() {
+    for survivors in [2, 0] {
+        let job = Job::numbered(6, "until [ -e go ]; do sleep 0.1; done", "");
+        let mut hosts = job.start_numbered(survivors + 1, "--threads 1");
+        wait_until("the leader beats", || job.state().join("heartbeat").exists());
+        job.sh("cd out.state; mkfifo pipe; mv pipe heartbeat");
+        hosts.remove(0).kill();
+        job.sh("timeout 200 logstep status out.state");
+        job.write("go", "");
+        hosts.extend((survivors == 0).then(|| job.start("")));
+        job.finish(hosts);
+    }
+}

@@ -43,7 +43,10 @@ use crate::{
     date::unix_ms,
     errors::wrong_mount_in,
     launch::overwrite::{Unconfirmed, Voters},
-    state::{heartbeat::Heartbeat, waiting::Waiting},
+    state::{
+        heartbeat::{Heartbeat, HeartbeatReader},
+        waiting::Waiting,
+    },
 };
 
 pub(super) enum LogRequest {
@@ -82,6 +85,7 @@ pub(super) struct LogClient {
     pub anchor: Anchor,
     me: HostId,
     epoch_log: EpochLog<Folder>,
+    heartbeats: HeartbeatReader,
     pub reap_lock: ReapLock,
     placement: Option<Placement>,
     /// The state folder's secret, once this host has read it.
@@ -178,6 +182,7 @@ impl LogClient {
             anchor,
             me,
             epoch_log,
+            heartbeats: HeartbeatReader::default(),
             reap_lock: ReapLock::default(),
             placement: None,
             secret: None,
@@ -403,12 +408,14 @@ impl LogClient {
 
     /// Reads the heartbeat. A failed read is an error and not `None`, which could be taken for a
     /// dead job.
-    fn heartbeat(&self) -> Result<Option<Heartbeat>, LogError> {
+    fn heartbeat(&mut self) -> Result<Option<Heartbeat>, LogError> {
         let state = self.workload.state();
         // The log is read next, so refresh the cache of its folder. A stale view could show an old
         // launch's ending as the latest record.
         refresh(&state.join("log"));
-        Heartbeat::read(state).map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
+        self.heartbeats
+            .read(state)
+            .map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
     }
 }
 

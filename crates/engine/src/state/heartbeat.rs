@@ -1,7 +1,8 @@
 //! The file that the leader's host rewrites each second.
 //!
 //! It is only a hint, and no saved work rests on it. It tells a starting host where the log
-//! ends, an outsider whether the job is alive, and `logstep status` what the job is doing.
+//! ends, an outsider whether the job is alive, and `logstep status` what the job is doing. So nobody
+//! waits long for it: a file server may keep it locked for minutes after its writer has vanished.
 
 use std::{
     io::{self, ErrorKind},
@@ -12,10 +13,12 @@ use std::{
 use logstep_collective::view::Epoch;
 use logstep_io::{
     fs::{self, File},
+    sync::mpsc,
     thread,
+    time::Instant,
 };
 use logstep_protocol::saved::progress::Progress;
-use logstep_timing::POLL;
+use logstep_timing::{FALTERING, POLL, STUCK_WRITE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,14 +45,46 @@ pub struct Heartbeat {
     pub unix_ms: u64,
 }
 
+/// Reads the heartbeat on other threads, and takes one that cannot be read in time to stand still.
+#[derive(Default)]
+pub struct HeartbeatReader {
+    latest: Option<Heartbeat>,
+    under_way: Option<(Instant, mpsc::Receiver<io::Result<Option<Heartbeat>>>)>,
+    /// How many reads have been abandoned since the last that returned.
+    abandoned: u32,
+}
+
+impl HeartbeatReader {
+    /// The latest heartbeat that could be read, unless there is none or it is damaged.
+    pub fn read(&mut self, state: &Path) -> io::Result<Option<Heartbeat>> {
+        // A read may never return, though the next leader has long made a new file.
+        let limit = STUCK_WRITE.after(self.abandoned);
+        if self.under_way.take_if(|(began, _)| began.elapsed() > limit).is_some() {
+            self.abandoned += 1;
+        }
+        let (began, result) = match self.under_way.take() {
+            Some(earlier) => earlier,
+            None => {
+                let (state, (done, result)) = (state.to_owned(), mpsc::channel());
+                thread::spawn("read", move || drop(done.send(Heartbeat::read(&state))))?;
+                (Instant::now(), result)
+            }
+        };
+        match result.recv_timeout(FALTERING.saturating_sub(began.elapsed())) {
+            Ok(heartbeat) => (self.abandoned, self.latest) = (0, heartbeat?),
+            Err(_) => self.under_way = Some((began, result)),
+        }
+        Ok(self.latest.clone())
+    }
+}
+
 impl Heartbeat {
     /// Where it lies.
     pub fn path(state: &Path) -> PathBuf {
         state.join("heartbeat")
     }
 
-    /// The latest heartbeat, unless there is none or it is damaged.
-    pub fn read(state: &Path) -> io::Result<Option<Self>> {
+    fn read(state: &Path) -> io::Result<Option<Self>> {
         // A read that meets a write may be torn.
         for _ in 0..3 {
             match fs::read(Self::path(state)).map(|bytes| Self::decode(&bytes)) {

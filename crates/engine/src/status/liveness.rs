@@ -20,7 +20,7 @@ use super::LogTail;
 use crate::{
     date::unix_ms,
     host::{messages::Ending, secret},
-    state::{heartbeat::Heartbeat, waiting::Waiting},
+    state::{heartbeat::HeartbeatReader, waiting::Waiting},
 };
 
 /// How many hosts are tried, from the first. If all of them are gone, the heartbeat tells whether
@@ -76,10 +76,10 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
         (Reachability::Unanswered, _) => STILL,
         (_, newest) => newest.map_or(Duration::ZERO, |sign| STILL.saturating_sub(age(sign))),
     };
-    let began = Instant::now();
+    let (began, mut heartbeats) = (Instant::now(), HeartbeatReader::default());
     while began.elapsed() < watch {
         thread::sleep(POLL.after(1));
-        if Heartbeat::read(state).ok().flatten().is_some_and(|new| Some(new) != history.heartbeat) {
+        if heartbeats.read(state).ok().flatten().is_some_and(|new| Some(new) != history.heartbeat) {
             return Life::Working { silence: None };
         }
         let is_renewed = |new: &Waiting| note.as_ref().is_some_and(|old| old != new);

@@ -15,7 +15,7 @@ use logstep_protocol::{
     message::{health::Failure, record::Halt},
     probation::TrialId,
 };
-use logstep_timing::{CLOSED_LINK, FORGIVEN};
+use logstep_timing::{FORGIVEN, OVERDUE};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -442,8 +442,10 @@ impl Nodes {
         Ok(())
     }
 
+    /// Whether a lost node's replacement is still worth waiting for. If it misses the next epoch, it
+    /// costs one more.
     fn is_replacing(&self) -> bool {
-        self.now < self.last_loss + CLOSED_LINK
+        self.now < self.last_loss + OVERDUE
     }
 
     fn serials(&self, wanted: impl Fn(&Process) -> bool) -> Vec<u32> {

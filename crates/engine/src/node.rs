@@ -33,6 +33,7 @@ mod runtime;
 mod saved_pieces;
 mod steps;
 mod subranges;
+mod test_writes;
 mod trial;
 mod uplink;
 

@@ -37,7 +37,7 @@ use crate::{
     members::{Members, Party},
     message::{
         evidence::Evidence,
-        health::{Failure, Milestone},
+        health::{Failure, Milestone, TestWrite},
     },
     probation::TRIAL_BYTES,
 };
@@ -132,10 +132,15 @@ impl Judge {
         self.speeds.held_up()
     }
 
-    /// Whether a save should start now, so that writes are timed. If the link between the only two
-    /// hosts is slow, either end may be the cause. Only the bad one is also slow to reach storage.
+    /// Whether a save should start now. If the link between the only two hosts crawls, the wave will
+    /// take long or be given up, and the save's writes help to tell which end is slow.
     pub fn wants_a_save(&self) -> bool {
         self.speeds.is_crawling()
+    }
+
+    /// Its latest call for a test write, in this epoch.
+    pub fn test_write(&self) -> Option<TestWrite> {
+        self.speeds.test_write()
     }
 
     /// Whether a new epoch is needed, to exclude hosts or just to do some work again.

@@ -70,12 +70,33 @@ fn so_is_the_leader_and_one_host_of_two() {
 #[test]
 fn a_host_whose_writes_are_slow_or_never_return_is_excluded() {
     for kilobytes in [100, 0] {
-        // A write can only be judged against others, so every host must have a task in the first save.
         let Some(scene) = Scene::new(4, "--save-every 2s") else { return };
         scene.rig.act(&format!("choke {kilobytes} 1"));
         scene.await_exclusion(1, "its storage is slow");
         scene.finish();
     }
+}
+
+#[test]
+fn so_it_is_if_no_other_host_has_anything_to_save() {
+    let Some(rig) = Rig::up(4) else { return };
+    // The first task of host 1 ends before any other.
+    let map = "echo 0 >>ran; sign=go; [ $(hostname) = host1 ] && mkdir once && sign=go-host1
+        until [ -e $sign ]; do sleep 0.1; done; cat";
+    let mut job = Job::paced(&data::skewed(4 * MIB), 4);
+    job.set("--map", map);
+    job.store_in(&rig.shared());
+    let options = format!("{OPTIONS} --save-every 100ms");
+    let hosts: Vec<_> = (0..4).map(|host| rig.start(&job, host, &options)).collect();
+    wait_until("every host is at work", || job.path("once").exists() && job.attempts().len() >= 4);
+    rig.act("choke 0 1");
+    job.write("go-host1", "");
+    wait_until("a host is excluded", || !job.excluded().is_empty());
+    job.assert_excluded(1, "its storage is slow");
+    job.write("go", "");
+    wait_until("the output appears", || job.output().exists());
+    rig.act("heal");
+    job.finish(hosts);
 }
 
 /// With saves this frequent, the choked host may be the only one that writes in the first.

@@ -35,6 +35,7 @@ use super::{
     node_state::NodeState,
     runtime::RuntimeSlot,
     steps::{Order, Steps},
+    test_writes::TestWrites,
     uplink::Uplink,
 };
 use crate::host::messages::ToHost;
@@ -86,6 +87,7 @@ pub async fn take_part(
         steps: Awaited::on(answered),
         save: Awaited::new().1,
         counters: Counters::new(),
+        test_writes: TestWrites::new(view, me),
     };
     let stepping = async {
         let Some(communicator) = &mut communicator else { return Ok(()) };
@@ -141,6 +143,7 @@ struct Member<'a> {
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
     /// the record that saves those tasks, so that each task counts once.
     counters: Counters,
+    test_writes: TestWrites,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -331,6 +334,9 @@ impl Member<'_> {
         self.node_state.monitor.handle_milestone(standing.milestone);
         if standing.stuck == Some(self.me) {
             self.node_state.uplink.tell_host(ToHost::Stuck);
+        }
+        if let Some((call, runtime)) = standing.test_write.zip(self.runtime.get()) {
+            self.test_writes.handle_call(call, runtime);
         }
         let retries = retries.into_iter().map(|(_, retry)| retry);
         self.node_state.mapper.with_task_queue(|task_queue, _| {

@@ -195,6 +195,7 @@ impl Health {
         members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
         members.set_slow(self.judge.slow(members));
         self.orders.standing.slow = members.slow().clone();
+        self.orders.standing.test_write = self.judge.test_write();
     }
 
     /// Ends the epoch if the judge has a verdict: between waves, or else once the hosts in question

@@ -11,7 +11,7 @@ use std::{
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{EPOCH_COST, FLAPPING, ROUND};
+use logstep_timing::{EPOCH_COST, FLAPPING, OVERDUE, ROUND};
 
 use super::{
     Holdup,
@@ -22,11 +22,17 @@ use super::{
 };
 use crate::{
     members::{Members, Party},
-    message::evidence::{Direction, Evidence, Links, Timed},
+    message::{
+        evidence::{Direction, Evidence, Links, Timed},
+        health::TestWrite,
+    },
 };
 
 /// The rate in bytes a second below which the link between the only two hosts is looked into.
 const CRAWL: f32 = 2e6;
+
+/// The size of a write that is overdue at that rate.
+const TELLING_MEBIBYTES: u8 = 16;
 
 /// What the hosts' work has shown of their speed. The leader's node keeps it from epoch to epoch.
 #[derive(Debug, Default)]
@@ -39,7 +45,9 @@ pub struct Speeds {
     writes: Measurements,
     silences: Silences,
     loading: Loading,
+    /// Whether there are only two hosts, and their link crawls.
     is_crawling: bool,
+    test_write: Option<TestWrite>,
     leader: Option<Party>,
     cases: BTreeMap<Party, Case>,
     /// Those whose write has held the job up once, and was done again in a new epoch.
@@ -92,6 +100,9 @@ impl Speeds {
         self.warned.retain(is_here);
         stuck.retain(|_| false);
         self.writes.fresh.clear();
+        // Those that never ended are no standard for their second try.
+        self.writes.latest.retain(|party, _| !self.warned.contains(party));
+        self.test_write = None;
         self.streaks.remove(&Gauge::Loading);
         self.cases.retain(|party, case| {
             is_here(party) && !matches!(case.gauge, Gauge::Loading | Gauge::Writes)
@@ -130,6 +141,7 @@ impl Speeds {
             self.mark_tasks_and_writes(members);
             self.mark_links(&evidence.links, members);
             self.mark_loading(&evidence, holdup.silent, members);
+            self.call_for_a_test_write(members);
             self.review(members);
         }
     }
@@ -155,7 +167,7 @@ impl Speeds {
 
     /// Whether the party is to stay for now. One stuck write can happen on any host, so the first
     /// only has the write made again in a new epoch. But if the link between two hosts crawls too,
-    /// that write was ordered to tell which end is slow, and there may be nothing left to save again.
+    /// that is a second sign already.
     pub(super) fn deserves_another_chance(&self, party: Party, case: &Case) -> bool {
         case.gauge == Gauge::Writes && !self.warned.contains(&party) && !self.is_crawling
     }
@@ -180,9 +192,30 @@ impl Speeds {
         self.held_up
     }
 
-    /// Whether there are only two hosts, and their link crawls.
     pub(super) fn is_crawling(&self) -> bool {
         self.is_crawling
+    }
+
+    pub(super) fn test_write(&self) -> Option<TestWrite> {
+        self.test_write
+    }
+
+    /// Only hosts that hold tasks write in a save, and no other save starts until it has ended. So
+    /// saves alone may never show whose storage is slow.
+    fn call_for_a_test_write(&mut self, members: &Members) {
+        let writers = self.writes.latest.len();
+        let is_overdue =
+            |(timed, at): &&(Timed, Duration)| timed.took >= OVERDUE && *at + OVERDUE > self.now;
+        let overdue = self.writes.latest.values().filter(is_overdue).count();
+        // A few slow writes that are most of the known ones are held only against each other.
+        let lacks_a_standard =
+            2 * overdue > writers && writers < members.hosts().len().min(TestWrite::HOSTS);
+        // Either end of a link may be the cause. Only the bad one is also slow to reach storage.
+        let mebibytes = if self.is_crawling { TELLING_MEBIBYTES } else { 1 };
+        let is_due = self.test_write.is_none_or(|last| self.now >= last.called_at + FLAPPING);
+        if is_due && (self.is_crawling || lacks_a_standard) {
+            self.test_write = Some(TestWrite { called_at: self.now, mebibytes });
+        }
     }
 
     /// Adds `elapsed` to every open case's debt if the job was waiting for a suspect, and takes off

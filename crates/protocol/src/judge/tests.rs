@@ -325,3 +325,52 @@ fn waiting_for_the_leader(nobody: &RangeSet) -> Holdup<'_> {
         silent: nobody,
     }
 }
+
+/// Only the `sick` host writes in any save, if `saves`, and none of its writes ends. Gives the hosts
+/// that each verdict names, until one names any.
+fn verdicts_on_a_lone_writer(hosts: u64, sick: u32, saves: bool) -> Vec<Vec<u16>> {
+    let members = Campaign::new(hosts, |_| Ailment::None).members();
+    let (nobody, at_save) = (RangeSet::default(), RangeSet::from(u64::from(sick)));
+    let holdup =
+        Holdup { needs_everyone: !saves, at_save: &at_save, ..waiting_for_the_leader(&nobody) };
+    let (mut speeds, mut verdicts) = (Speeds::default(), Vec::<Vec<u16>>::new());
+    while verdicts.len() < 3 && verdicts.last().is_none_or(Vec::is_empty) {
+        let mut judge = Judge::new(speeds, &members);
+        let (mut obeyed, mut writing_since) = (None, saves.then_some(Duration::ZERO));
+        let _ = (1..300).map(Duration::from_secs).any(|now| {
+            let mut evidence = Evidence::default();
+            if let Some(call) = judge.test_write().filter(|&it| obeyed.replace(it) != Some(it)) {
+                let quick = Timed { amount: u64::from(call.mebibytes) << 20, took: TICK };
+                let sound = (0..members.nodes()).filter(|&rank| rank != sick);
+                evidence.writes.extend(sound.map(|rank| (Rank(rank), quick)));
+                writing_since.get_or_insert(now);
+            }
+            let stuck = writing_since.map(|since| Timed { amount: 8 << 20, took: now - since });
+            evidence.writes.extend(stuck.map(|timed| (Rank(sick), timed)));
+            if !saves {
+                let crawling = links(Ailment::Link(400.0), 1.0, now);
+                evidence.add_links((Rank(0), Direction::Out), crawling);
+            }
+            judge.handle_evidence(evidence, &holdup, &members, now);
+            judge.wants_an_epoch(&members, Milestone::default())
+        });
+        let verdict = judge.verdict(&members, Milestone::default(), || 0..1);
+        verdicts.push(verdict.iter().map(|it| it.address.port()).collect());
+        speeds = judge.into_speeds();
+    }
+    verdicts
+}
+
+#[test]
+fn a_slow_write_that_is_alone_in_its_save_is_not_held_against_itself() {
+    for hosts in [2, 4] {
+        assert_eq!(verdicts_on_a_lone_writer(hosts, 1, true), [vec![], vec![1]]);
+    }
+}
+
+#[test]
+fn the_slow_end_of_the_only_link_is_found_though_it_has_nothing_to_save() {
+    for sick in [0, 1] {
+        assert_eq!(verdicts_on_a_lone_writer(2, sick, false), [[sick as u16]]);
+    }
+}

@@ -191,6 +191,22 @@ pub struct StandingOrders {
     pub stuck: Option<Rank>,
     /// How far the job has come.
     pub milestone: Milestone,
+    /// The judge's latest call for one in this epoch.
+    pub test_write: Option<TestWrite>,
+}
+
+/// A write that a few hosts make only to have it timed, when saves give the judge nothing to compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TestWrite {
+    /// When it was called for, by the judge's clock. That tells it from the one before.
+    pub called_at: Duration,
+    /// Its size.
+    pub mebibytes: u8,
+}
+
+impl TestWrite {
+    /// So many of the most senior hosts make it. Their median is sound even if two are not.
+    pub const HOSTS: usize = 5;
 }
 
 /// Another attempt at a task that has failed.

@@ -27,6 +27,7 @@ mod pacing;
 mod planner;
 mod saves;
 mod scheduler;
+mod second_attempts;
 mod splitters;
 #[cfg(test)]
 mod tests;
@@ -139,10 +140,10 @@ struct NextOrders {
 impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
     pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
-        let Vigil { members, mut health, losses } = vigil;
+        let Vigil { members, mut health, losses, second_attempts, .. } = vigil;
         health.keep_going = settings.keep_going;
         let mut coordinator = Self {
-            map: Map::new(&ledger, &members, settings.task_bytes),
+            map: Map::new(&ledger, &members, second_attempts, settings.task_bytes),
             members,
             ledger,
             announced: Progress::default(),
@@ -164,6 +165,8 @@ impl Coordinator {
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(self, memory: &mut Memory) {
         self.health.retire(memory);
+        memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
+        memory.second_attempts = self.map.scheduler.second_attempts;
     }
 
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.

@@ -111,11 +111,21 @@ fn a_wrong_command_fails_the_job_and_no_host_is_blamed() {
 
 #[test]
 fn a_task_that_takes_down_its_whole_host_is_named() {
+    name_a_task_that_takes_down_its_host("true");
+}
+
+/// By then it is overdue, and has been started on another host too.
+#[test]
+fn so_is_one_that_runs_for_a_while_first() {
+    name_a_task_that_takes_down_its_host("sleep 2");
+}
+
+fn name_a_task_that_takes_down_its_host(first: &str) {
     let node = CRASH.rsplit_once('\n').unwrap().0;
     let job = job(
         200,
         "150",
-        &format!("{node}; kill -9 $(cut -d' ' -f4 /proc/$pid/stat) $pid; sleep 60"),
+        &format!("{node}; {first}; kill -9 $(cut -d' ' -f4 /proc/$pid/stat) $pid; sleep 60"),
     );
     let exits: Vec<_> = job.start_numbered(12, "--threads 1").into_iter().map(Host::wait).collect();
     let survivors: Vec<_> =

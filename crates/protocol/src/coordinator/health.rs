@@ -28,7 +28,7 @@ use crate::{
     message::{
         evidence::Evidence,
         health::{
-            Cause as FailureCause, Failure, HealthOrders, HealthReport, Milestone, Running,
+            Cause as FailureCause, Failure, HealthOrders, HealthReport, Milestone, Origin, Running,
             StandingOrders,
         },
     },
@@ -167,7 +167,7 @@ impl Health {
         members: &mut Members,
         now: Duration,
     ) {
-        let crashes = self.orphans.review(scheduler.pending(), members);
+        let crashes = self.orphans.review(scheduler.pending(), &scheduler.second_attempts, members);
         self.failures.found.extend(crashes.iter().cloned());
         for failure in
             mem::take(&mut self.failures.early).into_iter().chain(report.failures).chain(crashes)
@@ -314,6 +314,9 @@ impl Health {
         // A task that was given up may only have been long, which says nothing of its host.
         if !(failure.attempt.work.is_map() && failure.cause == FailureCause::Stall) {
             self.judge.handle_failure(&failure, now);
+        }
+        if let (Some(task), Origin::LostHost) = (failure.attempt.work.task(), failure.origin) {
+            self.orphans.handle_suspect(task);
         }
         if failure.attempt.work.is_map() {
             return self.tasks.handle_failure(failure, now);

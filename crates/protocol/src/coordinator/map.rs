@@ -5,7 +5,9 @@ use std::time::Duration;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
-use super::{planner::Planner, scheduler::Scheduler, throttle::Throttle};
+use super::{
+    planner::Planner, scheduler::Scheduler, second_attempts::SecondAttempts, throttle::Throttle,
+};
 use crate::{
     members::Members,
     message::{
@@ -25,10 +27,15 @@ pub struct Map {
 }
 
 impl Map {
-    pub fn new(ledger: &Ledger, members: &Members, task_bytes: u64) -> Self {
+    pub fn new(
+        ledger: &Ledger,
+        members: &Members,
+        second_attempts: SecondAttempts,
+        task_bytes: u64,
+    ) -> Self {
         Self {
             planner: Planner::new(ledger),
-            scheduler: Scheduler::new(ledger.saved_tasks(), members),
+            scheduler: Scheduler::new(ledger.saved_tasks(), members, second_attempts),
             throttle: Throttle::new(task_bytes),
         }
     }

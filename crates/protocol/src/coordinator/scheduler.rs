@@ -7,8 +7,9 @@ use std::{mem, ops::Range, time::Duration};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{LONGEST_TICK, OVERDUE, SHORTEST_TICK, TICK_COST};
+use logstep_timing::{LONGEST_TICK, SHORTEST_TICK, TICK_COST};
 
+use super::second_attempts::SecondAttempts;
 use crate::{
     ages::Ages,
     members::Members,
@@ -38,8 +39,7 @@ pub struct Scheduler {
     withheld: RangeSet,
     /// Tasks of which more than one attempt may be under way.
     contested: RangeSet,
-    /// Overdue tasks that have been dealt a second time, and when they may be dealt yet again.
-    seconded: (RangeSet, Duration),
+    pub second_attempts: SecondAttempts,
     accepted: RangeSet,
     demand: Demand,
     /// How many tasks the nodes want in reserve.
@@ -52,7 +52,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(saved: RangeSet, members: &Members) -> Self {
+    pub fn new(saved: RangeSet, members: &Members, second_attempts: SecondAttempts) -> Self {
         Self {
             tasks: RangeSet::default(),
             pending: RangeSet::default(),
@@ -62,7 +62,7 @@ impl Scheduler {
             ages: Ages::default(),
             withheld: RangeSet::default(),
             contested: RangeSet::default(),
-            seconded: Default::default(),
+            second_attempts,
             accepted: RangeSet::default(),
             demand: Demand::default(),
             reserve: 0,
@@ -88,6 +88,11 @@ impl Scheduler {
         &self.pending
     }
 
+    /// Tasks that some node is running or has queued.
+    pub fn dealt(&self) -> RangeSet {
+        self.tasks.minus(&self.done).minus(&self.pending).minus(&self.withheld)
+    }
+
     pub fn held(&self) -> &RangeSet {
         &self.held
     }
@@ -110,8 +115,11 @@ impl Scheduler {
         self.withheld.remove(&claims.inherited);
         self.pending.add(&claims.returned.plus(&claims.lost));
         (self.demand, self.reserve) = (claims.demand, claims.reserve);
+        self.second_attempts.advance(now, &self.done);
         if self.pending.len() < self.demand.now {
-            self.second(&claims.overdue, now);
+            let due = self.second_attempts.take_due(&claims.overdue.minus(&self.done));
+            self.contested.add(&due);
+            self.pending.add(&due);
         }
         self.pending = self.pending.minus(&self.done);
 
@@ -207,25 +215,6 @@ impl Scheduler {
         let cost = TICK_COST * self.nodes;
         let wanted = self.task_time().unwrap_or_default() / 64;
         wanted.max(cost).clamp(SHORTEST_TICK, LONGEST_TICK)
-    }
-
-    /// Deals overdue tasks a second time, as speculative attempts. If those hang too they are dealt
-    /// again, at growing intervals.
-    fn second(&mut self, overdue: &RangeSet, now: Duration) {
-        let (seconded, again_at) = &mut self.seconded;
-        if now >= *again_at {
-            *seconded = RangeSet::default();
-        }
-        let due = overdue.minus(seconded);
-        if due.is_empty() {
-            return;
-        }
-        if seconded.is_empty() {
-            *again_at = now + (now / 2).max(2 * OVERDUE);
-        }
-        seconded.add(&due);
-        self.contested.add(&due);
-        self.pending.add(&due);
     }
 
     fn let_go(&mut self, tasks: &RangeSet) {

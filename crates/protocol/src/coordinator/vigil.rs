@@ -8,7 +8,10 @@ use std::{mem, time::Duration};
 use logstep_collective::view::View;
 use logstep_timing::LONGEST_TICK;
 
-use super::{HostStatus, Memory, Renewal, health::Health, pacing::RecentLosses};
+use super::{
+    HostStatus, Memory, Renewal, health::Health, pacing::RecentLosses,
+    second_attempts::SecondAttempts,
+};
 use crate::{
     judge::Holdup,
     members::Members,
@@ -23,6 +26,7 @@ pub struct Vigil {
     pub(super) members: Members,
     pub(super) health: Health,
     pub(super) losses: Option<RecentLosses>,
+    pub(super) second_attempts: SecondAttempts,
 }
 
 impl Vigil {
@@ -31,12 +35,14 @@ impl Vigil {
         let members = Members::of(view);
         let health =
             Health::new(mem::take(&mut memory.speeds), mem::take(&mut memory.orphans), &members);
-        Self { members, health, losses: memory.losses.recent(now) }
+        let second_attempts = mem::take(&mut memory.second_attempts);
+        Self { members, health, losses: memory.losses.recent(now), second_attempts }
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(self, memory: &mut Memory) {
         self.health.retire(memory);
+        memory.second_attempts = self.second_attempts;
     }
 
     /// Takes the status of the leader's host.

@@ -118,15 +118,17 @@ pub enum Cause {
     Stall,
 }
 
-/// What an error comes of, as far as the engine can see. That decides what it says of its host.
+/// What a failure comes of, as far as the engine can see. That decides what it says of its host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// Anything but the two below.
+    /// Anything but those below.
     Unknown,
     /// An I/O error. A file server in trouble gives those to every host at random.
     Io,
     /// The storage that all hosts share is full.
     FullDisk,
+    /// Its whole host was lost. Only the leader can tell of that.
+    LostHost,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that

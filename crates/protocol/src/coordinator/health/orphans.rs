@@ -3,10 +3,12 @@
 //! A host counts the crashes of its nodes, but one that is dead can say nothing, and the leader
 //! does not know which host has which task. It does see which tasks are *orphaned*, and have to be
 //! dealt again. A task that is orphaned twice is a suspect. The leader sends it to a host of its own
-//! choosing, as it does a failed task, and counts a crash if that host is lost too.
+//! choosing, as it does a failed task, and counts a crash if that host is lost too. A task with
+//! [several attempts](SecondAttempts) may have been on any lost host, though it still runs elsewhere.
 //!
 //! Where hosts are lost whatever they run, a long task is bound to be on some of them. So a loss
-//! counts only if it was unlikely, at the rate at which the other hosts have been lost.
+//! counts only if it was unlikely, at the rate at which the other hosts have been lost. And a
+//! machine counts only once, since one that keeps being lost has a cause of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,11 +22,12 @@ use logstep_store::ranges::RangeSet;
 use logstep_timing::ROUND;
 
 use crate::{
+    coordinator::second_attempts::SecondAttempts,
     members::{MemberHost, Members},
     message::health::{Attempt, Cause, Failure, Milestone, Origin, Work},
 };
 
-/// Tasks are dealt in order, so the orphans are the lowest pending ones. This many are remembered.
+/// Tasks are dealt in order, so the likeliest orphans are the lowest. This many are remembered.
 const REMEMBERED: u64 = 1 << 16;
 
 /// The most suspects that one loss adds.
@@ -41,13 +44,15 @@ const LIKELY: f64 = 0.1;
 pub struct Orphans {
     /// The hosts whose loss has yet to be looked into.
     lost: BTreeSet<HostId>,
+    /// The tasks that nodes had when that loss ended the epoch, if this node led it.
+    dealt: Option<RangeSet>,
     /// The orphans of the loss before.
     earlier: RangeSet,
     suspects: RangeSet,
     /// Where each suspect was last sent.
     sent: BTreeMap<u64, Sent>,
-    /// How many of the hosts that each was sent to have been lost.
-    victims: BTreeMap<u64, u64>,
+    /// Those of the hosts that each was sent to that have been lost.
+    victims: BTreeMap<u64, Vec<Victim>>,
     /// How many hosts have been lost in all.
     losses: u64,
     /// When this node's first epoch began, and its latest, by its own clock.
@@ -63,6 +68,11 @@ struct Sent {
     epoch: Duration,
 }
 
+struct Victim {
+    address: SocketAddr,
+    is_held_against_task: bool,
+}
+
 impl Orphans {
     pub fn handle_epoch(&mut self, lost: BTreeSet<HostId>, has_lost_leader: bool, now: Duration) {
         self.first_epoch.get_or_insert(now);
@@ -74,46 +84,51 @@ impl Orphans {
         }
     }
 
+    /// Takes the tasks that nodes have as an epoch ends.
+    pub fn handle_epoch_end(&mut self, dealt: RangeSet) {
+        // Otherwise it has ended before its first claims were in.
+        if self.lost.is_empty() {
+            self.dealt = Some(dealt);
+        }
+    }
+
     /// Takes the tasks that are `pending` once an epoch's first claims are in. Gives a crash for
     /// each suspect whose host has been lost.
-    pub fn review(&mut self, pending: &RangeSet, members: &Members) -> Vec<Failure> {
+    pub fn review(
+        &mut self,
+        pending: &RangeSet,
+        attempts: &SecondAttempts,
+        members: &Members,
+    ) -> Vec<Failure> {
         let lost = mem::take(&mut self.lost);
         if lost.is_empty() {
             return Vec::new();
         }
-        let orphans = pending.clone().take(REMEMBERED);
-        let twice = orphans.within(&mem::replace(&mut self.earlier, orphans.clone()));
-        // Suspects skip the queues, so leave most threads to the ordinary deal.
-        self.suspects.add(&twice.clone().take(SUSPECTS.min(members.threads().div_ceil(2))));
+        self.find_suspects(pending, &attempts.doubled(), members);
 
         let orphaned = self.sent.extract_if(.., |_, sent| lost.contains(&sent.host));
         let orphaned: Vec<_> = orphaned.filter(|(task, _)| pending.contains(*task)).collect();
         let mut on_host = BTreeMap::<HostId, usize>::new();
-        for (task, sent) in &orphaned {
-            *self.victims.entry(*task).or_default() += 1;
-            *on_host.entry(sent.host).or_default() += 1;
+        orphaned.iter().for_each(|(_, sent)| *on_host.entry(sent.host).or_default() += 1);
+        let mut crashes = Vec::new();
+        for (task, sent) in orphaned {
+            let earlier = self.victims.get(&task).map_or(&[][..], Vec::as_slice);
+            let is_known =
+                earlier.iter().any(|it| it.address == sent.address && it.is_held_against_task);
+            let explained = FIRST_LOSSES + attempts.extra_attempts(task) + earlier.len() as u64 + 1;
+            let is_held_against_task = !is_known && self.chance(explained, &sent, members) < LIKELY;
+            let victim = Victim { address: sent.address, is_held_against_task };
+            self.victims.entry(task).or_default().push(victim);
+            if is_held_against_task {
+                crashes.push(crash(task, sent, on_host[&sent.host] == 1, members));
+            }
         }
-        let crash = |&(task, Sent { host, address, .. }): &(u64, Sent)| Failure {
-            attempt: Attempt {
-                // Count down from the top, so as not to collide with the serials that nodes give out.
-                serial: u64::MAX - task,
-                work: Work::Map(task.into()),
-                input: None,
-                is_trial: false,
-                milestone: Milestone::default(),
-            },
-            node: NodeId { host, serial: u32::MAX },
-            host_name: address.ip().to_string(),
-            epoch: members.epoch(),
-            cause: Cause::Crash { alone: on_host[&host] == 1 },
-            message: "its whole host was lost".to_owned(),
-            origin: Origin::Unknown,
-            has_worked: true,
-            has_recovered: false,
-            age: Duration::ZERO,
-        };
-        let is_telling = |(task, sent): &&(u64, Sent)| self.chance(*task, sent, members) < LIKELY;
-        orphaned.iter().filter(is_telling).map(crash).collect()
+        crashes
+    }
+
+    /// Takes a task that an earlier leader has suspected.
+    pub fn handle_suspect(&mut self, task: u64) {
+        self.suspects.add(&task.into());
     }
 
     pub fn handle_done(&mut self, done: &RangeSet) {
@@ -133,11 +148,51 @@ impl Orphans {
         &self.suspects
     }
 
-    /// About the chance that any one host would have been lost since a task was sent.
-    fn chance(&self, task: u64, sent: &Sent, members: &Members) -> f64 {
-        let others = self.losses.saturating_sub(FIRST_LOSSES + self.victims[&task]);
+    /// How often a machine has been lost while it had this suspect.
+    pub fn losses_at(&self, task: u64, address: SocketAddr) -> usize {
+        self.victims.get(&task).into_iter().flatten().filter(|it| it.address == address).count()
+    }
+
+    fn find_suspects(&mut self, pending: &RangeSet, doubled: &RangeSet, members: &Members) {
+        let dealt = self.dealt.take();
+        let mut orphans = dealt.map_or_else(|| pending.clone(), |dealt| pending.within(&dealt));
+        let orphans = orphans.take(REMEMBERED);
+        let earlier = mem::replace(&mut self.earlier, orphans.plus(doubled));
+        // Suspects skip the queues, so leave most threads to the ordinary deal.
+        let most = SUSPECTS.min(members.threads().div_ceil(2));
+        self.suspects.add(&orphans.within(&earlier).take(most));
+        // A task that had several attempts, and has none left, has been orphaned twice too.
+        self.suspects.add(&doubled.within(pending).take(most));
+    }
+
+    /// About the chance that any one host would have been lost since a task was sent. So many of all
+    /// losses are `explained` if the task is the cause.
+    fn chance(&self, explained: u64, sent: &Sent, members: &Members) -> f64 {
+        let others = self.losses.saturating_sub(explained);
         let watched = (self.epoch - self.first_epoch.unwrap_or_default()).max(ROUND);
         let share = (self.epoch - sent.epoch).div_duration_f64(watched);
         share * others as f64 / members.hosts().len() as f64
+    }
+}
+
+fn crash(task: u64, Sent { host, address, .. }: Sent, alone: bool, members: &Members) -> Failure {
+    Failure {
+        attempt: Attempt {
+            // Count down from the top, so as not to collide with the serials that nodes give out.
+            serial: u64::MAX - task,
+            work: Work::Map(task.into()),
+            input: None,
+            is_trial: false,
+            milestone: Milestone::default(),
+        },
+        node: NodeId { host, serial: u32::MAX },
+        host_name: address.ip().to_string(),
+        epoch: members.epoch(),
+        cause: Cause::Crash { alone },
+        message: "its whole host was lost".to_owned(),
+        origin: Origin::LostHost,
+        has_worked: true,
+        has_recovered: false,
+        age: Duration::ZERO,
     }
 }

@@ -13,8 +13,8 @@ use super::Orphans;
 use crate::{
     coordinator::scheduler::Scheduler,
     judge::FailingHosts,
-    members::Members,
-    message::health::{Cause, Failure, Mode, Retry, Running, Work, other_causes},
+    members::{MemberHost, Members},
+    message::health::{Cause, Failure, Mode, Origin, Retry, Running, Work, other_causes},
 };
 
 /// A task has failed for good after this many errors or timeouts.
@@ -23,6 +23,9 @@ const ERRORS: usize = 4;
 /// A task has failed for good after this many crashes. It is more than [`ERRORS`], since a crash
 /// may have an outside cause.
 const CRASHES: usize = 5;
+
+/// The same if each took down a whole host, which it had done twice before it was suspected.
+const LOST_HOSTS: usize = 4;
 
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
@@ -154,7 +157,7 @@ impl FailedTasks {
         members: &Members,
         now: Duration,
     ) -> Vec<(Rank, Retry)> {
-        let (hosts, mut retries) = (members.hosts(), Vec::new());
+        let (hosts, mut retries, mut risky) = (members.hosts(), Vec::new(), RangeSet::default());
         for (&task, case) in &mut self.unsettled {
             if now < case.next_attempt || !scheduler.take_withheld(task) {
                 continue;
@@ -172,9 +175,11 @@ impl FailedTasks {
             });
             // Only the leader remembers where an orphan was sent, so it is the last to try one.
             let risks_leader = |id| id == hosts[0].id && orphans.suspects().contains(task);
-            let flaws = |id| (case.failures_on(id), risks_leader(id), failing.is_doubted(id));
-            let Some((host, rank)) =
-                untried.take(CANDIDATES).min_by_key(|(host, _)| flaws(host.id))
+            let flaws = |&MemberHost { id, address, .. }| {
+                let failures = case.failures_on(id) + orphans.losses_at(task, address);
+                (failures, risks_leader(id), failing.is_doubted(id))
+            };
+            let Some((host, rank)) = untried.take(CANDIDATES).min_by_key(|(host, _)| flaws(host))
             else {
                 continue;
             };
@@ -182,7 +187,11 @@ impl FailedTasks {
             orphans.handle_retry(task, host);
             let mode = if case.is_dangerous() { Mode::Alone } else { Mode::Shared };
             retries.push((rank, Retry { task, mode }));
+            if orphans.suspects().contains(task) || case.crashes().next().is_some() {
+                risky.add(&task.into());
+            }
         }
+        scheduler.second_attempts.hold_back(&risky);
         retries
     }
 
@@ -246,7 +255,9 @@ impl Case {
     fn is_exhausted(&self, error_limit: usize) -> bool {
         let crashes = self.crashes().count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
-        self.failures.len() - crashes >= error_limit || crashes >= CRASHES && has_crashed_alone
+        let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
+        self.failures.len() - crashes >= error_limit
+            || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
     }
 
     /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and

@@ -2,6 +2,7 @@ use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_store::run::KeyRange;
 
 use super::*;
+use crate::members::MemberHost;
 use crate::message::{
     health::{Attempt, Cause, Delays, Mode, Origin, Retry, Work},
     report::Claims,
@@ -30,7 +31,7 @@ impl Bench {
         };
         let members = Members::of(&View::new(Epoch(9), (0..HOSTS).map(host).collect()));
         let health = Health::new(Speeds::default(), Orphans::default(), &members);
-        let scheduler = Scheduler::new(RangeSet::default(), &members);
+        let scheduler = Scheduler::new(RangeSet::default(), &members, Default::default());
         let mut bench = Self { health, scheduler, members, now: Duration::ZERO, serial: 0 };
         bench.tick(
             Claims { finished: (900..1000).into(), ..Claims::default() },
@@ -358,23 +359,43 @@ fn a_task_that_keeps_failing_gets_the_oldest_thread_and_the_next_time_waits_ten_
     assert!(!bench.health.judge.failing.is_doubted(HostId(2)));
 }
 
+/// Ten times the host of task 7 is lost, each time after so many `others`. They are on so many
+/// `machines` in turn. Gives how many of these losses are held against the task.
+fn losses_held_against_a_task(others: usize, machines: u8) -> usize {
+    let (members, attempts) = (Bench::new().members, Default::default());
+    let (mut orphans, mut now, mut found) = (Orphans::default(), Duration::ZERO, 0);
+    orphans.handle_epoch([].into(), false, now);
+    for loss in 0..10 {
+        let address = ([10, 0, 1, loss % machines], 1).into();
+        orphans.handle_retry(7, &MemberHost { id: HostId(1), address, ranks: 1..2 });
+        for host in std::iter::repeat_n(2, others).chain([1]) {
+            now += Duration::from_secs(30);
+            orphans.handle_epoch([HostId(host)].into(), false, now);
+            found += orphans.review(&7.into(), &attempts, &members).len();
+        }
+    }
+    found
+}
+
 #[test]
 fn a_lost_host_counts_against_its_task_unless_the_others_are_lost_too() {
-    let members = Bench::new().members;
-    // Ten times the task's host is lost, each time after so many others.
-    for (others, crashes) in [(0, 8), (3, 0)] {
-        let (mut orphans, mut now, mut found) = (Orphans::default(), Duration::ZERO, 0);
-        orphans.handle_epoch([].into(), false, now);
-        for _ in 0..10 {
-            orphans.handle_retry(7, &members.hosts()[1]);
-            for host in std::iter::repeat_n(2, others).chain([1]) {
-                now += Duration::from_secs(30);
-                orphans.handle_epoch([HostId(host)].into(), false, now);
-                found += orphans.review(&7.into(), &members).len();
-            }
-        }
-        assert_eq!(found, crashes, "with {others} others");
+    assert_eq!([0, 3].map(|others| losses_held_against_a_task(others, 10)), [8, 0]);
+}
+
+#[test]
+fn a_machine_that_keeps_being_lost_counts_against_a_task_only_once() {
+    assert_eq!(losses_held_against_a_task(0, 2), 2);
+}
+
+#[test]
+fn a_task_that_was_finished_or_never_dealt_is_no_suspect() {
+    let (members, mut orphans) = (Bench::new().members, Orphans::default());
+    for _ in 0..2 {
+        orphans.handle_epoch_end(150.into());
+        orphans.handle_epoch([HostId(1)].into(), false, Duration::ZERO);
+        orphans.review(&(0..200).into(), &Default::default(), &members);
     }
+    assert_eq!(*orphans.suspects(), 150.into());
 }
 
 #[test]

@@ -7,8 +7,8 @@ over a link of 2 Mbit/s.
 timed. If the slow host held no unsaved task, nothing was. If the sound one held none, the slow write was its own
 standard.
 
-**Fix.** While the only link crawls, the judge calls for a *test write* of 16 MiB on both hosts, every 30 s. It takes
-the place of the save that was ordered for this. A crawling link and a slow write together get no second chance.
+**Fix.** While the only link crawls, the judge calls for a *test write* of 16 MiB on both hosts, every 30 s. A
+crawling link and a slow write together get no second chance.
 
 **Test.** `judge::tests::the_slow_end_of_the_only_link_is_found_though_it_has_nothing_to_save`, and the test above.
 

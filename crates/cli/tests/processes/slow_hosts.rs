@@ -70,7 +70,7 @@ fn so_is_the_leader_and_one_host_of_two() {
 #[test]
 fn a_host_whose_writes_are_slow_or_never_return_is_excluded() {
     for kilobytes in [100, 0] {
-        let Some(scene) = Scene::new(4, "--save-every 2s") else { return };
+        let Some(scene) = Scene::new(4, "--save-every 100ms") else { return };
         scene.rig.act(&format!("choke {kilobytes} 1"));
         scene.await_exclusion(1, "its storage is slow");
         scene.finish();

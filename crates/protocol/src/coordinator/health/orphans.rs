@@ -55,6 +55,8 @@ pub struct Orphans {
     victims: BTreeMap<u64, Vec<Victim>>,
     /// How many hosts have been lost in all.
     losses: u64,
+    /// The most that there have been before a loss.
+    most_hosts: usize,
     /// When this node's first epoch began, and its latest, by its own clock.
     first_epoch: Option<Duration>,
     epoch: Duration,
@@ -69,6 +71,7 @@ struct Sent {
 }
 
 struct Victim {
+    host: HostId,
     address: SocketAddr,
     is_held_against_task: bool,
 }
@@ -110,16 +113,23 @@ impl Orphans {
         let orphaned: Vec<_> = orphaned.filter(|(task, _)| pending.contains(*task)).collect();
         let mut on_host = BTreeMap::<HostId, usize>::new();
         orphaned.iter().for_each(|(_, sent)| *on_host.entry(sent.host).or_default() += 1);
+        for &(task, Sent { host, address, .. }) in &orphaned {
+            let victim = Victim { host, address, is_held_against_task: false };
+            self.victims.entry(task).or_default().push(victim);
+        }
+        self.most_hosts = self.most_hosts.max(members.hosts().len() + lost.len());
+        // A few tasks may each take down hosts. If many seem to, something else does.
+        let are_few = 4 * self.victims.len() <= self.most_hosts;
+        let by_all = are_few.then(|| self.explained_by(self.victims.keys().copied(), attempts));
         let mut crashes = Vec::new();
         for (task, sent) in orphaned {
-            let earlier = self.victims.get(&task).map_or(&[][..], Vec::as_slice);
+            let explained = by_all.unwrap_or_else(|| self.explained_by([task], attempts));
+            let is_unlikely = self.chance(explained, &sent, members) < LIKELY;
+            let victims = self.victims.entry(task).or_default();
             let is_known =
-                earlier.iter().any(|it| it.address == sent.address && it.is_held_against_task);
-            let explained = FIRST_LOSSES + attempts.extra_attempts(task) + earlier.len() as u64 + 1;
-            let is_held_against_task = !is_known && self.chance(explained, &sent, members) < LIKELY;
-            let victim = Victim { address: sent.address, is_held_against_task };
-            self.victims.entry(task).or_default().push(victim);
-            if is_held_against_task {
+                victims.iter().any(|it| it.address == sent.address && it.is_held_against_task);
+            if let Some(latest) = victims.last_mut().filter(|_| is_unlikely && !is_known) {
+                latest.is_held_against_task = true;
                 crashes.push(crash(task, sent, on_host[&sent.host] == 1, members));
             }
         }
@@ -165,8 +175,18 @@ impl Orphans {
         self.suspects.add(&doubled.within(pending).take(most));
     }
 
-    /// About the chance that any one host would have been lost since a task was sent. So many of all
-    /// losses are `explained` if the task is the cause.
+    /// How many of all losses these suspects have caused, if they do take down hosts.
+    fn explained_by(&self, tasks: impl IntoIterator<Item = u64>, attempts: &SecondAttempts) -> u64 {
+        let (mut unseen, mut victims) = (0, BTreeSet::new());
+        for task in tasks {
+            unseen += FIRST_LOSSES + attempts.extra_attempts(task);
+            victims.extend(self.victims[&task].iter().map(|it| it.host));
+        }
+        unseen + victims.len() as u64
+    }
+
+    /// About the chance that any one host would have been lost since a task was sent, going by the
+    /// losses that are not `explained`.
     fn chance(&self, explained: u64, sent: &Sent, members: &Members) -> f64 {
         let others = self.losses.saturating_sub(explained);
         let watched = (self.epoch - self.first_epoch.unwrap_or_default()).max(ROUND);

@@ -21,6 +21,10 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
+        Self::of(HOSTS)
+    }
+
+    fn of(hosts: u64) -> Self {
         let host = |id: u64| Host {
             id: HostId(id),
             address: ([10, 0, 0, id as u8], 1).into(),
@@ -29,7 +33,7 @@ impl Bench {
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],
         };
-        let members = Members::of(&View::new(Epoch(9), (0..HOSTS).map(host).collect()));
+        let members = Members::of(&View::new(Epoch(9), (0..hosts).map(host).collect()));
         let health = Health::new(Speeds::default(), Orphans::default(), &members);
         let scheduler = Scheduler::new(RangeSet::default(), &members, Default::default());
         let mut bench = Self { health, scheduler, members, now: Duration::ZERO, serial: 0 };
@@ -366,9 +370,9 @@ fn losses_held_against_a_task(others: usize, machines: u8) -> usize {
     let (mut orphans, mut now, mut found) = (Orphans::default(), Duration::ZERO, 0);
     orphans.handle_epoch([].into(), false, now);
     for loss in 0..10 {
-        let address = ([10, 0, 1, loss % machines], 1).into();
-        orphans.handle_retry(7, &MemberHost { id: HostId(1), address, ranks: 1..2 });
-        for host in std::iter::repeat_n(2, others).chain([1]) {
+        let (id, address) = (10 + u64::from(loss), ([10, 0, 1, loss % machines], 1).into());
+        orphans.handle_retry(7, &MemberHost { id: HostId(id), address, ranks: 1..2 });
+        for host in std::iter::repeat_n(2, others).chain([id]) {
             now += Duration::from_secs(30);
             orphans.handle_epoch([HostId(host)].into(), false, now);
             found += orphans.review(&7.into(), &attempts, &members).len();
@@ -385,6 +389,21 @@ fn a_lost_host_counts_against_its_task_unless_the_others_are_lost_too() {
 #[test]
 fn a_machine_that_keeps_being_lost_counts_against_a_task_only_once() {
     assert_eq!(losses_held_against_a_task(0, 2), 2);
+}
+
+#[test]
+fn the_victims_of_one_task_do_not_excuse_another() {
+    let (members, mut orphans, mut found) = (Bench::of(13).members, Orphans::default(), 0);
+    orphans.handle_epoch([].into(), false, Duration::ZERO);
+    (0..3).for_each(|task| orphans.handle_suspect(task));
+    for round in 0..4 {
+        let victims = &members.hosts()[1 + 3 * round..][..3];
+        (0..).zip(victims).for_each(|(task, host)| orphans.handle_retry(task, host));
+        let now = Duration::from_secs(1 + round as u64);
+        orphans.handle_epoch(victims.iter().map(|host| host.id).collect(), false, now);
+        found += orphans.review(&(0..3).into(), &Default::default(), &members).len();
+    }
+    assert_eq!(found, 3 * 4);
 }
 
 #[test]

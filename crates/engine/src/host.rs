@@ -110,15 +110,17 @@ pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCo
     thread::abort_on_panic(true);
     trace_if_asked();
     let options = workload.options().clone();
+    let workload = Arc::new(workload);
+    let folders: Vec<_> = workload.output().into_iter().chain([workload.state()]).collect();
     let status =
         process::channel_to_parent().map_err(Into::into).and_then(|channel| match channel {
             Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
-            None => logstep_launcher::once_a_host(&options, || {
+            None => logstep_launcher::once_a_host(&options, &folders, || {
                 allocator::tune(0);
                 // Kills the job's commands if this process dies. It needs a shell, but without one
                 // there are no commands either.
                 let _killer = process::guard_descendants();
-                run_to_end(start::run(Arc::new(workload)))
+                run_to_end(start::run(workload.clone()))
             }),
         });
     status.unwrap_or_else(|error| exit_status(failure(&error)))

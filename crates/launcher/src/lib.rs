@@ -21,7 +21,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -29,7 +29,11 @@ use logstep_collective::view::View;
 use logstep_timing::{POLL, RENDEZVOUS};
 use serde::{Deserialize, Serialize};
 
-use self::{local_ranks::LocalRanks, resources::Resources, task::LauncherRank};
+use self::{
+    local_ranks::{Command, LocalRanks},
+    resources::Resources,
+    task::LauncherRank,
+};
 use crate::options::ClusterOptions;
 
 /// This host's part in a launch.
@@ -42,6 +46,9 @@ pub struct Placement {
     pub names: Vec<String>,
     /// This host's place in the roster.
     pub index: usize,
+    /// Whether a launcher's other hosts have started without this one. Its roster has only itself,
+    /// so it follows their job as a second start of the same command would.
+    pub is_left_out: bool,
     /// Node processes to start.
     pub nodes: u32,
     /// Worker threads of each node.
@@ -53,13 +60,19 @@ pub struct Placement {
 }
 
 /// Runs `host` in one process on each host, however many a launcher has started there. All of them
-/// return its status. Call this before starting any thread.
-pub fn once_a_host(options: &ClusterOptions, host: impl FnOnce() -> ExitCode) -> Result<ExitCode> {
+/// return its status, so they are refused unless they have the same arguments and write the same
+/// `folders`. Call this before starting any thread.
+pub fn once_a_host(
+    options: &ClusterOptions,
+    folders: &[&Path],
+    host: impl FnOnce() -> ExitCode,
+) -> Result<ExitCode> {
+    let command = || Command::of_this_process(folders, options.per_task_options);
     match launched(options) {
         None => Ok(host()),
-        Some(task) if task.local_rank > 0 => local_ranks::stand_by(&task),
+        Some(task) if task.local_rank > 0 => local_ranks::stand_by(&task, command()),
         Some(task) => {
-            let local_ranks = LocalRanks::gather(&task)?;
+            let local_ranks = LocalRanks::gather(&task, command())?;
             let status = host();
             local_ranks.dismiss(status);
             Ok(status)
@@ -107,16 +120,24 @@ pub fn allocated_hosts() -> Option<usize> {
 pub fn host_name(options: &ClusterOptions) -> String {
     let listed = |hosts| roster::from_list(hosts, options.host_index, options.port).ok();
     let entry = options.hosts.as_ref().and_then(|hosts| listed(hosts));
-    entry.map_or_else(machine_name, |mut entry| entry.names.swap_remove(entry.index))
+    let unlisted = || launched(options).map_or_else(machine_name, |task| task.host_name());
+    entry.map_or_else(unlisted, |mut entry| entry.names.swap_remove(entry.index))
 }
 
 /// Finds the other hosts, and divides what the shared files leave of this one among its nodes.
-pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Result<Placement> {
+///
+/// `is_under_way` says whether other hosts are running the job, or have finished it.
+pub fn place(
+    options: &ClusterOptions,
+    state: &Path,
+    shared_bytes: u64,
+    is_under_way: &mut dyn FnMut() -> bool,
+) -> Result<Placement> {
     let task = launched(options);
     let nodes = options.nodes.or(task.as_ref().map(|task| task.local_tasks)).unwrap_or(1);
-    let find_seat = || match (&options.hosts, &task) {
+    let mut find_seat = || match (&options.hosts, &task) {
         (Some(hosts), _) => roster::from_list(hosts, options.host_index, options.port),
-        (None, Some(task)) => HostEntry::launched(task, nodes, options, state),
+        (None, Some(task)) => HostEntry::launched(task, nodes, options, state, is_under_way),
         (None, None) => {
             warn_of_idle_hosts();
             Ok(HostEntry::alone(machine_name(), options.port))
@@ -126,13 +147,27 @@ pub fn place(options: &ClusterOptions, state: &Path, shared_bytes: u64) -> Resul
         Some(file) => series::next(file, state, find_seat)?,
         None => (find_seat()?, None),
     };
+    // Alone and early, it would take the job for itself.
+    if seat.is_left_out && previous_state.is_some() {
+        let look = || Ok(is_under_way().then_some(()));
+        wait_for("the other hosts to start the next job", RENDEZVOUS, look)?;
+    }
     let resources = Resources::of_this_machine();
     resources.memory.check_shared(shared_bytes)?;
     let memory = resources.memory.divided(seat.hosts_on_this_machine());
     let (memory_bytes, threads) =
         Resources { memory, ..resources }.node_size(options, nodes, shared_bytes)?;
-    let HostEntry { roster, names, index } = seat;
-    Ok(Placement { roster, names, index, nodes, threads, memory_bytes, previous_state })
+    let HostEntry { roster, names, index, is_left_out } = seat;
+    Ok(Placement {
+        roster,
+        names,
+        index,
+        is_left_out,
+        nodes,
+        threads,
+        memory_bytes,
+        previous_state,
+    })
 }
 
 impl Placement {
@@ -173,12 +208,13 @@ struct HostEntry {
     roster: Vec<SocketAddr>,
     names: Vec<String>,
     index: usize,
+    is_left_out: bool,
 }
 
 impl HostEntry {
     fn alone(name: String, port: Option<u16>) -> Self {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
-        Self { roster: vec![address], names: vec![name], index: 0 }
+        Self { roster: vec![address], names: vec![name], index: 0, is_left_out: false }
     }
 
     fn launched(
@@ -186,6 +222,7 @@ impl HostEntry {
         nodes: u32,
         options: &ClusterOptions,
         state: &Path,
+        is_under_way: &mut dyn FnMut() -> bool,
     ) -> Result<Self> {
         // Choose the address even if this host is alone, so that a wrong --interface shows in the
         // smallest test run.
@@ -193,8 +230,10 @@ impl HostEntry {
         if task.tasks == task.local_tasks {
             return Ok(Self::alone(task.host_name(), options.port));
         }
-        let mut seat = rendezvous::meet(state, task, address)?;
-        address::separate_on_loopback(&mut seat.roster);
+        let mut seat = rendezvous::meet(state, task, address, options.start_wait, is_under_way)?;
+        if seat.roster.len() > 1 {
+            address::separate_on_loopback(&mut seat.roster);
+        }
         Ok(seat)
     }
 
@@ -221,18 +260,18 @@ fn warn_of_idle_hosts() {
 }
 
 /// Polls `look` at growing intervals.
-fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+fn wait_for<T>(
+    what: &str,
+    limit: Duration,
+    mut look: impl FnMut() -> Result<Option<T>>,
+) -> Result<T> {
     let began = Instant::now();
     loop {
         if let Some(found) = look()? {
             return Ok(found);
         }
         let waited = began.elapsed();
-        ensure!(
-            waited < RENDEZVOUS,
-            "waited {} in vain for {what}",
-            humantime::format_duration(RENDEZVOUS)
-        );
+        ensure!(waited < limit, "waited {} in vain for {what}", humantime::format_duration(limit));
         thread::sleep(POLL.having_waited(waited));
     }
 }

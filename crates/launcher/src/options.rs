@@ -83,12 +83,19 @@ pub struct ClusterOptions {
     pub overwrite: bool,
 
     /// How long to wait for every host before starting; a later one joins the running job
+    ///
+    /// Under srun or mpirun it counts from the latest host that has come, and a later one only
+    /// stands by.
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     pub start_wait: Duration,
 
     /// A file of this host's own, empty at first, in which a script's jobs pass on the list of hosts
     #[arg(long, value_name = "FILE", hide = true)]
     pub series: Option<PathBuf>,
+
+    /// The job's own options whose values differ between the tasks that a launcher starts.
+    #[arg(skip)]
+    pub per_task_options: &'static [&'static str],
 
     /// Check the inputs and the file system, print the plan, and run nothing
     #[arg(long)]

@@ -9,6 +9,11 @@
 //! collects every answer. The first host then posts the list of answers in place of the call. A
 //! host accepts only a list that has its own nonce in it, so nothing left by an earlier launch can
 //! mislead it.
+//!
+//! Any host may fail to start, the first too. So once the answers have stopped for `--start-wait`,
+//! the list is posted with those that have come, if they are most of the tasks. And a host that sees
+//! nothing happen for longer makes a call of its own, which replaces any other. That is also how a
+//! host that comes too late finds out: few answer it, and the job is under way.
 
 use std::{
     fmt, fs,
@@ -16,83 +21,177 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     str::FromStr,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use logstep_store::storage::is_local;
+use logstep_timing::{POLL, RENDEZVOUS};
 use serde::{Deserialize, Serialize};
 
 use super::{HostEntry, task::LauncherRank, wait_for};
 
-/// Finds all hosts, and lists them in the order of their ranks.
-pub(super) fn meet(state: &Path, task: &LauncherRank, address: SocketAddr) -> Result<HostEntry> {
+/// Finds the hosts, and lists them in the order of their ranks.
+pub(super) fn meet(
+    state: &Path,
+    task: &LauncherRank,
+    address: SocketAddr,
+    start_wait: Duration,
+    is_under_way: &mut dyn FnMut() -> bool,
+) -> Result<HostEntry> {
     let (rank, tasks, nonce) = (task.rank, task.local_tasks, fastrand::u64(..));
-    let mine = &HostAnswer { rank, tasks, nonce, address, name: task.host_name() };
-    let board = Board { dir: state.join("rendezvous"), job: task.job };
-    let answers =
-        if task.rank == 0 { collect(&board, mine, task.tasks) } else { answer(&board, mine) };
-    let answers = answers.with_context(|| {
-        format!("cannot meet the other hosts in {}, which all must share", board.dir.display())
-    })?;
-    let index = answers.iter().position(|answer| answer == mine).expect("the list was checked");
-    let (roster, names) = answers.into_iter().map(|answer| (answer.address, answer.name)).unzip();
-    Ok(HostEntry { roster, names, index })
+    let mut meeting = Meeting {
+        board: Board { dir: state.join("rendezvous"), job: task.job, writer: nonce },
+        mine: HostAnswer { rank, tasks, nonce, address, name: task.host_name() },
+        all_tasks: task.tasks.into(),
+        patience: start_wait.max(2 * POLL.limit),
+        latest: (None, Instant::now()),
+        own_file: None,
+    };
+    let entry = meeting.attend(is_under_way);
+    meeting.withdraw();
+    entry.with_context(|| {
+        let dir = meeting.board.dir.display();
+        format!(
+            "cannot meet the other hosts in {dir}, which all must share, for one and the same job"
+        )
+    })
 }
 
-/// The first host's part.
-fn collect(board: &Board, mine: &HostAnswer, tasks: u32) -> Result<Vec<HostAnswer>> {
-    let tray = board.tray(mine.nonce);
-    fs::create_dir_all(&tray)?;
-    let own_file = tray.join(mine.to_string());
-    fs::File::create(&own_file)?;
-    board.post(&Post::Call(mine.nonce))?;
-    let answers = wait_for("every host to start", || {
-        let names = fs::read_dir(&tray)?.collect::<io::Result<Vec<_>>>()?;
-        let answers = names.iter().filter_map(|name| name.file_name().to_str()?.parse().ok());
-        let mut answers: Vec<HostAnswer> = answers.collect();
-        answers.sort_unstable();
-        let answered: u64 = answers.iter().map(|answer| u64::from(answer.tasks)).sum();
-        Ok((answered >= tasks.into() && answers.contains(mine)).then_some(answers))
-    })?;
-    board.post(&Post::List(answers.clone()))?;
-    tidy(&own_file);
-    Ok(answers)
+/// One host's part.
+struct Meeting {
+    board: Board,
+    mine: HostAnswer,
+    all_tasks: u64,
+    /// How long a caller waits for one more answer.
+    patience: Duration,
+    /// What is on the board, and when this host first saw it.
+    latest: (Option<Post>, Instant),
+    own_file: Option<PathBuf>,
 }
 
-/// Every other host's part.
-fn answer(board: &Board, mine: &HostAnswer) -> Result<Vec<HostAnswer>> {
-    let mut own_file = None;
-    let answers = wait_for("every host to start", || {
-        match board.read()? {
-            Some(Post::List(answers)) if answers.contains(mine) => return Ok(Some(answers)),
-            Some(Post::Call(nonce)) => {
-                let file = board.tray(nonce).join(mine.to_string());
-                if own_file.as_ref() != Some(&file) {
-                    own_file = unless_absent(fs::File::create(&file))?.map(|_| file);
-                }
+impl Meeting {
+    fn attend(&mut self, is_under_way: &mut dyn FnMut() -> bool) -> Result<HostEntry> {
+        if self.mine.rank == 0 {
+            self.call()?;
+        }
+        wait_for("most hosts to start", RENDEZVOUS + 4 * self.patience, || self.look(is_under_way))
+    }
+
+    fn look(&mut self, is_under_way: &mut dyn FnMut() -> bool) -> Result<Option<HostEntry>> {
+        let post = self.board.read()?;
+        if post.is_some() && post != self.latest.0 {
+            self.latest = (post.clone(), Instant::now());
+        }
+        match post {
+            Some(Post::Call { nonce, answers }) if nonce == self.mine.nonce => {
+                let Some(next) = self.collect(answers, is_under_way)? else { return Ok(None) };
+                self.board.post(&next)?;
+                return Ok(self.entry(&next));
             }
+            Some(post) if let Some(entry) = self.entry(&post) => return Ok(Some(entry)),
+            _ if self.latest.1.elapsed() >= self.wait_before_calling() => self.call()?,
+            Some(Post::Call { nonce, .. }) => self.answer(nonce)?,
             _ => {}
         }
         Ok(None)
-    })?;
-    own_file.as_deref().map(tidy);
-    Ok(answers)
-}
+    }
 
-/// The last host to leave removes the folder.
-fn tidy(own_file: &Path) {
-    _ = fs::remove_file(own_file);
-    _ = own_file.parent().map(fs::remove_dir);
+    /// A standing call gets the time to end. Lower ranks go first, so that few call at once.
+    fn wait_before_calling(&self) -> Duration {
+        let has_call = matches!(self.latest.0, Some(Post::Call { .. }));
+        self.patience * (1 + u32::from(has_call)) + 2 * POLL.limit * self.mine.rank.max(1).ilog2()
+    }
+
+    fn call(&mut self) -> Result<()> {
+        let nonce = self.mine.nonce;
+        fs::create_dir_all(self.board.tray(nonce))?;
+        self.answer(nonce)?;
+        self.latest.1 = Instant::now();
+        self.board.post(&Post::Call { nonce, answers: 1 })
+    }
+
+    fn answer(&mut self, nonce: u64) -> Result<()> {
+        let file = self.board.tray(nonce).join(self.mine.to_string());
+        if self.own_file.as_ref() != Some(&file) {
+            self.withdraw();
+            self.own_file = unless_absent(fs::File::create(&file))?.map(|_| file);
+        }
+        Ok(())
+    }
+
+    /// The last host to leave a folder removes it.
+    fn withdraw(&mut self) {
+        if let Some(file) = self.own_file.take() {
+            _ = fs::remove_file(&file);
+            _ = file.parent().map(fs::remove_dir);
+        }
+    }
+
+    /// What the caller has to post, if anything. It has counted `known` answers so far.
+    fn collect(
+        &mut self,
+        known: usize,
+        is_under_way: &mut dyn FnMut() -> bool,
+    ) -> Result<Option<Post>> {
+        let nonce = self.mine.nonce;
+        // A cache may have shown it another call, or this one after it was replaced.
+        fs::create_dir_all(self.board.tray(nonce))?;
+        self.answer(nonce)?;
+        let names = fs::read_dir(self.board.tray(nonce))?.collect::<io::Result<Vec<_>>>()?;
+        let answers = names.iter().filter_map(|name| name.file_name().to_str()?.parse().ok());
+        let mut answers: Vec<HostAnswer> = answers.collect();
+        answers.sort_unstable();
+        let tasks: u64 = answers.iter().map(|answer| u64::from(answer.tasks)).sum();
+        // A host that lacks the mount meets only itself, in a folder of its own.
+        let is_shared = answers.len() > 1 || !is_local(&self.board.dir);
+        Ok(if !answers.contains(&self.mine) {
+            None
+        } else if tasks >= self.all_tasks {
+            Some(Post::List(answers))
+        } else if answers.len() != known {
+            Some(Post::Call { nonce, answers: answers.len() })
+        } else if self.latest.1.elapsed() < self.patience {
+            None
+        } else if 2 * tasks <= self.all_tasks && is_under_way() {
+            Some(Post::TooLate(answers))
+        } else {
+            (2 * tasks >= self.all_tasks && is_shared).then_some(Post::List(answers))
+        })
+    }
+
+    /// This host's place, if the post gives it one.
+    fn entry(&self, post: &Post) -> Option<HostEntry> {
+        let (hosts, is_left_out) = match post {
+            Post::List(answers) => (&answers[..], false),
+            Post::TooLate(answers) if answers.contains(&self.mine) => {
+                (std::slice::from_ref(&self.mine), true)
+            }
+            _ => return None,
+        };
+        let index = hosts.iter().position(|answer| *answer == self.mine)?;
+        let (roster, names) = hosts.iter().map(|host| (host.address, host.name.clone())).unzip();
+        Some(HostEntry { roster, names, index, is_left_out })
+    }
 }
 
 struct Board {
     dir: PathBuf,
     job: u64,
+    /// Tells this host's drafts from the others'.
+    writer: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Post {
-    Call(u64),
+    /// The count of answers shows that the caller is still at work.
+    Call {
+        nonce: u64,
+        answers: usize,
+    },
     List(Vec<HostAnswer>),
+    /// The job has started without these.
+    TooLate(Vec<HostAnswer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,7 +213,7 @@ impl Board {
     }
 
     fn post(&self, post: &Post) -> Result<()> {
-        let draft = self.file().with_extension("draft");
+        let draft = self.file().with_extension(format!("draft-{:016x}", self.writer));
         fs::write(&draft, postcard::to_stdvec(post)?)?;
         Ok(fs::rename(draft, self.file())?)
     }
@@ -161,7 +260,7 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
-    use std::{thread, time::Duration};
+    use std::thread;
 
     use super::*;
 
@@ -180,7 +279,7 @@ mod tests {
                 slurm_host: None,
             };
             thread::sleep(Duration::from_millis(if host == 0 { 30 } else { 0 }));
-            let seat = meet(state, &task, address(host)).unwrap();
+            let seat = meet(state, &task, address(host), RENDEZVOUS, &mut || false).unwrap();
             assert_eq!((&seat.roster, seat.index), (&roster, host as usize));
         };
         thread::scope(|scope| (0..hosts).for_each(|index| _ = scope.spawn(move || host(index))));
@@ -197,10 +296,37 @@ mod tests {
     #[test]
     fn a_call_whose_host_died_misleads_nobody() {
         let state = tempfile::tempdir().unwrap();
-        let board = Board { dir: state.path().join("rendezvous"), job: 1 };
+        let board = Board { dir: state.path().join("rendezvous"), job: 1, writer: 7 };
         fs::create_dir_all(board.tray(7)).unwrap();
         fs::write(board.tray(7).join("2,2,99,127.0.0.9:1,h9"), "").unwrap();
-        board.post(&Post::Call(7)).unwrap();
+        board.post(&Post::Call { nonce: 7, answers: 1 }).unwrap();
         launch(state.path(), 3, 80);
+    }
+
+    #[test]
+    fn too_few_hosts_never_start_by_themselves() {
+        // The second is a host with most of the tasks, in a folder that may be its own.
+        for (hosts, tasks_each) in [(2u32, 2), (1, 4)] {
+            let state = tempfile::tempdir().unwrap();
+            let mut meetings: Vec<_> = (0..hosts)
+                .map(|rank| Meeting {
+                    board: Board { dir: state.path().to_owned(), job: 1, writer: rank.into() },
+                    mine: format!("{rank},{tasks_each},{rank},127.0.0.1:1,h").parse().unwrap(),
+                    all_tasks: if hosts == 1 { 5 } else { 9 },
+                    patience: if rank == 0 { Duration::ZERO } else { RENDEZVOUS },
+                    latest: (None, Instant::now()),
+                    own_file: None,
+                })
+                .collect();
+            meetings[0].call().unwrap();
+            let mut round = |is_under_way: bool| -> Vec<_> {
+                let look = |it: &mut Meeting| it.look(&mut || is_under_way).unwrap();
+                meetings.iter_mut().map(look).map(|seat| Some(seat?.is_left_out)).collect()
+            };
+            if is_local(state.path()) {
+                assert!((0..5).flat_map(|_| round(false)).all(|seat| seat.is_none()));
+                assert!(hosts == 1 || round(true) == [Some(true); 2]);
+            }
+        }
     }
 }

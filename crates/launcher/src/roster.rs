@@ -35,7 +35,7 @@ pub(super) fn from_list(list: &str, index: Option<usize>, port: Option<u16>) -> 
             bail!("`{other}` and `{entry}` in --hosts are both {address}: give each its own port");
         }
     }
-    Ok(HostEntry { roster, index, names: entries })
+    Ok(HostEntry { roster, index, names: entries, is_left_out: false })
 }
 
 fn split_port(entry: &str, default: u16) -> Result<(&str, u16)> {

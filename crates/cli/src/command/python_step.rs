@@ -20,9 +20,10 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(mut self) -> Result<ExitCode> {
         // The workers die with their script, and a host without them could only fail its tasks.
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        self.cluster.per_task_options = &["--workers", "--inputs", "--series"];
         Ok(logstep_engine::run(Step::new(self.step), &self.output, &self.cluster))
     }
 }

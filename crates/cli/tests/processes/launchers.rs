@@ -3,7 +3,7 @@
 use std::{fs, process};
 
 use crate::{
-    harness::{Job, MIB, Pipeline, data, machine, wait_until},
+    harness::{Host, Job, MIB, Pipeline, data, machine, wait_until},
     python::PYTHON,
 };
 
@@ -131,6 +131,101 @@ fn every_task_of_a_host_exits_as_the_first_does() {
     let noted = [&MPIRUN[..], &["-np", "3", "sh", "-c", note, "sh"]].concat();
     job.start_under(&noted, "").wait().assert_success();
     assert_eq!(job.sh("cat statuses"), "1\n1\n1\n");
+}
+
+#[test]
+fn tasks_that_were_given_different_jobs_are_all_refused() {
+    let job = Job::grouping(b"line\n");
+    job.sh("cp in0 in1 && cp in0 in2");
+    let mpirun = MPIRUN.join(" ");
+    for differing in ["--input in$r --output out", "--input in0 --output out$r"] {
+        let task =
+            format!("r=$OMPI_COMM_WORLD_RANK; logstep stream {differing} 2>&1; echo $? >>ends");
+        let said = job.sh(&format!("rm -f ends; {mpirun} -np 3 sh -c '{task}'"));
+        assert_eq!(job.sh("cat ends"), "1\n1\n1\n", "{said}");
+        assert!(said.contains("different commands"), "{said}");
+    }
+    let threads = r#"exec "$@" --threads $((OMPI_COMM_WORLD_RANK + 1))"#;
+    job.finish([
+        job.start_under(&[&MPIRUN[..], &["-np", "2", "sh", "-c", threads, "sh"]].concat(), "")
+    ]);
+}
+
+#[test]
+fn a_host_that_never_starts_is_left_out_and_a_late_one_stands_by() {
+    for missing in [0, 2] {
+        let (job, step) = (Job::paced(&data::skewed(MIB), 10), Step::new(3, 1));
+        let start = |rank| step.start(&job, rank, "--threads 1 --start-wait 1s");
+        job.allow(0);
+        let mut hosts: Vec<_> = (0..3).filter(|&rank| rank != missing).map(start).collect();
+        wait_until("the others run the job", || job.count("live_nodes") == 2);
+        hosts.push(start(missing));
+        let said = || fs::read_to_string(job.path("host-2.log")).unwrap();
+        wait_until("the late host knows", || said().contains("came too late"));
+        assert!(!hosts[2].has_exited());
+        job.allow_all();
+        job.finish(hosts);
+    }
+}
+
+#[test]
+fn another_user_who_takes_the_socket_of_a_host_s_tasks_keeps_nobody_out() {
+    const SQUAT: &str = "import socket, sys, time
+taken = socket.socket(socket.AF_UNIX)
+taken.bind('\\0' + sys.argv[1])
+taken.listen(0)
+print('taken', file=sys.stderr, flush=True)
+time.sleep(3600)";
+    if !machine::have_root() {
+        return;
+    }
+    let (job, step) = (Job::grouping(b"line\n"), Step::new(1, 2));
+    let first = step.start(&job, 0, "");
+    let listed = format!("ss -Hxlp | grep pid={}, | grep -o 'logstep/[^ ]*' || true", first.pid());
+    wait_until("the first task listens", || !job.sh(&listed).is_empty());
+    let name = job.sh(&listed);
+    first.kill();
+
+    let mut squat = process::Command::new("/usr/bin/setpriv");
+    squat.args(["--reuid=65534", "--regid=65534", "--clear-groups", "--pdeathsig=KILL"]);
+    squat.args(["/usr/bin/python3", "-c", SQUAT, name.trim()]).current_dir("/");
+    let _squatter = Host::spawn(&mut squat, job.path("squatter"));
+    wait_until("the name is taken", || job.sh("cat squatter") == "taken\n");
+    job.finish([1, 0].map(|rank| step.start(&job, rank, "")));
+}
+
+#[test]
+fn hosts_of_one_machine_go_by_slurm_s_names() {
+    let said = Job::new().sh(&format!("env {} logstep python-host", Step::new(2, 1).variables(1)));
+    assert!(said.contains(r#""name":"h1""#), "{said}");
+}
+
+/// What srun tells its tasks, so that a test can start them one by one.
+struct Step {
+    id: u32,
+    hosts: u32,
+    tasks_each: u32,
+}
+
+impl Step {
+    fn new(hosts: u32, tasks_each: u32) -> Self {
+        Self { id: fastrand::u32(..), hosts, tasks_each }
+    }
+
+    fn variables(&self, rank: u32) -> String {
+        let Self { id, hosts, tasks_each } = self;
+        let (host, local_rank, tasks) = (rank / tasks_each, rank % tasks_each, hosts * tasks_each);
+        format!(
+            "SLURM_JOB_ID={id} SLURM_PROCID={rank} SLURM_LOCALID={local_rank} SLURM_NODEID={host} \
+             SLURM_STEP_NUM_TASKS={tasks} SLURM_STEP_TASKS_PER_NODE={} SLURMD_NODENAME=h{host}",
+            vec![tasks_each.to_string(); *hosts as usize].join(",")
+        )
+    }
+
+    fn start(&self, job: &Job, rank: u32, options: &str) -> Host {
+        let command = format!("env {}", self.variables(rank));
+        job.start_under(&command.split(' ').collect::<Vec<_>>(), options)
+    }
 }
 
 /// Drives `rig/slurm.sh`.

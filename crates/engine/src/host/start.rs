@@ -31,7 +31,10 @@ use super::{
     signals::StopSignals,
     storage_threads::{LogClient, may_pass},
 };
-use crate::{state::files, status};
+use crate::{
+    state::files,
+    status::{self, State, Status},
+};
 
 /// Descriptors that a host needs beside one for each node.
 const SPARE_DESCRIPTORS: u64 = 256;
@@ -133,7 +136,8 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 /// `None` if the job is finished already.
 fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
-    let log_status = explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
+    let mut log_status =
+        explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
     if log_status.ending == Some(Ending::Complete) {
         workload.warn_of_earlier_output();
         return Ok(None);
@@ -143,7 +147,19 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         workload.options(),
         workload.meeting_place(),
         workload.shared_bytes(),
+        &mut || is_under_way(&mut log_client),
     )?;
+    if placement.is_left_out {
+        log_status = first_look(&mut log_client)?;
+        if log_status.ending == Some(Ending::Complete) {
+            return Ok(None);
+        }
+        let host = placement.host_name();
+        process::print_line(&format!(
+            "logstep: warning: the job has started without {host}, which came too late and only \
+             stands by. A longer --start-wait would wait for it"
+        ));
+    }
     log_client.learn_names(&placement);
     let mut secret = secret::obtain(workload.state())?;
     log_client.secret = Some(secret);
@@ -162,6 +178,13 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let may_discard = workload.options().overwrite && log_status.opening.is_some();
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
     Ok(Some(Findings { log_client, log_status, placement, absent, secret, state_is_new }))
+}
+
+/// Whether other hosts are known to be at work on the job, or to have finished it.
+fn is_under_way(log_client: &mut LogClient) -> bool {
+    let is_at_work = |status: Status| status.state == State::Running && status.live_nodes > 0;
+    status::read(log_client.workload.state()).is_ok_and(is_at_work)
+        || log_client.first_look().is_ok_and(|log| log.ending == Some(Ending::Complete))
 }
 
 /// The other seats that the previous job of a series ended without. If its log cannot be read, this

@@ -162,7 +162,7 @@ class _Dispatcher:
         ):
             other.close()
         _inherited.separate(self._inherited)
-        _let_children_stop()
+        _stops.keep_from_children(signal.SIGTERM)
         # A launcher may have bound the script to one core, and lent the node the others.
         with suppress(OSError):
             os.sched_setaffinity(0, os.sched_getaffinity(node_process))
@@ -220,20 +220,3 @@ def _ignore_stops() -> None:
         signal.signal(stop, lambda *_: None)
     # Outside the terminal's own process group, a `print` might otherwise stop the worker.
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
-
-
-def _let_children_stop() -> None:
-    """A `Pool` ends its forks with SIGTERM, which may come before one has run its first line."""
-
-    def unblock() -> None:
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-
-    def in_child() -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        unblock()
-
-    os.register_at_fork(
-        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
-        after_in_parent=unblock,
-        after_in_child=in_child,
-    )

@@ -22,23 +22,43 @@ def stop() -> NoReturn:
 
 def heed() -> None:
     """Between steps all work is saved, so the script can stop at once. Its own handlers stay."""
-    script = os.getpid()
-
-    def handle(number: int, _: Any) -> None:
-        if os.getpid() == script:
-            stop()
-        signal.signal(number, signal.SIG_DFL)
-        signal.raise_signal(number)
-
-    def ignore(number: int) -> None:
-        """Python is about to exit with the script's own status, and drops its handlers first."""
-        if os.getpid() == script and signal.getsignal(number) is handle:
-            signal.signal(number, signal.SIG_IGN)
-
     for number in _signals():
         if signal.getsignal(number) == signal.SIG_DFL:
-            signal.signal(number, handle)
-            atexit.register(ignore, number)
+            signal.signal(number, _stop_now)
+            atexit.register(_ignore, number)
+            keep_from_children(number)
+
+
+def keep_from_children(number: int) -> None:
+    """Gives forks the default action in place of the signal's present handler.
+
+    A `Pool` ends its forks with SIGTERM, which may come before one has run its first line.
+    """
+    handler = signal.getsignal(number)
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [number])
+
+    def in_child() -> None:
+        if signal.getsignal(number) is handler:
+            signal.signal(number, signal.SIG_DFL)
+        unblock()
+
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [number]),
+        after_in_parent=unblock,
+        after_in_child=in_child,
+    )
+
+
+def _stop_now(*_: Any) -> None:
+    stop()
+
+
+def _ignore(number: int) -> None:
+    """Python is about to exit with the script's own status, and drops its handlers first."""
+    if signal.getsignal(number) is _stop_now:
+        signal.signal(number, signal.SIG_IGN)
 
 
 @contextmanager

@@ -152,6 +152,9 @@ def test_status_0_is_not_given_without_an_output(run):
 @pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGINT])
 def test_a_stop_between_steps_gives_75(start, stop):
     script = start("""
+        import signal
+        # A shell starts its background jobs with Ctrl-C ignored.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
         with logstep.Job("out", threads=1) as job:
             job.run([(0, 0)])
             open("ran", "w").write("first")
@@ -160,3 +163,16 @@ def test_a_stop_between_steps_gives_75(start, stop):
     await_true(ran)
     script.send_signal(stop)
     assert script.wait(60) == 75
+
+
+def test_a_fork_of_the_script_dies_of_a_stop_that_comes_before_its_first_line(run):
+    said = run("""
+        with logstep.Job("out", threads=1):
+            for _ in range(50):
+                if (child := os.fork()) == 0:
+                    time.sleep(60)
+                    os._exit(0)
+                os.kill(child, 15)
+                print(os.waitpid(child, 0)[1])
+    """)
+    assert set(said.split()) == {"15"}

@@ -8,8 +8,8 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# The second version, and a late commit of the third.
-COMMITS = ["40ce9da", "8d07e4a"]
+# The second version, and the last commit before format 8.
+COMMITS = ["40ce9da", "bc4a6a6"]
 
 
 def build(commit):

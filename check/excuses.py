@@ -35,9 +35,19 @@ def hosts_struck(events, absence):
     return set().union(*(side for side in sides if len(side) == min(map(len, sides))))
 
 
+def hosts_hidden(events, absence, host):
+    """The hosts whose word one fault kept from `host`."""
+    for cut in select(events, "network"):
+        sides = [set(side) - {"fs"} for side in cut["sides"]]
+        if absence["since"] <= cut["t"] < absence["t"] and all(sides):
+            return set().union(*(b for a, b in (sides, sides[::-1]) if host in a))
+    return hosts_struck(events, absence)
+
+
 def hosts_away(events, since, until):
-    """The hosts that a fault struck at any time in between."""
-    absences = [it for it in select(events, "absence") if it["since"] <= until and it["t"] >= since]
+    """The hosts that a fault struck at any time in between. A stall of the server strikes none."""
+    absences = select(events, "absence", stall=None)
+    absences = [it for it in absences if it["since"] <= until and it["t"] >= since]
     return set().union(*(hosts_struck(events, absence) for absence in absences))
 
 
@@ -53,9 +63,10 @@ def was_out_of_touch(events, number, absence):
 
 
 def could_not_agree(events, end):
-    """`--overwrite` needs more than half of the hosts, and two at least (docs/workflows.md).
+    """`--overwrite` needs more than half of the hosts (docs/workflows.md). A minority may refuse.
 
-    So a host may refuse if too few were in touch during this step, or if it was not one of them.
+    A host is in one only if, just before it refused, too many others were down or out of order,
+    or it was cut off from them. Its own pause, or its own cut from storage, is no reason.
     """
     when, words = last_words(events, end)
     if "most of the hosts have started" not in words:
@@ -63,42 +74,61 @@ def could_not_agree(events, end):
     command = select(events, "command", command=end["command"])[0]
     lines = select(events, "stderr", command=end["command"])
     began = max([command["t"], *(it["t"] for it in lines if "has returned" in it["text"])])
-    roster = command["line"][command["line"].index("--hosts") + 1].split(",")
+    lately, host = max(began, when - REACTION_SECONDS), command["host"]
     # Hosts are started, and refuse, within a second of each other.
-    present = hosts_up(events, began + 1, when - 1) - hosts_away(events, began, when)
-    return command["host"] not in present or len(present) < max(2, len(roster) // 2 + 1)
+    others = hosts_up(events, began + 1, when - 1) - {host}
+    for absence in select(events, "absence", stall=None):
+        if absence["since"] <= when and absence["t"] >= lately:
+            others -= hosts_hidden(events, absence, host)
+    roster = command["line"][command["line"].index("--hosts") + 1].split(",")
+    return 2 * (1 + len(others)) <= len(roster)
 
 
-def had_wrong_mount(events, end):
-    """A host with a wrong mount is excluded, and exits with the others (docs/operating.md).
+def was_last_or_outside(events, end):
+    """A host whose storage is wrong is excluded, and exits with the others (docs/operating.md).
 
-    It may fail, naming the folder, only if it is the last host or had not yet joined. So may a
-    script in Python, which has to read each step's result, if it says to check the mount.
+    It may fail, naming the folder, only if no sound host is left, or if it has never seen the
+    state folder and so cannot prove itself to the others. A script in Python may also fail once
+    the step is over, since it cannot read the result.
     """
     job, command = select(events, "job")[0], select(events, "command", command=end["command"])[0]
     when, words = last_words(events, end)
-    spoilt = [it["t"] for it in select(events, "mount", host=command["host"]) if it["t"] < when]
-    if job["shared"] not in words or not spoilt:
+    harms = [it for it in select(events, "bad storage", host=command["host"]) if it["t"] < when]
+    if job["shared"] not in words or not harms:
         return False
-    absences = [it["t"] for it in select(events, "absence") if it["t"] > spoilt[-1]]
-    if not command["t"] < min(absences, default=math.inf) > when - REACTION_SECONDS:
+    cures = [it["t"] for it in select(events, "absence") if it["t"] > harms[-1]["t"]]
+    if not command["t"] < min(cures, default=math.inf) > when - REACTION_SECONDS:
         return False
-    if job["workload"].endswith("Python") and "mount" in words:
+    lines = [it for it in select(events, "stderr") if it["t"] > command["t"]]
+    epochs = [it["t"] for it in lines if re.search(r"epoch \d+:", it["text"])]
+    if harms[-1]["hides_state"] and harms[-1]["t"] < min(epochs, default=math.inf):
         return True
-    epochs = [it["t"] for it in select(events, "stderr") if re.search(r"epoch \d+:", it["text"])]
-    joined = min((t for t in epochs if t > command["t"]), default=math.inf)
-    others = hosts_up(events, max(t for t in [0, *epochs] if t < when), when)
-    others -= hosts_away(events, when - REACTION_SECONDS, when) | {command["host"]}
-    return spoilt[-1] < joined or not others
+    returns = [it["t"] for it in lines if "has returned" in it["text"]]
+    if any(harms[-1]["t"] - REACTION_SECONDS < t < when + REACTION_SECONDS for t in returns):
+        return True
+    others = hosts_up(events, when, when - 1) - {command["host"]}
+    return not others - hosts_away(events, when - REACTION_SECONDS, when)
+
+
+def had_nothing_to_save(events, end):
+    """A signal may find no handler as a program starts, or once a script has left its job."""
+    if end["output"]:
+        return True
+    number = end["command"]
+    said = [it for it in select(events, "stderr", command=number) if "logstep: " in it["text"]]
+    return not said and not select(events, "mapper start", command=number)
 
 
 def is_trial(events, start):
     """While a host is excluded for its tasks, its trial may repeat saved ones (docs/operating.md).
 
-    That is the task that failed there or, if its processor is slow, any.
+    That is the task that failed there. Others pass only on a host that the check itself slowed.
     """
     lines = select(events, "stderr", command=start["command"])
     said = [line["text"] for line in lines if line["t"] < start["t"]]
     news = [text for text in said if re.search("this host (is excluded|has passed)", text)]
-    reason = f"is excluded .*(succeed on other hosts: task {start['task']} |its processor or)"
+    reason = f"is excluded .*succeed on other hosts: task {start['task']} "
+    crawls = select(events, "ailment", host=host_of(events, start["command"]), what="crawl")
+    if any(crawl["t"] < start["t"] for crawl in crawls):
+        reason += "|is excluded .*its processor or"
     return bool(news and re.search(reason, news[-1]))

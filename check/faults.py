@@ -1,6 +1,7 @@
 """The faults. Each takes the job, does its harm, and ends any part of it that is temporary."""
 
 import contextlib
+import errno
 import glob
 import os
 import signal
@@ -220,7 +221,8 @@ def sever(job, verb, *sides, wait=linger):
     job.site.order(verb, *(",".join(map(str, side)) for side in sides))
     wait(job)
     job.site.heal()
-    job.record.add("absence", since=since, commands=[command.number for command in job.commands])
+    numbers, stall = [command.number for command in job.commands], verb == "stall" or None
+    job.record.add("absence", since=since, commands=numbers, stall=stall)
 
 
 def others(job, hosts):
@@ -300,63 +302,119 @@ def crawl(command, healed):
         time.sleep(0.02)
 
 
-def sicken_several(job):
-    """Two or three hosts each get an ailment, for a while or until the job is done."""
-    rng, healed, since = job.rng, threading.Event(), time.time()
-    running = job.running()
-    sick = rng.sample(running, min(rng.choice([2, 3]), len(running) // 2))
-    for command in sick:
-        ailment = rng.choice(["throttle 1", "lose 10", "lose 30", "choke 0", "choke 50", "crawl"])
+def sicken(job, ailments):
+    """Each command's host has its ailment, mostly until the others have finished the job."""
+    healed, since = threading.Event(), time.time()
+    for command, ailment in ailments.items():
         job.record.add("ailment", host=command.host, what=ailment)
         if ailment == "crawl":
             threading.Thread(target=crawl, args=[command, healed]).start()
         else:
             job.site.order(*ailment.split(), command.host)
-    if rng.random() < 0.5:
-        time.sleep(rng.choice([3, 10, 25]))
+    if job.rng.random() < 0.2:
+        time.sleep(job.rng.choice([3, 10, 25]))
     else:
-        lost = {command.host for command in sick}
+        lost = {command.host for command in ailments}
 
         def over():
             return job.is_done() or {command.host for command in job.running()} <= lost
 
         if not wait_until(over, 2 * job.patience):
-            job.record.add("stuck", lost=[c.number for c in sick], seconds=2 * job.patience)
+            job.record.add("stuck", lost=[c.number for c in ailments], seconds=2 * job.patience)
     healed.set()
     job.site.heal()
-    for command in sick:
+    for command in ailments:
         job.site.order("throttle", 10000, command.host)
-    job.record.add("absence", since=since, commands=[command.number for command in sick])
+    job.record.add("absence", since=since, commands=[command.number for command in ailments])
 
 
-def drop_mount(job):
-    """A host's mount goes, or something hides all or part of it, for a while or to the end."""
-    rng, command, since = job.rng, victim(job), time.time()
-    shared, state = job.site.shared, job.state
+def sicken_several(job):
+    """Up to three hosts, and at most half."""
+    running = job.running()
+    sick = job.rng.sample(running, min(job.rng.choice([2, 3]), len(running) // 2))
+    ailments = ["throttle 1", "lose 10", "lose 30", "choke 0", "choke 50", "crawl"]
+    sicken(job, {command: job.rng.choice(ailments) for command in sick})
+
+
+def hang_writes(job):
+    sicken(job, {victim(job): "choke 0"})
+
+
+@contextlib.contextmanager
+def wrong_mount(job, host):
+    """A host's mount goes, or something hides all or part of it."""
+    rng, shared, state = job.rng, job.site.shared, job.state
     copy = job.folder / f"copy-{len(job.record.events)}"
-    part = rng.choice([state, state, *(state / name for name in ("runs", "log", "out"))])
+    inputs = [shared / "inputs", *sorted(filter(Path.is_dir, shared.glob("inputs/*/*")))]
+    parts = [state, state, *(state / name for name in ("runs", "log", "out")), rng.choice(inputs)]
+    part = rng.choice(parts + 2 * [state.parent, job.output.parent] * job.is_apart)
     fresh = f"{sites.FILESERVER} mount {sites.SERVER} {shared} -o nonempty"
-    hide = "mount -t tmpfs none"
-    harm, cure = rng.choice(
+    hide, drop = "mount -t tmpfs none", f"umount -l {shared}"
+    place, harm, cure = rng.choice(
         [
-            (f"umount -l {shared} && {hide} {shared}", f"umount -l {shared}; setsid {fresh}"),
-            (f"umount -l {shared} && setsid {fresh}", "true"),
-            (f"{hide} {shared}", f"umount -l {shared}"),
-            (f"{hide} {part}", f"umount -l {part}"),
-            (f"cp -a {part} {copy}; mount --bind {copy} {part}", f"umount -l {part}"),
+            (shared, f"{drop} && {hide} {shared}", f"{drop}; setsid {fresh}"),
+            (shared, f"{drop} && setsid {fresh}", "true"),
+            (shared, f"{hide} {shared}", drop),
+            *2 * [(part, f"{hide} {part}", f"umount -l {part}")],
+            (part, f"cp -a {part} {copy}; mount --bind {copy} {part}", f"umount -l {part}"),
         ]
     )
 
     def on_host(script):
-        line = [*job.site.prefix(command.host), "sh", "-c", script]
+        line = [*job.site.prefix(host), "sh", "-c", script]
         subprocess.run(list(map(str, line)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
-    job.unmounted.add(command.host)
-    job.record.add("mount", host=command.host, script=harm)
+    job.unmounted.add(host)
+    job.record.add("bad storage", host=host, what=harm, hides_state=state.is_relative_to(place))
     on_host(harm)
-    rng.choice([linger, linger, lambda job: outlast(job, command)])(job)
+    yield
     on_host(cure)
+    job.unmounted.remove(host)
+
+
+@contextlib.contextmanager
+def failing_calls(job, host):
+    """Some of one host's calls to storage fail every time, or never return."""
+    rng, state = job.rng, job.state
+    calls = rng.choice(["OLSRWFN", "OLSRWFN", "L", "LS", "OR", "R", "WFN", "W", "F", "N"])
+    number = rng.choice([errno.EIO, errno.ESTALE, 0] + [errno.EROFS] * (calls[0] in "WFN"))
+    place = rng.choice([job.site.shared, job.site.shared, state, state / "log", state / "out"])
+    order = f"{number} {calls} {place}"
+    job.record.add("bad storage", host=host, what=order, hides_state=state.is_relative_to(place))
+    job.storage_errors.order(host, order)
+    yield
+    job.storage_errors.order(host, "")
+
+
+def endure(job, command):
+    """Leaves a host as it is for a while, or until the others have finished the job."""
+    job.rng.choice([linger, lambda job: outlast(job, command)])(job)
+
+
+def spoil_storage(job, harm):
+    command, since = victim(job), time.time()
+    with harm(job, command.host):
+        endure(job, command)
     job.record.add("absence", since=since, commands=[command.number])
+
+
+def drop_mount(job):
+    spoil_storage(job, wrong_mount)
+
+
+def fail_calls(job):
+    spoil_storage(job, failing_calls)
+
+
+def start_on_bad_storage(job):
+    """The first host, which would plan, or the second, is wrong from before the launch."""
+    job.kill_all()
+    job.record.add("idle")
+    host, since = job.rng.choice([0, 0, 1]), time.time()
+    with job.rng.choice([wrong_mount, wrong_mount, failing_calls])(job, host):
+        job.launch(least=3)
+        endure(job, job.hosts[host])
+    job.record.add("absence", since=since, commands=[job.hosts[host].number])
 
 
 ANYWHERE = [kill_node, kill_host, kill_parent_only, restart, start_twice, damage, damage]
@@ -364,10 +422,13 @@ ANYWHERE += [terminate_host, terminate_all, terminate_every_process]
 ANYWHERE += [pause_node, pause_host, pause_all, pause_for_good]
 CUTS = [partition, cut_one_way, cut_one_link, cut_from_storage, isolate, cut_for_good]
 ON_DISK = ANYWHERE + [stranger] + 3 * [fill_disk, power_cut]
-ON_RIG = ANYWHERE + 2 * [*CUTS, stall_server]
+ON_NFS = ANYWHERE + 2 * [*CUTS, stall_server]
+ON_RIG = ON_NFS + [sicken_several, hang_writes, drop_mount, fail_calls, start_on_bad_storage]
+UPSETS = [kill_node, kill_host, pause_host, restart]
 # Other menus for the rig, by the name that `--faults` takes.
 SPECIAL = {
     "short-cuts": [cut_briefly],
-    "sickness": 6 * [sicken_several] + [kill_node, kill_host, pause_host, restart],
-    "mounts": 8 * [drop_mount] + [kill_node, kill_host, pause_host, restart, stall_server],
+    "sickness": 5 * [sicken_several] + 2 * [hang_writes] + UPSETS,
+    "mounts": 6 * [drop_mount] + 3 * [start_on_bad_storage] + UPSETS + [stall_server],
+    "errors": 8 * [fail_calls] + UPSETS + [stall_server],
 }

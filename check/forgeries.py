@@ -21,13 +21,21 @@ def forgeries(events):
     yield "honest_exits", "0 with no output", {**exit_, "output": False}
     yield "honest_exits", "75 unasked", {**exit_, "status": 75}
     yield "honest_exits", "failure with no cause", {**exit_, "status": 1}
+    said = select(events, "stderr")[-1]
+    plea = {"t": said["t"], "kind": "signal", "name": "TERM", "commands": [said["command"]]}
+    death = {**exit_, "t": end + 1, "command": said["command"], "status": -15, "output": False}
+    yield "honest_exits", "death by SIGTERM", {**said, "text": "logstep: epoch 1:"}, plea, death
     yield "saved_stays_saved", "a lost phase", poll(saved_phases=0)
     yield "finishes", "a hang", {"t": end, "kind": "hang", "commands": [0], "seconds": 120}
     yield "finishes", "an orphan", {"t": end, "kind": "leftover", "processes": ["sh"]}
     yield "goes_on_without", "a wait", {"t": end, "kind": "stuck", "lost": 0, "seconds": 120}
     yield "finished_is_finished", "running after complete", poll(state="running")
-    blame = {"t": end + 1, "kind": "stderr", "text": "host 127.0.0.1 is excluded: it is slow"}
+    blame = {**said, "t": end + 1, "text": "host 127.0.0.1 is excluded: it is slow"}
     yield "blames_justly", "a sound host excluded", blame
+    host = select(events, "command", command=exit_["command"])[0]["host"]
+    ailment = {"t": end + 1, "kind": "ailment", "host": host, "what": "lose 30"}
+    drop = {**said, "t": end + 2, "command": exit_["command"], "text": "went on without this host"}
+    yield "names_the_sick", "a host that comes and goes", ailment, *4 * [drop]
     excess = select(events, "job")[0]["memory_mib"] + 49
     yield "within_memory", "too much memory", {"t": calm, "kind": "memory", "mib": excess}
     yield "tidy", "a scratch file", {**files, "written": ["/var/tmp/spill"]}
@@ -47,6 +55,6 @@ def unnoticed(events):
     binding = [promise.__name__ for promise in promises.binding(events)]
     return [
         what
-        for promise, what, event in forgeries(events)
-        if promise in binding and promise not in dict(promises.judge([*events, event]))
+        for promise, what, *forged in forgeries(events)
+        if promise in binding and promise not in dict(promises.judge(events + forged))
     ]

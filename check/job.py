@@ -8,6 +8,7 @@ import threading
 import time
 
 import processes
+from storage_errors import StorageErrors
 
 HOST_COUNTS = [1, 2, 3, 3, 4, 4]
 PORTS_A_LAUNCH = 5
@@ -50,6 +51,7 @@ class Command:
         )
         environment = {**os.environ, "LC_ALL": "C", "CHECK_COMMAND": str(self.number)}
         environment.update(CHECK_JOB=str(job.folder), HOME=str(job.home), TMPDIR=str(job.home))
+        environment.update(job.storage_errors.environment(host, job.workload.libraries))
         self._record.add("command", command=self.number, host=host, line=line)
         tether, inherited = os.pipe()
         self._process = subprocess.Popen(
@@ -82,40 +84,42 @@ class Command:
     def _wait(self, job):
         status = self._process.wait()
         ended = time.time()
-        # Only success is followed up, on the host's own mount: others may be cut off from it.
-        test = [*job.site.prefix(self.host), "test", "-d", job.output]
-        if job.old_outputs or self.host in job.unmounted:
-            there = status == 0 and job.is_done()
-        else:
-            there = status == 0 and subprocess.call(list(map(str, test))) == 0
+        there = job.is_seen_by(self.host) if status == 0 else status in (-2, -15) and job.is_done()
         self._record.add("exit", t=ended, command=self.number, status=status, output=there)
         self.running = False
 
 
 class Job:
-    def __init__(self, rng, binary, folder, site, workload, record, port, host_counts):
+    def __init__(self, rng, binary, folder, site, workload, record, port, host_counts, apart):
         self.rng, self.binary, self.folder, self.port = rng, binary, folder, port
         self.site, self.workload, self.record = site, workload, record
+        self.is_apart = apart  # Then a host can lack the output's folder, or the state's, alone.
         self.output, self.state = site.shared / "out", site.shared / "out.state"
+        if self.is_apart:
+            self.output, self.state = site.shared / "results/out", site.shared / "states/out.state"
+        for path in self.output, self.state:
+            path.parent.mkdir(exist_ok=True)
+        self.storage_errors = StorageErrors(folder)
         self.home = folder / "home"
         self.home.mkdir(exist_ok=True)
         self.commands = []
         self.hosts, self.host_counts = {}, host_counts
-        self.unmounted = set()  # The hosts whose own view of storage has ever been spoilt.
+        self.unmounted = set()  # The hosts whose own view of storage is spoilt just now.
         # A sealed output that a kill left in the state folder is published before it is replaced.
         lists = site.shared.rglob("checksums.tsv")
         self.old_outputs = {identity(path.parent) for path in lists}
         self.suspect_seconds, self.patience = None, PATIENCE_SECONDS * workload.slowness
         self.storage_lock = threading.Lock()
 
-    def launch(self, beside=False):
+    def launch(self, beside=False, least=1):
         """Starts the job on a new shape of cluster; `beside` a running one, on other ports."""
         rng = self.rng
-        count = rng.choice(self.host_counts)
+        count = max(least, rng.choice(self.host_counts))
         common = [*self.workload.arguments, "--output", self.output]
         if common[0] == "stream" and self.is_done():
             # That option would run a finished job of commands again.
             common = [word for word in common if word != "--overwrite"]
+        common += ["--state", self.state] * self.is_apart
         common += ["--hosts", ",".join(self.site.addresses[:count])]
         common += ["--port", self.port + beside * PORTS_A_LAUNCH]
         common += ["--memory", f"{self.workload.memory_mib}MiB", "--threads", rng.choice([1, 2])]
@@ -140,6 +144,15 @@ class Job:
     def is_done(self):
         """Whether there is an output, other than one that the job is to replace."""
         return self.output_identity() not in (None, *self.old_outputs)
+
+    def is_seen_by(self, host):
+        """Whether the new output is there, also on that host's own mount unless that is spoilt."""
+        was_spoilt, there = host in self.unmounted, self.output_identity()
+        if there in (None, *self.old_outputs):
+            return False
+        line = [*self.site.prefix(host), "cat", self.output / "checksums.tsv"]
+        seen = subprocess.run(list(map(str, line)), capture_output=True).stdout
+        return seen == there[1] or was_spoilt or host in self.unmounted
 
     def has_said(self, pattern, since):
         return any(re.search(pattern, e.get("text", "")) for e in self.record.events[since:])

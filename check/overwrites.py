@@ -41,12 +41,9 @@ class Changing:
     """A workload with `edit`, which changes the job, and `settle`, which works out its answer."""
 
     def slow_renames(self, folder):
-        self.library = folder / "slow-rename.so"
-        line = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.library]
+        self.libraries = [folder / "slow-rename.so"]
+        line = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", *self.libraries]
         subprocess.run(line, input=SLOW_RENAME, text=True, check=True)
-
-    def program(self, binary):
-        return ["env", f"LD_PRELOAD={self.library}", *super().program(binary)]
 
     def prepare(self, job):
         """Runs the earlier versions: each to its end, or until it is killed at some moment."""

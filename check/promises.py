@@ -9,6 +9,7 @@ from record import select
 
 PROGRAM_MIB = 48
 AT_ONCE_SECONDS = 10
+DROPS_UNNAMED = 3
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
 KEPT_FILES = re.compile(
@@ -69,7 +70,7 @@ def has_cause(events, past, end, said):
     """Whether a command that failed has named something that happened, and that may stop it."""
     if select(past, "full") and any("No space left" in line for line in said):
         return True
-    return excuses.could_not_agree(events, end) or excuses.had_wrong_mount(events, end)
+    return excuses.could_not_agree(events, end) or excuses.was_last_or_outside(events, end)
 
 
 def honest_exits(events):
@@ -87,8 +88,11 @@ def honest_exits(events):
             excused = end["output"]
         elif status == 75:
             excused = any(signal["name"] in ("TERM", "INT") for signal in signals)
+        elif status == -9:
+            excused = "KILL" in sent
         elif status < 0:
-            excused = {-9: "KILL", -15: "TERM", -2: "INT"}.get(status) in sent
+            asked = {-15: "TERM", -2: "INT"}.get(status) in sent
+            excused = asked and excuses.had_nothing_to_save(events, end)
         else:
             excused = has_cause(events, past, end, said)
         if not excused:
@@ -182,6 +186,19 @@ def blames_justly(events):
             return
 
 
+def names_the_sick(events):
+    """A host that keeps being dropped for one ailment is excluded, and so named."""
+    for ailment in select(events, "ailment"):
+        cured = first_time([event for event in events if event["t"] > ailment["t"]], "absence")
+        lines = [line for line in select(events, "stderr") if ailment["t"] < line["t"] < cured]
+        host = ailment["host"]
+        own = [it["text"] for it in lines if excuses.host_of(events, it["command"]) == host]
+        drops = sum("went on without this host" in text for text in own)
+        named = any(f".{host + 1} is excluded" in line["text"] for line in lines)
+        if drops > DROPS_UNNAMED and not named:
+            yield f"host {host} was dropped {drops} times for {ailment['what']}, and never excluded"
+
+
 def last_sign_of_life(events):
     """When a launch's last command or process ended, or one was last seen. Never, if one hung."""
     idle = first_time(events, "idle")
@@ -215,10 +232,12 @@ def within_memory(events):
 
 def tidy(events):
     """Only the output and the state folder are written. In the end: a report, and no data."""
-    shared = Path(select(events, "job")[0]["shared"])
-    allowed = [shared / name for name in ("out", "out.state", "inputs", "lost+found")]
-    if select(events, "mount"):
-        allowed.append(Path("/out.state"))  # What /proc calls it once its mount is detached.
+    job = select(events, "job")[0]
+    shared, state = Path(job["shared"]), Path(job["state"])
+    allowed = [Path(job["output"]), state, shared / "inputs", shared / "lost+found"]
+    if select(events, "bad storage"):
+        # What /proc calls it once its mount is detached.
+        allowed += ["/" / state.relative_to(shared), Path("/out.state")]
     for files in select(events, "files"):
         for path in files["written"]:
             if not any(Path(path).is_relative_to(folder) for folder in allowed):
@@ -231,12 +250,12 @@ def tidy(events):
 
 PROMISES = [right_answer, honest_exits, saved_stays_saved, saved_tasks_rest, finishes]
 PROMISES += [goes_on_without, finished_is_finished, within_memory, tidy]
-PROMISES += [verifies, old_output_stays_whole, blames_justly]
+PROMISES += [verifies, old_output_stays_whole, blames_justly, names_the_sick]
 
 
 # A script's status and state folder are those of one step after another.
 OF_PYTHON = [right_answer, honest_exits, finished_steps_rest, finishes, goes_on_without]
-OF_PYTHON += [within_memory, verifies, old_output_stays_whole, blames_justly]
+OF_PYTHON += [within_memory, verifies, old_output_stays_whole, blames_justly, names_the_sick]
 
 
 def binding(events):

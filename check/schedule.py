@@ -31,7 +31,11 @@ def await_moment(job):
 
 
 def torment(job, menu):
-    job.launch()
+    if faults.start_on_bad_storage in menu and job.rng.random() < 0.3:
+        job.record.add("fault", name="first_start_on_bad_storage")
+        faults.start_on_bad_storage(job)
+    else:
+        job.launch()
     for fault in job.rng.choices(menu, k=job.rng.randint(2, 7)):
         await_moment(job)
         if job.is_done():
@@ -64,13 +68,14 @@ def run(seed, binary, folder, port, version, special=None, workload=None, nfs=Fa
     host_counts = [5, 6, 7] if special == "sickness" else HOST_COUNTS
     kind = rng.choice([workloads.Stream, workloads.Stream, workloads.Call])
     if nfs:
-        place, menu, kind = sites.Nfs, faults.ON_RIG, workloads.Small
+        place, menu, kind = sites.Nfs, faults.ON_NFS, workloads.Small
     kind = WORKLOADS.get(workload, kind)
     if changing := issubclass(kind, overwrites.Changing):
         menu = menu + 6 * [faults.strike_at_rename]
         menu += 3 * [faults.power_cut_at_rename] * (place is sites.Disk)
     if kind is workloads.Attempts:
         menu = menu + 10 * [faults.damage_late]
+    apart = faults.drop_mount in menu and rng.random() < 0.5
     mapper_log = folder / "mappers.log"
     mapper_log.touch()
     site = place(folder, max(host_counts), kind)
@@ -82,10 +87,10 @@ def run(seed, binary, folder, port, version, special=None, workload=None, nfs=Fa
         sites.run("sync", "--file-system", inputs)
         if changing:
             earlier = Record(folder / "earlier.jsonl")
-            job = Job(rng, binary, folder, site, workload, earlier, port, host_counts)
+            job = Job(rng, binary, folder, site, workload, earlier, port, host_counts, apart)
             workload.prepare(job)
             mapper_log.write_text("")
-        job = Job(rng, binary, folder, site, workload, record, port, host_counts)
+        job = Job(rng, binary, folder, site, workload, record, port, host_counts, apart)
         record.add(
             "job",
             seed=seed,
@@ -93,6 +98,8 @@ def run(seed, binary, folder, port, version, special=None, workload=None, nfs=Fa
             site=place.__name__,
             workload=kind.__name__,
             shared=str(site.shared),
+            output=str(job.output),
+            state=str(job.state),
             answer=workload.answer,
             earlier_answers=workload.earlier_answers,
             memory_mib=workload.memory_mib,

@@ -96,10 +96,11 @@ class Launch:
         wait_until(lambda: len(self.exits()) >= expected or self.is_over(), PATIENCE_SECONDS)
         assert len(self.exits()) == expected, ("a hang", self.number, self.said()[-600:])
         stopped = [75] * self.is_told_to_stop
-        # Between steps, the script is at the mercy of the signal like any other.
-        stopped += [128 + it for it in (signal.SIGINT, signal.SIGUSR1, signal.SIGTERM) if stopped]
+        # Once it has left its job, the script is at the mercy of the signal like any other.
+        late = [128 + it for it in (signal.SIGINT, signal.SIGUSR1, signal.SIGTERM) if stopped]
         for status, there in self.exits():
-            assert there if status == 0 else status in stopped, (self.number, self.said()[-600:])
+            allowed = [0, *stopped, *late] if there else stopped
+            assert status in allowed, (self.number, status, self.said()[-600:])
 
         def lingering():
             return [pid for host in self.hosts for pid in self.processes(host)]

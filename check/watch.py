@@ -75,7 +75,9 @@ class Watch:
         job = self._job
         verify = subprocess.run([job.binary, "verify", job.output], capture_output=True, text=True)
         job.record.add("verify", status=verify.returncode, said=verify.stdout + verify.stderr)
-        written = self._written | set(map(str, [*job.home.iterdir(), *job.site.shared.iterdir()]))
+        folders = {job.home, job.site.shared, job.output.parent, job.state.parent}
+        found = {path for folder in folders for path in folder.iterdir()} - folders
+        written = self._written | set(map(str, found))
         state = [str(p.relative_to(job.state)) for p in job.state.rglob("*") if p.is_file()]
         report = json.loads(processes.read(job.state / "report.json") or "{}")
         job.record.add("files", written=sorted(written), state=state, report=list(report))

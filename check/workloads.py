@@ -44,6 +44,7 @@ def logged(mapper, delay, log):
 
 class Workload:
     earlier_answers = ()
+    libraries = ()  # To preload.
     disk_size, server_mbit = "3G", 800
     # Stretches the gaps between faults, and the time after which the job counts as hung.
     slowness = 1

@@ -38,7 +38,8 @@ def write_lines(rng, path, size, keys, hot_share):
 
 
 def logged(mapper, delay, log):
-    note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $CHECK_COMMAND" >>' + str(log)
+    # A variable that the text named would have to be the same in every launch.
+    note = 'echo "$(date +%s.%N) {} $LOGSTEP_TASK $(printenv CHECK_COMMAND)" >>' + str(log)
     return f"{note.format('start')}; sleep {delay}; {mapper} && {note.format('end')}"
 
 

@@ -17,29 +17,53 @@
 # Five minutes before the time limit, logstep is told to save and stop.
 #SBATCH --signal=USR1@300
 
+# It gives up once it has been requeued so many times in a row in vain, with nothing more saved.
+most_in_vain=3
+in_vain=logstep-$SLURM_JOB_ID.in-vain
+
+for word; do
+  case ${previous-} in
+  --output) output=$word ;;
+  --state) state=$word ;;
+  esac
+  case $word in
+  --output=*) output=${word#*=} ;;
+  --state=*) state=${word#*=} ;;
+  esac
+  previous=$word
+done
+state=${state:-${output%/}.state}
+
+# Whether a field is the same in the status from before and that from after.
+is_same() { [[ $(grep -o "\"$1\":[^,}]*" <<<"$before") == $(grep -o "\"$1\":[^,}]*" <<<"$after") ]]; }
+finish() { rm -f "$in_vain"; exit "$1"; }
+
+knows_before=true
+before=$(logstep status --json "$state" 2>/dev/null) || [[ ! -e $state/log ]] || knows_before=false
+
 # Some sites end a whole step when one of its tasks ends, so say that this one is to go on.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none logstep "$@"
 status=$?
 
 # srun gives the worst status of its tasks, which for a lost host says nothing of the job. So ask.
-while (($#)); do
-  case $1 in
-  --output) state=${state:-${2%/}.state} ;;
-  --output=*) output=${1#*=} state=${state:-${output%/}.state} ;;
-  --state) state=$2 ;;
-  --state=*) state=${1#*=} ;;
+((status == 75 || status > 128)) || finish $status
+after=$(logstep status --json "$state")
+# An ending counts only if it is new. Until a launch has begun, the status is the earlier job's.
+if $knows_before && ! { is_same epoch && is_same state; }; then
+  case $after in
+  *'"state":"complete"'*) finish 0 ;;
+  *'"state":"failed"'*) finish 1 ;;
   esac
-  shift
-done
-if ((status == 0 || status == 75 || status > 128)); then
-  case $(logstep status --json "$state") in
-  *'"state":"complete"'*) exit 0 ;;
-  *'"state":"failed"'*) exit 1 ;;
-  esac
-  echo "requeueing, to go on from what is saved" >&2
-  # Requeueing sends this script SIGTERM.
-  trap '' TERM
-  scontrol requeue "$SLURM_JOB_ID"
-  exit 75
 fi
-exit $status
+
+is_same saved_phases && is_same saved_tasks || rm -f "$in_vain"
+if [[ -e $in_vain ]] && (($(wc -l <"$in_vain") >= most_in_vain)); then
+  echo "giving up: requeued $most_in_vain times, and nothing more is saved" >&2
+  finish $status
+fi
+echo >>"$in_vain" || finish $status
+echo "requeueing, to go on from what is saved" >&2
+# Requeueing sends this script SIGTERM.
+trap '' TERM
+scontrol requeue "$SLURM_JOB_ID"
+exit 75

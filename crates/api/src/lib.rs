@@ -59,6 +59,12 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// Whether one of [`Plan::settings`] is the version of something that planning looks for, and
+    /// that a wrong environment can hide. `--overwrite` discards no work just because that is absent.
+    fn may_be_hidden(&self, _setting: &Setting) -> bool {
+        false
+    }
+
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
     fn plan(&self) -> Result<Plan>;
 

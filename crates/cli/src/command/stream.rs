@@ -71,7 +71,7 @@ pub struct Args {
 
 const EXAMPLE: &str = r#"Example, a word count:
   logstep stream --input books/*.txt --output counts --nodes 4 \
-      --map "tr -cs A-Za-z '\n'" --reduce "uniq -c"
+      --map "tr -cs A-Za-z '\n' | sed '/^$/d'" --reduce "uniq -c"
 
 counts/part-*, joined in name order, then equal
   cat books/*.txt | MAP | LC_ALL=C sort -s -t "$(printf '\t')" -k1,1 | REDUCE"#;

@@ -81,3 +81,45 @@ fn ten_million_tasks_each_count_once_across_a_kill() {
     let files: usize = job.sh("find out out.state -type f | wc -l").trim().parse().unwrap();
     assert!(files < 1000, "{files} files");
 }
+
+/// `campaign.sbatch` with stand-ins for Slurm. While there is a file `killed`, tasks die at once.
+fn batch_job() -> Job {
+    let call = format!(
+        r#"PATH=$PWD:$PATH SLURM_JOB_ID=1 exec bash '{EXAMPLES}/slurm/campaign.sbatch' "$@""#
+    );
+    let job = Job::new().args(["sh", "-c", &call, "sh", "stream", "--input", "in"]);
+    job.sh(r#"echo line | tee in >expected; touch requeues
+        echo '[ -e killed ] && exit 137; until [ $1 = logstep ]; do shift; done; exec "$@"' >srun
+        echo 'echo >>requeues' >scontrol; chmod +x srun scontrol"#);
+    job
+}
+
+#[test]
+fn the_batch_script_does_not_take_an_earlier_ending_for_its_own() {
+    let job = batch_job();
+    job.finish([job.start("")]);
+    job.sh("echo other | tee in >expected; touch killed");
+    job.run("--overwrite").assert_code(75);
+    job.sh("rm killed");
+    job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn the_batch_script_does_not_requeue_for_ever() {
+    let job = batch_job();
+    job.run("--dry-run").assert_success();
+    job.write("killed", "");
+    (0..3).for_each(|_| job.run("").assert_code(75));
+    job.run("").assert_refused(&["giving up"]);
+    assert_eq!(job.sh("wc -l <requeues"), "3\n");
+}
+
+#[test]
+fn the_word_count_in_the_help_equals_its_pipeline() {
+    let job = Job::new();
+    job.sh(r#"mkdir books; yes '"Hello there," she said.' | head -n 30000 >books/a.txt
+        example=$(logstep stream --help | sed -n '/logstep stream --input books/,/--reduce/p')
+        eval "$example"
+        logstep() { until [ "$1" = --map ]; do shift; done; sh -c "$2" <books/a.txt | sort | sh -c "$4"; }
+        eval "$example" >expected; cat counts/part-* | cmp - expected"#);
+}

@@ -33,6 +33,7 @@ fn a_damaged_or_binary_input_is_refused_by_name() {
         ("gzip <in0 | head -c -8; printf 12345678", "corrupt"),
         ("zstd <in0 | head -c -4; printf 1234", "corrupt"),
         ("gzip <in0 | tail -c +2", "corrupt"),
+        ("true", "truncated"),
         ("xz <in0", "xz"),
         ("bzip2 <in0", "bzip2"),
         ("zip -q - in0", "zip"),
@@ -120,4 +121,55 @@ fn whole_files_are_a_task_each_and_are_passed_as_they_are() {
     job.check("--serial");
     job.finish([job.start("--nodes 2")]);
     assert_eq!(job.count("total_tasks"), 4);
+}
+
+#[test]
+fn a_list_that_cannot_be_read_twice_is_refused() {
+    let job = Job::new().args(["bash", "-c", r#"logstep stream --input @<(echo a) "$@""#, "bash"]);
+    job.write("a", "line\n");
+    job.run("").assert_refused(&["not a regular file", "save it to a file"]);
+}
+
+/// A job whose mapper has saved three of its four tasks, when started under `wrapper`.
+pub fn partly_saved(map: &str, set_up: &str, wrapper: &[&str]) -> Job {
+    let map = format!("echo $LOGSTEP_TASK >>ran; [ ! -e fail-$LOGSTEP_TASK ] && {map}");
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-lines", "1"]);
+    let job = job.args(["--map", &map]);
+    job.sh(&format!("seq 4 | tee in >expected; touch fail-3; {set_up}"));
+    job.start_under(wrapper, "--threads 1 --keep-going").wait().assert_refused(&["task 3"]);
+    job.sh("rm fail-3 ran");
+    job
+}
+
+#[test]
+fn a_script_that_cannot_be_seen_for_once_costs_no_saved_work() {
+    let with_path = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
+    let job = partly_saved(
+        "flaky",
+        "mkdir bin; echo cat >bin/flaky.sh; ln -s flaky.sh bin/flaky
+        sed -i '1i#!/bin/sh' bin/flaky.sh; chmod +x bin/flaky.sh",
+        &with_path,
+    );
+    job.run("--overwrite").assert_refused(&["cannot find the script", "bin/flaky"]);
+    let failing = job.preload("flaky_stat");
+    let wrapper = [&with_path[..], &["env", &failing]].concat();
+    job.start_under(&wrapper, "--overwrite").wait().assert_refused(&["bin/flaky", "Input/output"]);
+    job.finish([job.start_under(&with_path, "--overwrite --threads 1")]);
+    assert_eq!(job.attempts(), [3]);
+}
+
+#[test]
+fn a_resume_refuses_another_helper_variable_or_exported_function() {
+    let set_up = r#"mkdir bin; echo 'sh "$(dirname "$0")/h.sh"' >bin/m.sh; echo cat >bin/h.sh"#;
+    let environment = |prefix, body| ["env", prefix, body];
+    let first = environment("PREFIX=", "BASH_FUNC_f%%=() { cat | cat; }");
+    let job = partly_saved(r#"sh bin/m.sh | sed "s/^/$PREFIX/" | f"#, set_up, &first);
+    let run = |wrapper: [&str; 3]| job.start_under(&wrapper, "--threads 1").wait();
+    run(environment("PREFIX=new", first[2])).assert_refused(&["the variable $PREFIX"]);
+    run(environment(first[1], "BASH_FUNC_f%%=() { tac; }")).assert_refused(&["exported functions"]);
+    job.write("bin/h.sh", "tac\n");
+    run(first).assert_refused(&["bin/h.sh"]);
+    job.write("bin/h.sh", "cat\n");
+    job.finish([job.start_under(&first, "--threads 1")]);
+    assert_eq!(job.attempts(), [3]);
 }

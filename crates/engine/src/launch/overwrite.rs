@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Result, bail, ensure};
+use logstep_api::Setting;
 use logstep_collective::view::HostId;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::{
@@ -140,6 +141,7 @@ fn assess_unfinished(
         (RangeSet::default(), differences_in(without(&RangeSet::default()))?);
     if !reasons.is_empty() {
         check_build(spec, &old.settings, |it| !it.last_reduce_only)?;
+        check_nothing_is_hidden(spec, &old.settings, &new.settings)?;
         // Guess from the least to the most. It is the check of a resume that decides.
         let changed = resume::tasks_of_changed_inputs(&old, new);
         let group = changed.first().map_or(0, |first| old.shape.group_of(first));
@@ -161,6 +163,24 @@ fn assess_unfinished(
         listed(reasons.clone()).join("; ")
     );
     Ok((!reasons.is_empty()).then_some(Discard { tasks, account }))
+}
+
+/// Refuses if the settings differ only in that something is no longer found, as after a forgotten
+/// `module load`. The job could not run without it, and would have changed again once it was back.
+fn check_nothing_is_hidden(spec: &JobSpec, old: &[Setting], new: &[Setting]) -> Result<()> {
+    let lacking = |all: &[Setting], others: &[Setting]| -> Vec<Setting> {
+        all.iter().filter(|it| !it.last_reduce_only && !others.contains(it)).cloned().collect()
+    };
+    let gone = lacking(old, new);
+    let is_hidden =
+        lacking(new, old).is_empty() && gone.iter().all(|it| spec.job.may_be_hidden(it));
+    ensure!(
+        gone.is_empty() || !is_hidden,
+        "the command is the same, but this host cannot find {}. Check its environment and its \
+         mounts. To do without, and give up the saved work, choose another --output and --state",
+        listed(gone.into_iter().map(|it| it.name).collect()).join(", ")
+    );
+    Ok(())
 }
 
 /// Fails unless this host is the only one named, or another that has started with it has made the

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_api::parallel;
 
-use crate::survey::unreadable;
+use crate::{look, survey::unreadable};
 
 /// Replaces each `@LIST` with the paths in it, and each folder with the files below it. No folder may
 /// hold one of the job's `own` paths.
@@ -23,14 +23,15 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
         }
     }
     let mut files = Vec::new();
-    for (is_folder, path) in parallel::map(&named, |path| path.is_dir()).into_iter().zip(named) {
-        if !is_folder {
+    for (is_folder, path) in parallel::map(&named, |it| look::is_folder(it)).into_iter().zip(named)
+    {
+        if !is_folder? {
             files.push(path);
             continue;
         }
         let first = files.len();
-        Walk { own: own.iter().map(|path| resolve(path)).collect(), above: Vec::new() }
-            .descend(&path, &mut files)?;
+        let own = own.iter().map(|path| resolve(path)).collect::<Result<_>>()?;
+        Walk { own, above: Vec::new() }.descend(&path, &mut files)?;
         files[first..].sort_unstable_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
     }
     ensure!(!files.is_empty(), "there is no input file: --input names only empty folders or lists");
@@ -38,6 +39,12 @@ pub fn expand(inputs: &[PathBuf], own: &[PathBuf]) -> Result<Vec<PathBuf>> {
 }
 
 fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
+    // Every host may plan, and more than once, so a pipe would be found empty.
+    ensure!(
+        fs::metadata(list).with_context(|| unreadable(list))?.is_file(),
+        "the list {} is not a regular file, so it could not be read twice: save it to a file",
+        list.display()
+    );
     let text = fs::read(list).with_context(|| unreadable(list))?;
     let lines = text.split(|&byte| byte == b'\n').map(|it| it.strip_suffix(b"\r").unwrap_or(it));
     Ok(lines.filter(|line| !line.is_empty()).map(|line| OsStr::from_bytes(line).into()).collect())
@@ -51,7 +58,7 @@ struct Walk {
 
 impl Walk {
     fn descend(&mut self, folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
-        let (real, name) = (resolve(folder), folder.display());
+        let (real, name) = (resolve(folder)?, folder.display());
         ensure!(!self.above.contains(&real), "{name} is a link to a folder that holds it");
         if let Some(own) = self.own.iter().find(|own| own.starts_with(&real)) {
             let own = own.display();
@@ -66,7 +73,7 @@ impl Walk {
             // A listing tells most entries' kinds, so they cost no request.
             match entry.file_type() {
                 Ok(kind) if kind.is_file() => files.push(path),
-                _ if path.is_dir() => self.descend(&path, files)?,
+                _ if look::is_folder(&path)? => self.descend(&path, files)?,
                 _ => files.push(path),
             }
         }
@@ -76,9 +83,12 @@ impl Walk {
 }
 
 /// The canonical form of a path whose last steps need not exist.
-fn resolve(path: &Path) -> PathBuf {
-    let path = path::absolute(path).unwrap_or(path.to_owned());
-    let through =
-        |known: &Path| Some(known.canonicalize().ok()?.join(path.strip_prefix(known).ok()?));
-    path.ancestors().find_map(through).unwrap_or(path.clone())
+fn resolve(path: &Path) -> Result<PathBuf> {
+    let path = path::absolute(path).with_context(|| unreadable(path))?;
+    for known in path.ancestors() {
+        if let Some(real) = look::canonical(known)? {
+            return Ok(real.join(path.strip_prefix(known)?));
+        }
+    }
+    Ok(path)
 }

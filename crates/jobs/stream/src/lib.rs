@@ -9,6 +9,7 @@
 
 mod inputs;
 mod lines;
+mod look;
 mod memory;
 mod read;
 mod scripts;
@@ -88,7 +89,14 @@ impl Command {
     fn plan(option: &str, given: Option<&str>) -> Result<Self> {
         let Some(given) = given else { return Ok(Self::default()) };
         let text = Watched::new(given).with_context(|| format!("cannot run {option}"))?;
-        Ok(Self { text, scripts: Scripts::of(given)? })
+        Ok(Self { scripts: Scripts::of(&(text.inherited.clone() + given))?, text })
+    }
+
+    /// What it depends on beside its own text.
+    fn settings(&self, option: &str) -> Vec<Setting> {
+        let inherited = Some(&self.text.inherited).filter(|text| !text.is_empty());
+        let name = format!("the exported functions of {option}");
+        self.scripts.settings(option).chain(inherited.map(|it| Setting::new(&name, it))).collect()
     }
 }
 
@@ -125,6 +133,10 @@ impl Job for Stream {
         [map, combine, reduce].into_iter().any(Option::is_some).then(|| what.to_owned())
     }
 
+    fn may_be_hidden(&self, setting: &Setting) -> bool {
+        Scripts::have_made(setting)
+    }
+
     fn plan(&self) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, map, combine, reduce, shared } =
             &self.options;
@@ -133,9 +145,10 @@ impl Job for Stream {
             combine: Command::plan("--combine", combine.as_deref())?,
             reduce: Command::plan("--reduce", reduce.as_deref())?,
         };
-        let settings = (commands.map.scripts.settings("--map"))
-            .chain(commands.combine.scripts.settings("--combine"))
-            .chain(commands.reduce.scripts.settings("--reduce").map(Setting::for_last_reduce));
+        let of_reduce = commands.reduce.settings("--reduce").into_iter();
+        let settings = (commands.map.settings("--map").into_iter())
+            .chain(commands.combine.settings("--combine"))
+            .chain(of_reduce.map(Setting::for_last_reduce));
         let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
         Ok(Plan {
             combine: combine.is_some(),

@@ -3,21 +3,32 @@
 //! The plan holds a version of each script that a command names. The engine compares those between
 //! launches, and each attempt compares them with the files, before and after it runs.
 
+mod mentions;
 mod search;
 #[cfg(test)]
 mod tests;
 mod words;
 
-use std::{fs::File, io, path::PathBuf};
+use std::{env, fs::File, io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{FileStamp, Setting};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-/// The scripts of one command.
+use self::search::Found;
+
+/// How the names of settings start.
+const SCRIPT: &str = "the script ";
+const VARIABLE: &str = "the variable $";
+
+/// The scripts and variables of one command.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Scripts(Vec<Script>);
+pub struct Scripts {
+    scripts: Vec<Script>,
+    /// The variables that it gets from the environment by name, each with its version.
+    variables: Vec<(String, String)>,
+}
 
 /// A script as it was planned.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,22 +46,43 @@ impl Scripts {
             script.version = script.read(version_of)?;
             Ok(script)
         };
-        search::scripts_of(command).into_iter().map(plan).collect::<Result<_>>().map(Self)
+        // A value may be a secret, so it is not kept.
+        let with_version = |name: String| {
+            let value = env::var_os(&name)?;
+            Some((
+                name,
+                format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes())),
+            ))
+        };
+        let Found { scripts, variables } = search::search(command)?;
+        Ok(Self {
+            scripts: scripts.into_iter().map(plan).collect::<Result<_>>()?,
+            variables: variables.into_iter().filter_map(with_version).collect(),
+        })
     }
 
-    /// A setting for each script of the command that was given to `option`.
+    /// A setting for each script and variable of the command that was given to `option`.
     pub fn settings(&self, option: &str) -> impl Iterator<Item = Setting> {
-        self.0.iter().map(move |Script { path, version, .. }| {
-            Setting::new(&format!("the script {} of {option}", path.display()), version)
-        })
+        let scripts = self.scripts.iter().map(move |Script { path, version, .. }| {
+            Setting::new(&format!("{SCRIPT}{} of {option}", path.display()), version)
+        });
+        let variables = self.variables.iter().map(move |(name, version)| {
+            Setting::new(&format!("{VARIABLE}{name} of {option}"), version)
+        });
+        scripts.chain(variables)
+    }
+
+    /// Whether a setting is one of those.
+    pub fn have_made(setting: &Setting) -> bool {
+        [SCRIPT, VARIABLE].iter().any(|start| setting.name.starts_with(start))
     }
 
     /// Runs a command, and fails unless its scripts were the planned ones all along.
     pub fn guard(&self, run: impl FnOnce() -> Result<()>) -> Result<()> {
-        let before = self.0.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
+        let before = self.scripts.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
         let ran = run();
         // An edit explains a failure better than the command's own error does.
-        for (script, before) in self.0.iter().zip(before) {
+        for (script, before) in self.scripts.iter().zip(before) {
             let path = script.path.display();
             ensure!(script.check()? == before, "the script {path} was written while it ran");
         }

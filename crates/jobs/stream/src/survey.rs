@@ -160,7 +160,7 @@ fn glance(file: &File, path: &Path, stamp: FileStamp) -> Result<(Format, Option<
         head.truncate(bytes);
     } else if is_named_compressed(path) && !is_text(&head) && binary_format(&head).is_none() {
         bail!(
-            "it is corrupt or truncated: its name says that it is compressed, but its start does not"
+            "it is corrupt or truncated: its name says that it is compressed, but its start does not. If it is meant to be as it is, rename it"
         );
     }
     match binary_format(&head) {
@@ -177,7 +177,10 @@ fn is_named_compressed(path: &Path) -> bool {
 }
 
 fn is_text(head: &[u8]) -> bool {
-    // The head may end within a character. The lone `(` is all that is left of a zstd file.
+    // The head may end within a character. Nothing, or a lone `(`, is what is left of a file that was cut.
     let is_utf8 = str::from_utf8(head).err().is_none_or(|error| error.error_len().is_none());
-    is_utf8 && head != b"(" && !head.iter().any(|byte| matches!(byte, 0..=8 | 0x1f))
+    is_utf8
+        && !head.is_empty()
+        && head != b"("
+        && !head.iter().any(|byte| matches!(byte, 0..=8 | 0x1f))
 }

@@ -63,6 +63,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
         batch: None,
         first_reader: 0,
         is_mid_line: false,
+        last_name: String::new(),
         occurrences: HashMap::new(),
     };
     for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
@@ -82,6 +83,8 @@ struct Planner {
     /// No task before this one can own a line that is still open.
     first_reader: u64,
     is_mid_line: bool,
+    /// That of the file before, among the plan's inputs.
+    last_name: String,
     /// How often each file has been listed so far, by a hash of its name.
     occurrences: HashMap<u64, u32>,
 }
@@ -123,6 +126,10 @@ impl Planner {
         if readers.start < tasks.start {
             version += &format!(", from task {}", tasks.start);
         }
+        // Nor do they show the order of files that lie within one line, and have no task.
+        if opens_mid_line && tasks.is_empty() {
+            version += &format!(", after {}", self.last_name);
+        }
         let mut name = name.display().to_string();
         // A resume keeps one version for each name, and these may differ.
         let occurrence = self.occurrences.entry(xxh3_64_with_seed(name.as_bytes(), 0)).or_default();
@@ -130,6 +137,7 @@ impl Planner {
         if *occurrence > 1 {
             name += &format!(" (occurrence {occurrence})");
         }
+        self.last_name.clone_from(&name);
         self.plan.inputs.push(Input { name, version, bytes: stamp.bytes, tasks: readers });
         // A line that this file leaves open may be its own task's, even if it shares that.
         self.first_reader =

@@ -410,3 +410,12 @@ fn a_grep_that_finds_nothing_gets_advice() {
         assert!(Fixture::one_task(b"line\n", Some(script)).error().contains("|| test $? = 1"));
     }
 }
+
+#[test]
+fn files_within_one_line_cannot_change_places_unnoticed() {
+    let files = ["a", "b", "c", "d\n"].map(Vec::from);
+    let mut fixture = Fixture::new(&files, TaskSize::Lines(NonZeroU64::MIN), None);
+    fixture.job.options.inputs.swap(1, 2);
+    let inputs = fixture.job.plan().unwrap().inputs;
+    assert!(inputs.iter().any(|it| it.tasks.contains(&0) && !fixture.plan.inputs.contains(it)));
+}

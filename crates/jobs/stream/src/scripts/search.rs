@@ -1,17 +1,25 @@
 //! Finds the scripts and programs that a command runs.
 //!
 //! A shell command does not say which files it reads, and one that it only writes, such as a log,
-//! must not count. So a file counts only if it is run, is given to an interpreter, or looks like a
-//! script. Shell scripts are searched in turn, and so are Python's imports from the same folder.
+//! must not count. So a file counts if it is run or is given to an interpreter. So does any file that
+//! looks like a script, if the command or another script mentions it in any way: a path that is put
+//! together as the command runs is tried in every folder that is known.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env, fs,
-    io::Read,
+    io::{ErrorKind, Read},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
-use super::words::Commands;
+use anyhow::{Context, Result};
+
+use super::{
+    mentions::{self, WILDCARD},
+    words::Commands,
+};
+use crate::{look, survey::unreadable};
 
 /// Their first operand is a script. Any version number is left off.
 const INTERPRETERS: [&str; 14] = [
@@ -29,8 +37,10 @@ const PREFIXES: [&str; 19] = [
 ];
 /// They run none of their operands.
 const WRITERS: [&str; 6] = ["tee", "touch", "rm", "echo", "printf", "chmod"];
-const EXTENSIONS: [&str; 15] =
-    ["sh", "bash", "py", "pl", "rb", "R", "r", "js", "jl", "lua", "php", "awk", "sed", "jq", "jar"];
+const EXTENSIONS: [&str; 17] = [
+    "pm", "so", "sh", "bash", "py", "pl", "rb", "R", "r", "js", "jl", "lua", "php", "awk", "sed",
+    "jq", "jar",
+];
 /// Programs there belong to each host's operating system, and may differ from host to host.
 const SYSTEM_FOLDERS: [&str; 10] = [
     "/bin",
@@ -44,162 +54,273 @@ const SYSTEM_FOLDERS: [&str; 10] = [
     "/proc",
     "/sys",
 ];
-const SEARCHED_BYTES: u64 = 256 << 10;
+/// A Python text with one of these may load any module.
+const LOADERS: [&str; 4] = ["import_module", "__import__", "runpy", "spec_from_file_location"];
+const SEARCHED_BYTES: u64 = 4 << 20;
 
-/// The files that `command` runs, as far as can be told without running it.
-pub fn scripts_of(command: &str) -> BTreeSet<PathBuf> {
+/// What a command depends on, as far as can be told without running it.
+pub struct Found {
+    pub scripts: BTreeSet<PathBuf>,
+    /// The variables that it and its shell scripts name.
+    pub variables: BTreeSet<String>,
+}
+
+pub fn search(command: &str) -> Result<Found> {
     let mut search = Search { folders: vec![PathBuf::new()], ..Search::default() };
-    search.shell_text(command);
+    search.shell_text(command)?;
     // A script that the command writes for itself is not the user's.
-    let written: Vec<_> = search.written.iter().flat_map(fs::canonicalize).collect();
-    search.found.retain(|path| fs::canonicalize(path).is_ok_and(|path| !written.contains(&path)));
-    search.found
+    for path in &search.written {
+        if let Some(real) = unless_forbidden(look::canonical(path))?.flatten() {
+            search.found.remove(&real);
+        }
+    }
+    Ok(Found { scripts: search.found.into_values().collect(), variables: search.variables })
 }
 
 #[derive(Default)]
 struct Search {
-    found: BTreeSet<PathBuf>,
+    /// Each script's canonical path, and the first path by which it was found.
+    found: BTreeMap<PathBuf, PathBuf>,
+    variables: BTreeSet<String>,
     written: Vec<PathBuf>,
-    /// Where relative paths may start: the working folder, and each that `cd` leads to.
+    /// Where relative paths may start: the working folder, each that `cd` leads to or that is put on
+    /// a search path, and each that holds a script.
     folders: Vec<PathBuf>,
 }
 
 impl Search {
-    fn shell_text(&mut self, text: &str) {
+    fn shell_text(&mut self, text: &str) -> Result<()> {
         let Commands { words, written } = Commands::of(text);
-        words.iter().for_each(|words| self.command(words));
+        self.variables.extend(mentions::variables(text));
+        self.search_paths(text)?;
+        words.iter().try_for_each(|words| self.command(words))?;
         for target in written {
-            self.written.extend(self.folders.iter().map(|folder| folder.join(&target)));
+            self.written.extend(self.places(&target));
         }
+        self.any_text(text)
     }
 
-    fn command(&mut self, words: &[String]) {
+    fn command(&mut self, words: &[String]) -> Result<()> {
         let leads_up = |word: &&String| {
+            let is_option_or_number = word.starts_with(|c: char| c == '-' || c.is_ascii_digit());
             PREFIXES.contains(&word.as_str())
-                || word.starts_with(|c: char| c == '-' || c.is_ascii_digit())
-                || word.contains('=')
+                || is_option_or_number && !word.contains('/')
+                || word.split('/').next().is_some_and(|start| start.contains('='))
         };
         let words = &words[words.iter().take_while(leads_up).count()..];
-        let Some((name, operands)) = words.split_first() else { return };
+        let Some((name, operands)) = words.split_first() else { return Ok(()) };
+        if name == "tee" {
+            let files: Vec<_> = operands.iter().flat_map(|word| self.places(word)).collect();
+            self.written.extend(files);
+        }
         if WRITERS.contains(&name.as_str()) {
-            return;
+            return Ok(());
         }
         if name == "cd" {
-            let here = self.folders.last().cloned().unwrap_or_default();
-            self.folders.extend(operands.last().map(|folder| here.join(folder)));
-            return;
+            return operands.last().map_or(Ok(()), |folder| self.add_folders(folder));
         }
-        self.program(name);
+        self.program(name)?;
         // An interpreter may be anywhere, as in `conda run python m`.
         for (at, word) in words.iter().enumerate().filter(|&(at, word)| at == 0 || word != ".") {
-            self.operands_of(word, &words[at + 1..]);
+            self.operands_of(word, &words[at + 1..])?;
         }
         for word in operands {
-            let path = word.rsplit_once('=').map_or(word.as_str(), |(_, value)| value);
-            self.files(path).into_iter().filter(|path| looks_like_script(path)).for_each(|path| {
-                self.add(path, false);
-            });
+            let value = word.rsplit_once('=').map(|(_, value)| value);
+            value.into_iter().chain([word.as_str()]).try_for_each(|it| self.add_if_script(it))?;
         }
+        Ok(())
     }
 
     /// Adds the program that a command runs. On the `PATH`, only scripts count.
-    fn program(&mut self, word: &str) {
+    fn program(&mut self, word: &str) -> Result<()> {
         let name = program_name(word);
         if [&INTERPRETERS[..], &SHELLS, &FILTERS].iter().any(|names| names.contains(&name)) {
-            return;
+            return Ok(());
         }
         if word.contains('/') {
             return self.add_named(word, false);
         }
         let folders = env::var_os("PATH").unwrap_or_default();
-        let mut paths = env::split_paths(&folders).map(|folder| folder.join(word));
-        if let Some(path) = paths.find(|path| path.is_file()).filter(|path| looks_like_script(path))
-        {
-            self.add(path, false);
+        for path in env::split_paths(&folders).map(|folder| folder.join(word)) {
+            if is_file(&path)? {
+                return if looks_like_script(&path)? { self.add(path, false) } else { Ok(()) };
+            }
         }
+        // The command may have a `PATH` of its own.
+        self.add_if_script(word)
     }
 
     /// Adds the script among the `operands`, if `word` names an interpreter.
-    fn operands_of(&mut self, word: &str, operands: &[String]) {
+    fn operands_of(&mut self, word: &str, operands: &[String]) -> Result<()> {
         let name = program_name(word);
         let after = |option: &str| operands.iter().skip_while(|word| *word != option).nth(1);
         let is_shell = SHELLS.contains(&name);
         if FILTERS.contains(&name) {
-            for pair in operands.windows(2).filter(|pair| is_short_option(&pair[0], 'f')) {
-                self.add_named(&pair[1], false);
-            }
+            let apart = operands.windows(2).filter(|pair| is_short_option(&pair[0], 'f'));
+            let apart = apart.map(|pair| &pair[1]).chain(after("--file")).map(String::as_str);
             let glued = operands.iter().filter_map(|word| {
                 word.strip_prefix("--file=").or(word.strip_prefix("-f").filter(|f| !f.is_empty()))
             });
-            glued.chain(after("--file").map(String::as_str)).for_each(|f| self.add_named(f, false));
-        } else if is_shell || INTERPRETERS.contains(&name) {
-            let is_inline = |word: &String| {
-                is_short_option(word, 'c') || !is_shell && is_short_option(word, 'e')
-            };
+            return apart.chain(glued).try_for_each(|file| self.add_named(file, false));
+        }
+        if !is_shell && !INTERPRETERS.contains(&name) {
+            return Ok(());
+        }
+        let is_option = |word: &String| word.len() > 1 && word.starts_with('-');
+        for (at, word) in operands.iter().enumerate() {
+            let next = operands.get(at + 1).map_or("", String::as_str);
+            if is_short_option(word, 'c') || !is_shell && is_short_option(word, 'e') {
+                return if is_shell { self.shell_text(next) } else { self.python_text(next) };
+            }
+            if word == "-m" {
+                return self.python_text(&format!("import {next}"));
+            }
             // A word that is no file may be the value of an option. Otherwise it is a script that
             // cannot be found, and what follows are its arguments.
-            let is_passed_over = |at: usize| {
-                let (word, is_option) =
-                    (&operands[at], |word: &String| word.len() > 1 && word.starts_with('-'));
-                let is_value = at > 0 && is_option(&operands[at - 1]) && !word.contains(['$', '/']);
-                !is_inline(word)
-                    && word != "-m"
-                    && (is_option(word) || is_value && self.files(word).is_empty())
-            };
-            match &operands[(0..operands.len()).take_while(|&at| is_passed_over(at)).count()..] {
-                [option, text, ..] if is_inline(option) && is_shell => self.shell_text(text),
-                [option, text, ..] if is_inline(option) => self.imports(Path::new(""), text),
-                [option, module, ..] if option == "-m" => self.module(Path::new(""), module),
-                [script, ..] => self.add_named(script, is_shell || ["source", "."].contains(&name)),
-                [] => {}
+            let may_be_value = at > 0 && is_option(&operands[at - 1]) && !word.contains(['$', '/']);
+            if !(is_option(word) || may_be_value && self.files(word)?.is_empty()) {
+                return self.add_named(word, is_shell || ["source", "."].contains(&name));
             }
         }
+        Ok(())
     }
 
-    fn add_named(&mut self, word: &str, is_shell: bool) {
-        self.files(word).into_iter().for_each(|path| self.add(path, is_shell));
+    fn add_named(&mut self, word: &str, is_shell: bool) -> Result<()> {
+        self.files(word)?.into_iter().try_for_each(|path| self.add(path, is_shell))
     }
 
-    fn add(&mut self, path: PathBuf, is_shell: bool) {
-        let is_system = SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
-            && !path.starts_with("/dev/shm");
-        let is_known = || self.found.iter().any(|known| is_same_file(known, &path));
-        if is_system || is_known() {
-            return;
+    fn add_if_script(&mut self, word: &str) -> Result<()> {
+        for path in self.files(word)? {
+            if looks_like_script(&path)? {
+                self.add(path, false)?;
+            }
         }
-        let text = head(&path, SEARCHED_BYTES);
-        let interpreter = text.lines().next().filter(|line| line.starts_with("#!")).unwrap_or("");
+        Ok(())
+    }
+
+    fn add(&mut self, path: PathBuf, is_shell: bool) -> Result<()> {
+        let real = fs::canonicalize(&path).with_context(|| unreadable(&path))?;
+        if is_of_system(&path) || is_of_system(&real) || self.found.contains_key(&real) {
+            return Ok(());
+        }
+        self.found.insert(real.clone(), path.clone());
+        if head(&path, 512)?.contains('\0') {
+            return Ok(());
+        }
+        // Behind a link, a script may look for its helpers in either folder.
+        for folder in [&path, &real].into_iter().filter_map(|path| path.parent()) {
+            self.add_folder(folder)?;
+        }
+        let text = head(&path, SEARCHED_BYTES)?;
+        let first_line = text.lines().next().filter(|line| line.starts_with("#!")).unwrap_or("");
         let extension = path.extension().unwrap_or_default();
-        self.found.insert(path.clone());
-        if interpreter.contains("python") || extension == "py" {
-            self.imports(path.parent().unwrap_or(&path), &text);
-        } else if is_shell || interpreter.trim_end().ends_with("sh") || extension == "sh" {
-            self.shell_text(&text);
+        let has_shell = first_line.split(' ').any(|word| SHELLS.contains(&program_name(word)));
+        if is_shell || has_shell || extension == "sh" || extension == "bash" {
+            self.shell_text(&text)
+        } else {
+            self.python_text(&text)
         }
     }
 
-    /// Adds the modules in `folder` that a Python text imports.
-    fn imports(&mut self, folder: &Path, text: &str) {
-        for statement in text.split(['\n', ';']) {
-            let mut words = statement.split([' ', '\t', ',']).filter(|word| !word.is_empty());
-            match words.next() {
-                Some("import") => words.for_each(|module| self.module(folder, module)),
-                Some("from") => words.take(1).for_each(|module| self.module(folder, module)),
+    /// Adds the modules that a text imports, and all of each package that it imports from. A text
+    /// in another language merely has none.
+    fn python_text(&mut self, text: &str) -> Result<()> {
+        self.search_paths(text)?;
+        for name in mentions::code_lines(text).flat_map(mentions::imports) {
+            self.add_named(&format!("{name}.py"), false)?;
+            for package in self.places(name) {
+                self.add_package(&package)?;
+            }
+        }
+        if LOADERS.iter().any(|loader| text.contains(loader)) {
+            self.add_mentioned("*.py")?;
+        }
+        self.any_text(text)
+    }
+
+    fn add_package(&mut self, folder: &Path) -> Result<()> {
+        for path in unless_forbidden(look::entries(folder))?.unwrap_or_default() {
+            match path.extension() {
+                Some(ending) if (ending == "py" || ending == "so") && is_file(&path)? => {
+                    self.add(path, false)?;
+                }
+                None if !path.is_symlink() => self.add_package(&path)?,
                 _ => {}
             }
         }
+        Ok(())
     }
 
-    fn module(&mut self, folder: &Path, module: &str) {
-        let stem = folder.join(module.trim_start_matches('.').replace('.', "/"));
-        for ending in [".py", "/__init__.py", "/__main__.py"] {
-            self.add_named(&format!("{}{ending}", stem.display()), false);
+    /// Adds the folders that a text may put on `PATH`, `PYTHONPATH` or `sys.path`.
+    fn search_paths(&mut self, text: &str) -> Result<()> {
+        let sets_one = |line: &&str| line.contains("PATH=") || line.contains("sys.path");
+        let paths = mentions::code_lines(text).filter(sets_one).flat_map(mentions::paths);
+        paths.into_iter().try_for_each(|path| self.add_folders(path.trim_start_matches("*/")))
+    }
+
+    /// Adds the scripts that a text mentions by a path, or by a name such as `*.py`.
+    fn any_text(&mut self, text: &str) -> Result<()> {
+        let paths: BTreeSet<_> = mentions::code_lines(text).flat_map(mentions::paths).collect();
+        for path in paths.iter().filter(|it| it.contains('/') || has_script_ending(it.as_ref())) {
+            // Its start may be what is left of an expression, as in `$(dirname "$0")/helper`.
+            let starts = path.match_indices('/').map(|(at, _)| at + 1);
+            for tail in [0].into_iter().chain(starts).map(|at| &path[at..]) {
+                if self.add_mentioned(tail)? {
+                    break;
+                }
+            }
         }
+        Ok(())
     }
 
-    /// The regular files that a word may name.
-    fn files(&self, word: &str) -> Vec<PathBuf> {
-        self.folders.iter().map(|folder| folder.join(word)).filter(|path| path.is_file()).collect()
+    /// Says whether the mention leads anywhere. Only its last step may have wildcards.
+    fn add_mentioned(&mut self, mention: &str) -> Result<bool> {
+        let (folder, name) = mention.rsplit_once('/').unwrap_or(("", mention));
+        if !name.contains(WILDCARD) {
+            self.add_if_script(mention)?;
+            return Ok(!self.files(mention)?.is_empty());
+        }
+        // `data/$sample` and `$folder/*` are mostly data, of which there may be millions of files.
+        if !has_script_ending(name.as_ref()) {
+            return Ok(false);
+        }
+        let mut leads_anywhere = false;
+        for folder in self.places(folder) {
+            for path in unless_forbidden(look::entries(&folder))?.unwrap_or_default() {
+                let own_name = path.file_name().unwrap_or_default().to_string_lossy();
+                if mentions::fits(&own_name, name) && is_file(&path)? {
+                    leads_anywhere = true;
+                    self.add(path, false)?;
+                }
+            }
+        }
+        Ok(leads_anywhere)
+    }
+
+    fn add_folders(&mut self, word: &str) -> Result<()> {
+        self.places(word).iter().try_for_each(|folder| self.add_folder(folder))
+    }
+
+    fn add_folder(&mut self, folder: &Path) -> Result<()> {
+        let is_new = !self.folders.iter().any(|known| known == folder) && !is_of_system(folder);
+        if is_new && unless_forbidden(look::is_folder(folder))? == Some(true) {
+            self.folders.push(folder.to_owned());
+        }
+        Ok(())
+    }
+
+    /// The paths that a word may stand for.
+    fn places(&self, word: &str) -> BTreeSet<PathBuf> {
+        self.folders.iter().map(|folder| folder.join(word)).collect()
+    }
+
+    /// The regular files among them.
+    fn files(&self, word: &str) -> Result<Vec<PathBuf>> {
+        let mut files = Vec::new();
+        for path in self.places(word) {
+            files.extend(is_file(&path)?.then_some(path));
+        }
+        Ok(files)
     }
 }
 
@@ -215,18 +336,45 @@ fn is_short_option(word: &str, letter: char) -> bool {
     letters.is_some_and(|letters| letters.chars().all(|c| c.is_ascii_alphabetic()))
 }
 
-fn looks_like_script(path: &Path) -> bool {
-    EXTENSIONS.iter().any(|known| path.extension().is_some_and(|extension| extension == *known))
-        || head(path, 3) == "#!/"
+fn is_of_system(path: &Path) -> bool {
+    SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
 }
 
-fn is_same_file(a: &Path, b: &Path) -> bool {
-    fs::canonicalize(a).ok() == fs::canonicalize(b).ok()
+fn has_script_ending(path: &Path) -> bool {
+    path.extension().is_some_and(|ending| EXTENSIONS.iter().any(|known| ending == *known))
 }
 
-/// The start of a file. A failure to read it is reported when its version is taken.
-fn head(path: &Path, bytes: u64) -> String {
+/// Whether it is named like one, starts like one, or is a program that is not on the `PATH`.
+fn looks_like_script(path: &Path) -> Result<bool> {
+    if has_script_ending(path) {
+        return Ok(true);
+    }
+    let Some(start) = unless_forbidden(head(path, 4))? else { return Ok(false) };
+    let folders = env::var_os("PATH").unwrap_or_default();
+    let is_installed = env::split_paths(&folders).any(|folder| path.parent() == Some(&folder));
+    let may_run = look::metadata(path)?.is_some_and(|it| it.permissions().mode() & 0o111 != 0);
+    Ok(start.starts_with("#!") && start.contains('/')
+        || start == "\x7fELF" && may_run && !is_installed)
+}
+
+fn is_file(path: &Path) -> Result<bool> {
+    Ok(unless_forbidden(look::metadata(path))?.flatten().is_some_and(|it| it.is_file()))
+}
+
+/// A text may well mention what this user cannot reach, and so cannot run. Should that be a script
+/// that was there before, the job refuses to go on: see `Job::may_be_hidden`.
+fn unless_forbidden<T>(looked: Result<T>) -> Result<Option<T>> {
+    let kind = |error: &anyhow::Error| error.downcast_ref().map(std::io::Error::kind);
+    match looked {
+        Err(error) if kind(&error) == Some(ErrorKind::PermissionDenied) => Ok(None),
+        looked => looked.map(Some),
+    }
+}
+
+/// The start of a file.
+fn head(path: &Path, bytes: u64) -> Result<String> {
     let mut head = Vec::new();
-    let _ = fs::File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut head));
-    String::from_utf8_lossy(&head).into_owned()
+    let read = fs::File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut head));
+    read.with_context(|| unreadable(path))?;
+    Ok(String::from_utf8_lossy(&head).into_owned())
 }

@@ -38,7 +38,7 @@ fn scripts_are_found_and_files_that_are_only_written_are_not() {
         ("echo cat >made.sh; sh made.sh", ""),
         ("perl -ne print log; sort -o log; cut -f 1 log; sh \"$LOGSTEP_SHARED/plain\"", ""),
     ] {
-        let Scripts(found) =
+        let Scripts { scripts: found, .. } =
             Scripts::of(&format!("cd {}; {command}", dir.path().display())).unwrap();
         let names = found.iter().map(|script| script.path.strip_prefix(dir.path()).unwrap());
         let names: Vec<_> = names.map(|name| name.to_str().unwrap()).collect();
@@ -61,4 +61,48 @@ fn an_attempt_fails_if_its_script_is_edited_before_or_meanwhile_even_if_that_is_
     scripts.guard(|| Ok(())).unwrap();
     let touch = || Ok(File::open(&path)?.set_modified(std::time::UNIX_EPOCH)?);
     assert!(scripts.guard(touch).is_err());
+}
+
+#[test]
+fn a_script_is_found_however_its_path_is_put_together() {
+    // The helper's path, the main script's text, and the command.
+    for (helper, main, command) in [
+        ("bin/h.sh", r#"bash "$(dirname "$0")/h.sh""#, "bash bin/m"),
+        ("bin/h", r#""${0%/*}/h""#, "bash bin/m"),
+        ("h.sh", "", "bash $(pwd)/h.sh"),
+        ("h.sh", "", "bash ${NO_SUCH:-h.sh}"),
+        ("steps/1.sh", "", "for s in steps/*.sh; do bash $s; done"),
+        ("step1.sh", "", r#"bash "step$LOGSTEP_TASK.sh""#),
+        ("h", "#!/bin/bash -e\nbash h", "bin/m"),
+        ("01/h", "", "01/h"),
+        ("k=3/h", "", "./k=3/h"),
+        ("own/h", "", "PATH=$PWD/own:$PATH; h"),
+        ("bin/lib/h.py", "from lib import (\n  h,\n)", "python bin/m"),
+        ("bin/lib/deep/h.py", "import lib.other", "python bin/m"),
+        ("bin/h.py", "import os\r\nimport h\r\n", "python bin/m"),
+        ("bin/h.py", "if True: import h as other", "python link"),
+        ("bin/h.py", "importlib.import_module(name)", "python bin/m"),
+        ("own/h.py", "sys.path.insert(0, 'own')\nimport h", "python bin/m"),
+        ("own/h.py", "import h", "PYTHONPATH=own python bin/m"),
+        ("h.pl", "subprocess.run(['perl', 'h.pl'])", "python bin/m"),
+        ("bin/h.R", r#"source(file.path(here, "h.R"))"#, "Rscript bin/m"),
+    ] {
+        let dir = TempDir::new().unwrap();
+        for (name, text) in [(helper, "#!/bin/sh"), ("bin/m", main), ("other.txt", "")] {
+            let path = dir.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        std::os::unix::fs::symlink("bin/m", dir.path().join("link")).unwrap();
+        let found = Scripts::of(&format!("cd {}; {command}", dir.path().display())).unwrap();
+        let mut paths = found.scripts.iter().map(|script| &script.path);
+        assert!(paths.any(|path| path.ends_with(helper)), "{main}, {command}: {found:?}");
+    }
+}
+
+#[test]
+fn variables_count_unless_they_are_bound_to_differ() {
+    let text =
+        "# $NOTE\nsed s/^/$K${TEMPLATE:-x}/ >$TMPDIR/$SLURM_JOB_ID.$MY_HOST.$LOGSTEP_TASK.$$";
+    assert_eq!(Vec::from_iter(mentions::variables(text)), ["K", "TEMPLATE"]);
 }

@@ -93,7 +93,9 @@ impl Splitter {
         }
         match word.split_once('=') {
             _ if mem::take(&mut self.word_is_written) => self.found.written.push(word),
-            Some((name, value)) if self.command.iter().all(|word| word == "export") => {
+            Some((name, value))
+                if !name.contains('/') && self.command.iter().all(|word| word == "export") =>
+            {
                 self.variables.push((name.to_owned(), value.to_owned()));
             }
             _ => self.command.push(word),

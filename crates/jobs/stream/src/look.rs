@@ -1,0 +1,49 @@
+//! Looks at storage that tell absence from failure.
+
+use std::{
+    fs::{self, Metadata},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rustix::io::Errno;
+
+use crate::survey::unreadable;
+
+/// What a path leads to, if anything. It need not be a possible name.
+pub fn metadata(path: &Path) -> Result<Option<Metadata>> {
+    unless_absent(fs::metadata(path), path)
+}
+
+pub fn is_folder(path: &Path) -> Result<bool> {
+    Ok(metadata(path)?.is_some_and(|it| it.is_dir()))
+}
+
+pub fn canonical(path: &Path) -> Result<Option<PathBuf>> {
+    unless_absent(fs::canonicalize(path), path)
+}
+
+/// The paths in a folder, in order.
+pub fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    let listed = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
+    let entries = unless_absent(fs::read_dir(listed), listed)?.into_iter().flatten();
+    let paths = entries.map(|entry| Ok(folder.join(entry?.file_name())));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>().with_context(|| unreadable(listed))?;
+    paths.sort();
+    Ok(paths)
+}
+
+fn unless_absent<T>(looked: io::Result<T>, path: &Path) -> Result<Option<T>> {
+    use ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+    match looked {
+        Err(error)
+            if matches!(error.kind(), NotFound | NotADirectory | InvalidFilename)
+                || Errno::from_io_error(&error) == Some(Errno::LOOP)
+                || path.as_os_str().as_encoded_bytes().contains(&0) =>
+        {
+            Ok(None)
+        }
+        looked => looked.map(Some).with_context(|| unreadable(path)),
+    }
+}

@@ -1,0 +1,116 @@
+//! What a text in any language mentions, whatever it does with it.
+
+use std::collections::BTreeSet;
+
+/// Stands for any characters in a mention.
+pub const WILDCARD: char = '*';
+
+/// Variables that differ from launch to launch, or from host to host, by their nature.
+const PASSING_STARTS: [&str; 13] = [
+    "LOGSTEP_",
+    "SLURM",
+    "PBS_",
+    "LSB_",
+    "SGE_",
+    "OMPI_",
+    "PMI",
+    "MPI_",
+    "CUDA_VISIBLE",
+    "SSH_",
+    "XDG_",
+    "BASH",
+    "OMP_",
+];
+const PASSING_PARTS: [&str; 7] = ["HOST", "RANK", "NODE", "JOB", "TMP", "TEMP", "SCRATCH"];
+/// The shell sets these, or they serve to find scripts, which are compared themselves.
+const PASSING_NAMES: [&str; 7] = ["_", "PWD", "OLDPWD", "SHLVL", "PATH", "LD_LIBRARY_PATH", "TERM"];
+
+/// The lines of a text that are not just comments.
+pub fn code_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().map(str::trim).filter(|line| !line.starts_with('#'))
+}
+
+/// Each stretch of a line that could be a path. A variable in it becomes a wildcard. Paths to which
+/// output is redirected are left out, and so are shared files, which the engine compares.
+pub fn paths(line: &str) -> Vec<String> {
+    let (mut paths, mut path, mut is_written) = (Vec::new(), String::new(), false);
+    let mut chars = line.chars().chain([' ']).peekable();
+    while let Some(c) = chars.next() {
+        match c {
+            '$' => {
+                let is_braced = chars.next_if_eq(&'{').is_some();
+                let name: String = std::iter::from_fn(|| chars.next_if(is_in_name)).collect();
+                is_written |= name == "LOGSTEP_SHARED";
+                // In `${X:-default}`, what follows is a path of its own.
+                if is_braced && chars.next_if_eq(&'}').is_none() {
+                    while chars.next_if(|&c| ":-=+".contains(c)).is_some() {}
+                } else {
+                    path.push(WILDCARD);
+                }
+            }
+            '"' | '\'' if path.ends_with(WILDCARD) || path.is_empty() => {}
+            '*' | '?' => path.push(WILDCARD),
+            _ if c.is_alphanumeric() || "/._-+@".contains(c) => path.push(c),
+            _ if path.is_empty() => is_written = c == '>' || is_written && c == ' ',
+            _ => {
+                let path = std::mem::take(&mut path);
+                paths.extend((!is_written).then_some(path));
+                is_written = c == '>';
+            }
+        }
+    }
+    paths
+}
+
+/// Whether a name fits a mention that has wildcards.
+pub fn fits(name: &str, pattern: &str) -> bool {
+    match pattern.split_once(WILDCARD) {
+        None => name == pattern,
+        Some((start, rest)) => name.strip_prefix(start).is_some_and(|name| {
+            let rest = rest.trim_start_matches(WILDCARD);
+            let mut places = name.char_indices().map(|(at, _)| at).chain([name.len()]);
+            places.any(|at| fits(&name[at..], rest))
+        }),
+    }
+}
+
+/// The modules and packages that a line of Python imports, or may import from.
+pub fn imports(line: &str) -> Vec<&str> {
+    let mut names = Vec::new();
+    for statement in line.split([';', ':', '\'', '"']) {
+        let words = statement.split([' ', '\t', ',', '(', ')']).filter(|word| !word.is_empty());
+        let words: Vec<_> = words.collect();
+        let modules = match &words[..] {
+            ["from", from, modules @ ..] if from.trim_matches('.').is_empty() => modules,
+            ["from", from, ..] => std::slice::from_ref(from),
+            ["import", modules @ ..] => modules,
+            _ => &[],
+        };
+        names.extend(modules.iter().flat_map(|it| it.split('.').find(|part| !part.is_empty())));
+    }
+    names
+}
+
+/// The variables that a shell text names, and that should be the same in every launch.
+pub fn variables(text: &str) -> BTreeSet<String> {
+    let after_dollars = code_lines(text).flat_map(|line| line.split('$').skip(1));
+    let names = after_dollars.map(|rest| -> String {
+        rest.trim_start_matches(['{', '#', '!']).chars().take_while(is_in_name).collect()
+    });
+    let is_passing = |name: &str| {
+        PASSING_NAMES.contains(&name)
+            || PASSING_STARTS.iter().any(|start| name.starts_with(start))
+            || name.split('_').any(is_passing_word)
+    };
+    names.filter(|name| !name.is_empty() && !is_passing(name)).collect()
+}
+
+/// `TMPDIR` and `HOSTNAME` are, but not `TEMPLATE`.
+fn is_passing_word(word: &str) -> bool {
+    let stem = ["DIR", "NAME", "ID"].iter().find_map(|end| word.strip_suffix(end));
+    PASSING_PARTS.contains(&stem.unwrap_or(word))
+}
+
+fn is_in_name(c: &char) -> bool {
+    c.is_ascii_alphanumeric() || *c == '_'
+}

@@ -1,0 +1,21 @@
+# An edit to a script left the old output in place
+
+**Showed.** `stream` missed helpers such as `"$(dirname "$0")/h.sh"`, modules of a package, and exported variables. Even
+with `--overwrite` it exited 0 with the old output, and a resume mixed two versions.
+
+**Cause.** Whatever the search of the command did not find counted as unchanged.
+
+**Fix.** A job now says what it cannot compare (`Job::uncompared`). If there is anything, `--overwrite` runs it again
+once it has finished, and without that option it warns that the output is the earlier one. A host that comes late to the
+finishing run does not start the work again (`launch/again.rs`). For a resume, the search no longer tries to work out
+paths: any script that is mentioned counts, in every folder that is known, and so do whole packages, named variables and
+exported functions. Data files are [still open](new-stream-resume-mixes-unnamed-data.md).
+
+**Test.** `overwrite::a_finished_job_is_kept_under_overwrite_only_if_nothing_is_uncompared`,
+`a_late_host_does_not_start_the_work_again_but_joins_those_that_do`,
+`streaming::a_resume_refuses_another_helper_variable_or_exported_function`, and
+`a_script_is_found_however_its_path_is_put_together`.
+
+**Cost.** `--overwrite` on a finished job of commands takes the whole job's time, where it took none. A late host with
+that option waits for `--start-wait` before it exits. Some resumes are refused for a script or a variable that did not
+matter, and each attempt opens more scripts.

@@ -19,11 +19,12 @@ use logstep_timing::{CROWDED, HANDSHAKE, HELLO, POLL};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+pub use self::unproven::MAX_UNPROVEN;
 use self::{
     handshake::{Credentials, Hello},
     unproven::Unproven,
 };
-use crate::{Channel, Label, Link, LinkError};
+use crate::{Channel, Label, Link, LinkError, label::are_of_one_host};
 
 /// How often to dial again after being displaced or timed out as a silent connection.
 const REDIALS: u32 = 6;
@@ -59,7 +60,7 @@ impl Endpoint {
     }
 
     /// Opens a link to the process at `address`, which must have the `expected` identity if one is
-    /// given.
+    /// given, and otherwise any but this end's own.
     ///
     /// Either end gives the link up, now or later, when its bytes go unacknowledged for
     /// `patience`. A process that is merely busy or paused still acknowledges, and its answer is
@@ -76,7 +77,10 @@ impl Endpoint {
             // From our own address, so that a firewall sees which host is calling.
             let stream = net::connect(self.address.ip(), address, patience).await?;
             stream.configure(socket_options(label.channel, patience))?;
-            let is_within_host = address.ip() == self.address.ip();
+            // An address alone does not show that nobody is in between: a stranger may hold the
+            // port, and pass the handshake on. A node holds its own port for as long as it lives.
+            let is_within_host = address.ip() == self.address.ip()
+                && expected.is_some_and(|peer| are_of_one_host(peer, self.credentials.me));
             let call = handshake::call(
                 stream,
                 self.credentials,

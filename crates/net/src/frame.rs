@@ -4,7 +4,7 @@
 //! direction of each link has its own key, and counts its frames for a nonce. So a frame that is
 //! altered, replayed, reordered or moved to another link fails to open.
 //!
-//! Between the processes of one host, the bytes never leave the kernel, and the tag is a checksum.
+//! Between the nodes of one host, the bytes never leave the kernel, and the tag is a checksum.
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 

@@ -2,7 +2,7 @@
 
 use logstep_collective::view::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What a link is for. It is authenticated in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,5 +35,10 @@ pub enum Channel {
 /// The name by which a node's endpoint answers, so that whichever process takes over its port
 /// is not mistaken for it.
 pub fn identity(node: NodeId) -> u64 {
-    xxh3_64_with_seed(&node.serial.to_le_bytes(), node.host.0)
+    xxh3_64(&node.host.0.to_le_bytes()) << u32::BITS | u64::from(node.serial)
+}
+
+/// Whether two identities are of the nodes of one host. Those of hosts are random.
+pub(crate) fn are_of_one_host(a: u64, b: u64) -> bool {
+    a >> u32::BITS == b >> u32::BITS
 }

@@ -3,9 +3,11 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     os::unix::fs::PermissionsExt,
 };
+
+use rustix::process::Signal;
 
 use crate::harness::{Job, MIB, data, ms, wait_until};
 
@@ -64,4 +66,39 @@ fn two_jobs_that_take_each_other_for_their_own_host_stay_apart() {
         job.allow_all();
         job.finish([host]);
     }
+}
+
+#[test]
+fn a_stranger_who_takes_a_dead_node_s_port_costs_only_time() {
+    let job = Job::paced(&data::skewed(MIB), 20);
+    job.allow(0);
+    let hosts = Job::loopback_hosts(1);
+    let host = job.start(&format!("{hosts} --nodes 2 --threads 1 --suspect-after 60s"));
+    wait_until("the job runs", || !job.attempts().is_empty() && job.count("live_nodes") == 2);
+    let nodes = host.nodes();
+    let (node, port) = nodes.iter().find_map(|it| Some((it, it.listening_ports().pop()?))).unwrap();
+
+    // While the host is paused, it cannot start the next node first.
+    host.signal(Signal::STOP);
+    let state = format!("cut -d ' ' -f 3 /proc/{}/stat", host.pid());
+    wait_until("the host is paused", || job.sh(&state) == "T\n");
+    node.signal(Signal::KILL);
+    let mut taken = None;
+    wait_until("the port is taken", || {
+        taken = TcpListener::bind((hosts.split(' ').nth(1).unwrap(), port)).ok();
+        taken.is_some()
+    });
+    host.signal(Signal::CONT);
+    let said = || fs::read_to_string(job.path("host-0.log")).unwrap();
+    wait_until("the next node finds that out", || said().contains("in use"));
+    job.allow_all();
+    job.finish([host]);
+}
+
+#[test]
+fn a_limit_on_open_files_that_strangers_could_use_up_is_refused() {
+    let job = Job::grouping(b"line\n");
+    let run = |files| job.start_under(&["prlimit", files], "--nodes 1 --threads 1");
+    run("--nofile=260").wait().assert_refused(&["ulimit -Hn", "513"]);
+    job.finish([run("--nofile=513")]);
 }

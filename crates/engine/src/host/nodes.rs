@@ -1,6 +1,10 @@
 //! This host's nodes: which are up, what they are told, and when one is replaced.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use logstep_collective::view::{Epoch, Node, NodeId};
@@ -42,6 +46,10 @@ pub(super) struct Nodes {
     /// By serial.
     processes: BTreeMap<u32, Process>,
     next_serial: u32,
+    /// The nodes that the host started with. Any with a later serial is a replacement.
+    count: u32,
+    /// The slots whose next node leaves its port to the kernel.
+    moved_slots: BTreeSet<u32>,
     /// A clock that advances only with each call of [`Self::watch`], so that it stands still while
     /// the host is paused.
     now: Duration,
@@ -117,6 +125,8 @@ impl Nodes {
             suspect_after,
             processes: BTreeMap::new(),
             next_serial: 0,
+            count,
+            moved_slots: BTreeSet::new(),
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
             changed: false,
@@ -141,25 +151,22 @@ impl Nodes {
         match (event, process.lifecycle) {
             (NodeEvent::Started { pid, channel }, _) => {
                 let (outbox, frames) = unbounded_channel();
-                let _ = outbox.send(pipe::encode(&node_config(
-                    &self.node_config,
-                    serial,
-                    process.slot,
-                )));
+                let slot = Some(process.slot).filter(|it| !self.moved_slots.contains(it));
+                let config = node_config(&self.node_config, serial, slot);
+                let _ = outbox.send(pipe::encode(&config));
                 (process.pid, process.outbox) = (Some(pid), Some(outbox));
                 let channel = channel()?;
                 task::spawn(converse(serial, channel, frames, self.events.clone()));
             }
             (NodeEvent::Said(ToHost::Listening(port)), Lifecycle::Starting) => {
                 process.lifecycle = Lifecycle::Listening { port };
+                self.moved_slots.remove(&process.slot);
                 self.changed = true;
             }
             (
                 NodeEvent::Said(ToHost::Ended(Ending::Halted(Halt::Failed(cause)))),
                 Lifecycle::Starting,
-            ) => {
-                bail!(cause)
-            }
+            ) => self.handle_failed_start(serial, cause)?,
             (
                 NodeEvent::Said(ToHost::Ask { request_id, path, request }),
                 Lifecycle::Working { .. },
@@ -201,6 +208,17 @@ impl Nodes {
             }
         }
         Ok(None)
+    }
+
+    /// A first node that cannot start shows a mistake. A replacement may have lost its port to
+    /// someone else, so it gets a second try, on any port.
+    fn handle_failed_start(&mut self, serial: u32, cause: String) -> Result<()> {
+        if serial < self.count || !self.moved_slots.insert(self.processes[&serial].slot) {
+            bail!(cause);
+        }
+        self.console.say(format!("{cause}; trying once more, on any port"));
+        self.kill(serial, Lifecycle::Retired);
+        Ok(())
     }
 
     /// Kills the nodes that have hung. To be called every [`alive_period`].
@@ -476,10 +494,11 @@ impl Process {
     }
 }
 
-fn node_config(common: &NodeConfig, serial: u32, slot: u32) -> NodeConfig {
-    let port = match common.address.port() {
-        0 => 0,
-        host_port => host_port + 1 + slot as u16,
+/// Without a `slot`, the kernel chooses the port.
+fn node_config(common: &NodeConfig, serial: u32, slot: Option<u32>) -> NodeConfig {
+    let port = match (common.address.port(), slot) {
+        (host_port @ 1.., Some(slot)) => host_port + 1 + slot as u16,
+        _ => 0,
     };
     NodeConfig {
         id: NodeId { host: common.id.host, serial },

@@ -14,7 +14,7 @@ use logstep_io::{
     time::{self, Instant, timeout},
 };
 use logstep_launcher::Placement;
-use logstep_net::{Endpoint, Secret};
+use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_protocol::message::record::Halt;
 use logstep_store::storage::sync_dir;
 use logstep_timing::{FAREWELL, NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
@@ -36,8 +36,8 @@ use crate::{
     status::{self, State, Status},
 };
 
-/// Descriptors that a host needs beside one for each node.
-const SPARE_DESCRIPTORS: u64 = 256;
+/// Descriptors that a host needs beside one for each node: its own, and those that strangers may hold.
+const SPARE_DESCRIPTORS: u64 = 256 + MAX_UNPROVEN as u64;
 
 /// What a host must read from storage before it can start.
 struct Findings {

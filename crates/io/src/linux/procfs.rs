@@ -64,16 +64,18 @@ pub fn vitals(pid: u32) -> Option<Vitals> {
     Some(Vitals { is_held_up, naps: field(&status, "voluntary_ctxt_switches:")?.parse().ok()? })
 }
 
-/// Whether a process of this program has been killed, but has yet to close its files.
+/// Whether a process of this program and user has been killed, but has yet to close its files.
 pub fn has_dying_namesake() -> bool {
     let name = fs::read_to_string("/proc/self/comm").unwrap_or_default();
+    let user = rustix::process::getuid().as_raw().to_string();
     let is_dying = |entry: fs::DirEntry| {
         let status = fs::read_to_string(entry.path().join("status")).ok()?;
         let field = |name| field(&status, name);
         let pending = u64::from_str_radix(field("ShdPnd:")?, 16).ok()?;
         let killed = pending & 1 << (Signal::KILL.as_raw() - 1) != 0;
         let dead = field("State:")?.starts_with('Z') && field("Threads:")? == "1";
-        Some(field("Name:")? == name.trim() && killed && !dead)
+        let is_ours = field("Uid:")?.split('\t').next()? == user;
+        Some(field("Name:")? == name.trim() && is_ours && killed && !dead)
     };
     fs::read_dir("/proc").into_iter().flatten().flatten().any(|entry| is_dying(entry) == Some(true))
 }

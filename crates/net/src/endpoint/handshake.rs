@@ -24,7 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{Label, Link, LinkError, Secret, frame::Cipher};
 
 /// Its last byte is the version of every protocol that runs over links.
-const MAGIC: [u8; 8] = *b"logstep\x03";
+const MAGIC: [u8; 8] = *b"logstep\x04";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 
@@ -81,6 +81,10 @@ pub(super) async fn call(
     let Answer { answerer, .. } = decode(&answer)?;
     if expected.is_some_and(|expected| expected != answerer) {
         return Err(LinkError::Replaced);
+    }
+    // Someone has passed the call back to this end, which would take its own word for another's.
+    if expected.is_none() && answerer == me {
+        return Err(LinkError::Stranger);
     }
     let welcome = async {
         write(&mut stream, &BLANK, secret.tag(Step::Proof, &hello, &answer)).await?;

@@ -1,10 +1,14 @@
+use logstep_collective::view::{HostId, NodeId};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 
-use super::{unproven::MAX_UNPROVEN, *};
-use crate::frame::FrameError;
+use super::*;
+use crate::{
+    frame::{Cipher, FrameError},
+    identity,
+};
 
 const SECRET: Secret = Secret::new([7; 32]);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -215,4 +219,50 @@ async fn an_eavesdropper_between_hosts_reads_nothing_and_a_replay_closes_only_th
 
     other_out.split(100).0.send(READ).await.unwrap();
     assert_eq!(other_in.split(100).1.recv().await.unwrap(), READ);
+}
+
+/// Dials a stranger at the caller's own address, who passes the handshake on to `answerer`. Gives
+/// the link, and the stranger's end of it.
+async fn dial_a_relay(
+    caller: &Endpoint,
+    expected: Option<u64>,
+    answerer: &Endpoint,
+) -> (Result<Link, LinkError>, TcpStream) {
+    let relay = TcpListener::bind((caller.address.ip(), 0)).await.unwrap();
+    let dial = caller.dial(relay.local_addr().unwrap(), expected, label(1), PATIENCE);
+    let pass_on = async {
+        let mut near = relay.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(answerer.address).await.unwrap();
+        let (mut from, mut to, mut message) = (&mut near, &mut far, [0; 96]);
+        for _ in 0..4 {
+            if from.read_exact(&mut message).await.is_err() {
+                break;
+            }
+            to.write_all(&message).await.unwrap();
+            std::mem::swap(&mut from, &mut to);
+        }
+        near
+    };
+    tokio::join!(dial, pass_on)
+}
+
+#[tokio::test]
+async fn a_link_between_hosts_that_share_an_address_takes_no_forged_frame() {
+    let node = |host| identity(NodeId { host: HostId(host), serial: 0 });
+    let [caller, answerer] =
+        [1, 2].map(|host| Endpoint::bind(([127, 0, 0, 1], 0).into(), node(host), SECRET).unwrap());
+    for expected in [None, Some(node(2))] {
+        let (link, mut stranger) = dial_a_relay(&caller, expected, &answerer).await;
+        let mut payload = *b"forged";
+        let header = Cipher::unencrypted().seal(&mut payload);
+        stranger.write_all(&[&header[..], &payload].concat()).await.unwrap();
+        let mut receiver = link.unwrap().split(100).1;
+        assert!(matches!(receiver.recv().await, Err(LinkError::Frame(FrameError::Damaged))));
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_is_passed_back_to_the_caller_opens_no_link() {
+    let caller = bind(1, SECRET);
+    assert!(matches!(dial_a_relay(&caller, None, &caller).await.0, Err(LinkError::Stranger)));
 }

@@ -6,9 +6,10 @@ use logstep_io::task::AbortHandle;
 
 use super::handshake::Nonce;
 
-/// How many there may be at once. A new one displaces an old one, so a stranger who holds
-/// connections open can neither use up our descriptors nor lock anyone out.
-pub(super) const MAX_UNPROVEN: usize = 256;
+/// How many connections an endpoint holds that have yet to prove themselves. A new one displaces an
+/// old one, so a stranger who holds them open can neither use up our descriptors nor lock
+/// anyone out.
+pub const MAX_UNPROVEN: usize = 256;
 
 /// Each connection is known by the task that holds it. The oldest come first.
 #[derive(Default)]

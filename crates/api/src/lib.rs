@@ -37,6 +37,7 @@ pub use handover::{Cursor, Handover, SequenceId, Width};
 #[doc(hidden)]
 pub use listing::Items;
 pub use listing::{Item, Source};
+pub use logstep_io::process::{print_line, printable};
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]

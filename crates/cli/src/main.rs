@@ -19,6 +19,7 @@ mod command {
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use logstep_engine::job::print_line;
 use logstep_genomics::digests;
 
 /// MapReduce for clusters without local disks.
@@ -84,7 +85,7 @@ fn main() -> ExitCode {
         Command::Completions(args) => args.run(),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("logstep: {error:#}");
+        print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE
     })
 }

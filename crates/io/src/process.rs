@@ -82,7 +82,20 @@ pub fn resident_bytes() -> u64 {
 /// Writes a line to standard error in one piece, so that hosts which share a log do not mingle
 /// their lines.
 pub fn print_line(line: &str) {
-    machine::current().processes.write_stderr(&format!("{line}\n"));
+    machine::current().processes.write_stderr(&format!("{}\n", printable(line)));
+}
+
+/// Spells out the characters that a terminal would obey, but for newlines and tabs. Messages quote
+/// the names and the content of files, which anyone may have chosen.
+pub fn printable(text: impl std::fmt::Display) -> String {
+    let mut printable = String::new();
+    for character in text.to_string().chars() {
+        match character.is_control() && !matches!(character, '\n' | '\t') {
+            true => printable.extend(character.escape_default()),
+            false => printable.push(character),
+        }
+    }
+    printable
 }
 
 /// Whether a person is watching standard error.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_engine::logs;
+use logstep_engine::{job::printable, logs};
 use logstep_python::latest_step;
 
 use super::status::state_folder;
@@ -31,7 +31,10 @@ impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let mut out = io::BufWriter::new(io::stdout().lock());
         let entries = logs::read(&latest_step(&state_folder(&self.state)), self.task)?;
-        match entries.iter().try_for_each(|entry| write!(out, "{entry}")).and_then(|()| out.flush())
+        match entries
+            .iter()
+            .try_for_each(|entry| write!(out, "{}", printable(entry)))
+            .and_then(|()| out.flush())
         {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(ExitCode::SUCCESS),

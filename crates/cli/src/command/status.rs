@@ -9,7 +9,10 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_engine::status::{self, Rate, State, Status};
+use logstep_engine::{
+    job::printable,
+    status::{self, Rate, State, Status},
+};
 use logstep_python::{latest_step, published_output};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
@@ -43,10 +46,11 @@ impl Args {
             let (done, total) = (status.done_tasks, status.total_tasks);
             match (self.json, self.watch) {
                 (true, _) => writeln!(out, "{}", serde_json::to_string(&status)?)?,
-                (false, false) => write!(out, "{status}")?,
+                (false, false) => write!(out, "{}", printable(&status))?,
                 (false, true) => {
                     let progress = format!("{done} of {total} tasks{}", rate.describe(done, total));
-                    writeln!(out, "{separator}{status}{:<12} {progress}", "progress")?;
+                    let table = printable(&status);
+                    writeln!(out, "{separator}{table}{:<12} {progress}", "progress")?;
                 }
             }
             if !self.watch || status.state != State::Running {

@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use logstep_engine::Verification;
+use logstep_engine::job::print_line;
 
 /// Check that an output, or a copy of one, is as it was committed
 ///
@@ -20,7 +21,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let Verification { files, bytes, problems } = logstep_engine::verify(&self.output)?;
-        problems.iter().for_each(|problem| eprintln!("logstep: {problem}"));
+        problems.iter().for_each(|problem| print_line(&format!("logstep: {problem}")));
         let output = self.output.display();
         ensure!(problems.is_empty(), "{output} is not as it was committed");
         println!("{output} is as it was committed: {files} files, {bytes} bytes");

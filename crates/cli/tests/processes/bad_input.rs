@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener};
 
-use crate::harness::{Job, MIB, data};
+use crate::harness::{Job, MIB, data, machine};
 
 const MODES: [&str; 2] = ["--serial", "--nodes 3"];
 
@@ -183,4 +183,30 @@ fn a_state_folder_with_the_users_own_runs_in_it_is_refused_and_left_alone() {
 #[test]
 fn a_file_that_hides_its_size_is_no_input() {
     assert_refused(&small().args(["--input", "/proc/cpuinfo"]), &["/proc/cpuinfo", "copy it"]);
+}
+
+#[test]
+fn a_program_that_its_user_cannot_read_is_refused_with_the_remedy() {
+    if !machine::have_root() {
+        return;
+    }
+    // The job's own folder may lie where no other user can go.
+    let (job, folder) = (Job::new(), tempfile::tempdir_in("/tmp").unwrap());
+    let said = job.sh(&format!(
+        r#"cd {} && chown 65534 . && seq 9 >in && install -m 711 "$(command -v logstep)" . &&
+           timeout -s KILL 100 setpriv --reuid=65534 --regid=65534 --clear-groups \
+               ./logstep stream --input in --output out 2>&1; test $? = 1"#,
+        folder.path().display()
+    ));
+    assert!(said.contains("mode 755"), "{said}");
+}
+
+#[test]
+fn a_terminal_s_escapes_in_a_file_s_name_are_not_printed_as_they_are() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in\x1b[2J", "--map", "false"]);
+    job.write("in\x1b[2J", "line\n");
+    let exit = job.run("--threads 1");
+    exit.assert_refused(&[r"in\u{1b}[2J"]);
+    let said = exit.stderr + &job.sh("logstep status out.state; logstep logs out.state");
+    assert!(!said.contains('\x1b'), "{said:?}");
 }

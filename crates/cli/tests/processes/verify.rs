@@ -87,3 +87,13 @@ fn the_output_takes_the_place_of_an_empty_folder_and_of_no_other() {
         job.check(options);
     }
 }
+
+#[test]
+fn verify_names_a_pipe_in_a_file_s_place() {
+    let job = finished_job();
+    for name in ["out/part-00000", "out/checksums.tsv"] {
+        let verify = "timeout 100 logstep verify out 2>&1; test $? = 1";
+        let said = job.sh(&format!("rm {name} && mkfifo {name} && {verify}"));
+        assert!(said.contains(&format!("{name} is not a plain file")), "{said}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_io::{
     process::{self, Channel, ChannelWriter},
     task, thread,
@@ -111,8 +111,18 @@ pub(super) async fn run(
         process::die_with_family()
     });
 
-    let listening = listen(node_config.address, identity(node_config.id), node_config.secret).await;
-    match listening.with_context(|| format!("a node on {} cannot start", node_config.host_name)) {
+    let listening = async {
+        ensure!(
+            process::shows_its_files(process::parent_id()),
+            "it cannot see its host's shared files in /proc. The kernel hides them if the program \
+             is setgid or cannot be read: run a copy with mode 755"
+        );
+        listen(node_config.address, identity(node_config.id), node_config.secret).await
+    };
+    match listening
+        .await
+        .with_context(|| format!("a node on {} cannot start", node_config.host_name))
+    {
         Ok(endpoint) => {
             to_host.tell(ToHost::Listening(endpoint.port()));
             node(Bootstrap { node_config, endpoint, from_host, to_host: to_host.clone() }).await;

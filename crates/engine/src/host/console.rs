@@ -116,7 +116,7 @@ impl Screen {
             });
             bar.set_length(*total);
             bar.set_position(*done);
-            bar.set_message(text);
+            bar.set_message(process::printable(text));
         } else if self.last_line.elapsed() >= self.gap {
             (self.last_line, self.gap) =
                 (Instant::now(), self.gap.mul_f64(1.25).min(PROGRESS.limit));

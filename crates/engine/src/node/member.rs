@@ -153,7 +153,7 @@ struct Awaited<T> {
 }
 
 impl Member<'_> {
-    /// Sends reports up and passes orders down. Returns only if this node's host has died.
+    /// Sends reports up and passes orders down. It never returns.
     async fn tick(mut self, tree: &mut Tree, breaks: &UnboundedSender<Break>) {
         loop {
             let is_ready = self.has_nothing_to_wait_for();
@@ -174,9 +174,10 @@ impl Member<'_> {
                 () = wait_until(deadline.map(|at| self.started + at)) => {
                     let own = self.report();
                     // If the host has died, its shared files are gone, and a command that missed
-                    // them may have succeeded with the wrong output. So report nothing more.
+                    // them may have succeeded with the wrong output. So report nothing more. A host
+                    // that has only hidden them sees this node exit.
                     if !process::shows_its_files(self.node_state.uplink.host_pid) {
-                        return;
+                        process::die_with_family();
                     }
                     let start = thread_time();
                     let sum = self.aggregator.combine(own, self.started.elapsed());

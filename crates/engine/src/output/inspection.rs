@@ -76,8 +76,21 @@ impl Dates {
 pub fn verify(output: &Path) -> Result<Verification> {
     ensure!(fs::is_dir(output), "{} is not a folder", output.display());
     let folder = Folder::new(output, Arc::default());
-    let (list, _) = List::read(&folder).context("cannot check an output without its list")?;
+    // To open a named pipe would wait for a writer. Any error here comes again when the file is opened.
+    let oddity = |name: &str| {
+        let path = output.join(name);
+        let is_odd = fs::metadata(&path).is_ok_and(|found| !found.is_file());
+        is_odd.then(|| format!("{} is not a plain file", path.display()))
+    };
+    if let Some(problem) = oddity(LIST) {
+        bail!("cannot check an output without its list: {problem}");
+    }
+    let (mut list, _) = List::read(&folder).context("cannot check an output without its list")?;
+    let (files, bytes) = (list.0.len(), list.bytes());
     let (_, extra) = compare_names(&list, output)?;
+    let oddities = parallel::map(&Vec::from_iter(list.0.keys()), |name| oddity(name));
+    let mut is_plain = oddities.iter().map(Option::is_none);
+    list.0.retain(|_, _| is_plain.next() == Some(true));
     let (mut errors, mut present) = (Vec::new(), Vec::new());
     for (file, date) in list.0.iter().zip(dates(&list, &folder)) {
         match date {
@@ -94,8 +107,9 @@ pub fn verify(output: &Path) -> Result<Verification> {
         error => error.to_string(),
     };
     let extra = extra.iter().map(|path| format!("{} is extra", path.display()));
-    let problems = errors.iter().map(describe).chain(extra).collect();
-    Ok(Verification { files: list.0.len(), bytes: list.bytes(), problems })
+    let problems =
+        oddities.into_iter().flatten().chain(errors.iter().map(describe)).chain(extra).collect();
+    Ok(Verification { files, bytes, problems })
 }
 
 /// Fails if a file of an output is missing or of the wrong size. It reads none but the list.

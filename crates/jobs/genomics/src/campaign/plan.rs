@@ -20,7 +20,9 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let manifest = index::check(reference)?;
     let sheet = Sheet::read(sheet)?;
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
-    warnings.iter().for_each(|warning| eprintln!("logstep: warning: {warning}"));
+    warnings
+        .iter()
+        .for_each(|warning| logstep_api::print_line(&format!("logstep: warning: {warning}")));
 
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
@@ -86,7 +88,9 @@ fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source
     for output in unused {
         let cram = if options.cram { " with its CRAM file" } else { "" };
         let output = output.display();
-        eprintln!("logstep: warning: --reuse {output} adds no sample of the sheet{cram}");
+        logstep_api::print_line(&format!(
+            "logstep: warning: --reuse {output} adds no sample of the sheet{cram}"
+        ));
     }
     Ok(sources)
 }

@@ -64,12 +64,12 @@ impl Rows {
                 item.files[0].1.bytes = archived.receipt.bytes;
                 return Ok(vec![item]);
             }
-            eprintln!(
+            logstep_api::print_line(&format!(
                 "logstep: warning: the sample with {} is not taken from {}: its files are not the \
                  same, or have changed",
                 first.name().display(),
                 archived.output.display()
-            );
+            ));
         }
         let item = |lane: Lane| {
             let mut item = lane.into_item(task_size)?;

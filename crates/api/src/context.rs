@@ -233,7 +233,7 @@ impl Context {
         Self { node: self.node.clone(), call: Arc::new(call), outputs: Outputs::None }
     }
 
-    /// Waits until no other reducer on this node has a large pair loaded.
+    /// Waits until no other reducer or combiner on this node has a large pair loaded.
     #[doc(hidden)]
     pub fn load_large_pair(&self) -> LargePair {
         self.node.loading.enter(&self.call)

@@ -16,6 +16,9 @@ pub const PROGRAM_BYTES: u64 = 48 * MIB;
 /// What a worker thread needs of the budget to be of any use.
 const THREAD_BYTES: u64 = 8 * MIB;
 
+/// The stacks and buffers of this many threads fit in [`PROGRAM_BYTES`], whatever the budget.
+const ALLOWED_THREADS: u16 = 128;
+
 /// What a host has.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
@@ -61,6 +64,13 @@ impl Resources {
         };
         let fitting = self.threads(nodes, budget.min(max_budget)).min(limits.max_threads(nodes));
         let threads = options.threads.unwrap_or(fitting);
+        let needed = u64::from(threads) * THREAD_BYTES;
+        ensure!(
+            threads <= ALLOWED_THREADS || needed <= budget,
+            "a node of {threads} threads needs at least --memory {}, and has {}: use fewer threads",
+            format_size(needed),
+            format_size(budget)
+        );
         limits.check(nodes, threads, budget, shared_bytes)?;
         Ok((budget, threads))
     }

@@ -69,6 +69,33 @@ fn one_task_of_five_times_the_memory_with_and_without_a_combiner() {
 }
 
 #[test]
+fn the_largest_pairs_through_a_combiner_on_many_threads() {
+    let line = |key| [format!("{key}\t").into_bytes(), vec![b'x'; 7 * MIB], vec![b'\n']].concat();
+    let input: Vec<_> = (10..26).flat_map(line).collect();
+    // While a combiner sleeps, the others could load their pairs.
+    let job = Job::grouping(&input).args(["--task-lines", "1", "--combine", "sleep 0.3; cat"]);
+    assert_fits(&job, "--threads 16");
+}
+
+#[test]
+fn a_pair_that_was_saved_with_more_memory_is_refused_with_the_need() {
+    let input = [&b"key\t"[..], &vec![b'x'; 9 * MIB], b"\n"].concat();
+    let job = Job::grouping(&input).args(["--whole-files", "--reduce", "test -e go && cat"]);
+    job.run("--threads 1 --memory 64MiB").assert_refused(&[]);
+    assert_eq!(job.count("saved_tasks"), 1);
+    job.write("go", "");
+    job.run("--threads 1 --memory 32MiB").assert_refused(&["too large", "8 MiB", "--memory 40MiB"]);
+    job.finish([job.start("--threads 1 --memory 40MiB")]);
+}
+
+#[test]
+fn more_threads_than_the_memory_can_bear_are_refused() {
+    let job = Job::grouping(&data::skewed(MIB));
+    job.run("--threads 1024 --memory 32MiB").assert_refused(&["1024 threads", "8 GiB", "32 MiB"]);
+    assert_fits(&job, "--threads 128");
+}
+
+#[test]
 fn millions_of_tiny_pairs() {
     let input = data::lines(24 * MIB, |_, rng, line| line.push(rng.lowercase() as u8));
     assert_fits(&Job::grouping(&input), "--nodes 2");

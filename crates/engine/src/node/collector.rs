@@ -23,6 +23,8 @@ pub struct Collector<'a> {
     sorter: &'a mut Sorter,
     local_runs: LocalRuns,
     large: Option<(LargeWriter, Arc<OwnedFile>)>,
+    /// The size of the largest pair that is in that file.
+    largest_bytes: usize,
     unit: u64,
     /// A buffer that holds the group's prefix, if keys have one, followed by the current key.
     key: Vec<u8>,
@@ -42,6 +44,7 @@ impl<'a> Collector<'a> {
             sorter,
             local_runs,
             large: None,
+            largest_bytes: 0,
             unit: 0,
             key,
             prefix_len: 0,
@@ -60,6 +63,11 @@ impl<'a> Collector<'a> {
     /// Pairs from now on are chained from this group.
     pub fn begin_group(&mut self, group: u64) {
         (self.unit, self.prefix_len) = (group, 0);
+    }
+
+    /// The size of the largest pair that was too large for a block, or 0.
+    pub fn largest_bytes(&self) -> usize {
+        self.largest_bytes
     }
 
     /// Fails if the job ignored an error from emitting, since its output is then incomplete.
@@ -120,6 +128,7 @@ impl<'a> Collector<'a> {
             format_size(bytes as u64),
             format_size(limit as u64)
         );
+        self.largest_bytes = self.largest_bytes.max(self.prefix_len + bytes);
         let (writer, _) = match &mut self.large {
             Some(large) => large,
             none => {

@@ -186,11 +186,13 @@ fn run_task(
     mapped.begin_task(task, None);
     panics::catch("map", || job.map(TaskId(task), &mut mapped, cx))
         .and_then(|()| mapped.check())?;
+    let largest_bytes = mapped.largest_bytes();
     let mut mapped = mapped.finish(&task.into())?;
     let limits = runtime.node_state.budget.merge_limits(runtime.node_state.budget.threads);
     runtime.bound_fan_in(&mut mapped.pieces, &KeyRange::ALL, limits)?;
     let mut pair_reader =
-        PairReader::open(&mapped.pieces, KeyRange::ALL, false, limits, runtime, cx)?.for_combiner();
+        PairReader::open(&mapped.pieces, KeyRange::ALL, false, limits, runtime, cx)?
+            .for_combiner(largest_bytes);
     let combined = pair_reader.next_group().and_then(|any| match any {
         Some(_) => {
             panics::catch("combine", || job.combine(&mut Pairs::new(&mut pair_reader), out, cx))

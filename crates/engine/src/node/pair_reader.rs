@@ -20,7 +20,7 @@ pub struct PairReader<'a> {
     /// The prefix of the group that is being read.
     prefix: GroupPrefix,
     place: Place,
-    /// Whether to wait for a turn before loading a large pair, which limits how many are in memory
+    /// Whether to wait for a turn before loading each large pair, which limits how many are in memory
     /// at once.
     takes_turns: bool,
     turn: Option<LargePair>,
@@ -62,10 +62,11 @@ impl<'a> PairReader<'a> {
         })
     }
 
-    /// Turns off waiting for turns. A combiner holds one large pair while it builds another, so two
-    /// combiners that waited could deadlock.
-    pub fn for_combiner(self) -> Self {
-        Self { takes_turns: false, monitor: None, ..self }
+    /// Takes one turn for the whole call, if the largest pair needs one. A combiner holds one large
+    /// pair while it builds another, so two combiners that waited half-way could deadlock.
+    pub fn for_combiner(self, largest_bytes: usize) -> Self {
+        let turn = turn_for(largest_bytes, self.cx);
+        Self { takes_turns: false, turn, monitor: None, ..self }
     }
 
     /// Moves to the first group, or past what is left of the last, and gives its number.
@@ -95,11 +96,17 @@ impl<'a> PairReader<'a> {
     fn step(&mut self) -> Result<()> {
         let Self { records, cx, takes_turns, turn, failure, .. } = self;
         if failure.is_none() {
-            let last_turn = turn.take();
+            let last_turn = turn.take_if(|_| *takes_turns);
             let stepped = records.advance(|bytes| {
                 drop(last_turn);
-                *turn =
-                    (*takes_turns && bytes > cx.scratch_bytes() / 2).then(|| cx.load_large_pair());
+                // It may have been emitted by a node with more memory.
+                if bytes > cx.max_pair_bytes() + size_of::<GroupPrefix>() {
+                    return Err(Error::TooLarge { bytes, limit: cx.max_pair_bytes() });
+                }
+                if *takes_turns {
+                    *turn = turn_for(bytes, cx);
+                }
+                Ok(())
             });
             *failure = stepped.err();
         }
@@ -110,6 +117,10 @@ impl<'a> PairReader<'a> {
     fn check(&self) -> Result<()> {
         self.failure.as_ref().map_or(Ok(()), |failure| Err(anyhow::anyhow!("{failure}")))
     }
+}
+
+fn turn_for(pair_bytes: usize, cx: &Context) -> Option<LargePair> {
+    (pair_bytes > cx.scratch_bytes() / 2).then(|| cx.load_large_pair())
 }
 
 impl PairSource for PairReader<'_> {

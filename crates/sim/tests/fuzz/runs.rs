@@ -30,7 +30,7 @@ fn read(pieces: &[Piece], from: &[u8], folder: &Folder) -> Result<Vec<Vec<u8>>, 
     let merge = Merge::open(pieces, KeyRange { from: from.into(), to: None }, folder, LIMITS)?;
     let (mut pairs, mut values) = (Resolved::new(merge, folder.clone()), Vec::new());
     loop {
-        pairs.advance(|_| ())?;
+        pairs.advance(|_| Ok(()))?;
         let Some(pair) = pairs.current() else { return Ok(values) };
         values.push(pair.value.to_vec());
     }

@@ -56,6 +56,20 @@ pub enum Error {
     /// A block in memory is not a row of records.
     #[error("a block of pairs is malformed")]
     Malformed,
+    /// A stored pair is more than its reader may hold.
+    #[error(
+        "a pair of {} MiB is too large: the limit is {} MiB, a quarter of this node's --memory. It \
+         needs at least --memory {}MiB",
+        bytes.div_ceil(1 << 20),
+        limit >> 20,
+        4 * bytes.div_ceil(1 << 20)
+    )]
+    TooLarge {
+        /// Its size.
+        bytes: usize,
+        /// The most that the reader may hold.
+        limit: usize,
+    },
     /// The caller has stopped a long read.
     #[error("the reading was cancelled")]
     Cancelled,

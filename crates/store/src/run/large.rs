@@ -98,7 +98,10 @@ impl Resolved {
 
     /// Moves to the next pair. Before reading a large one it calls `make_room` with the size.
     #[inline]
-    pub fn advance(&mut self, make_room: impl FnOnce(usize)) -> Result<(), Error> {
+    pub fn advance(
+        &mut self,
+        make_room: impl FnOnce(usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         self.loaded = None;
         if self.waiting.is_empty() {
             if !std::mem::take(&mut self.ahead) {
@@ -111,7 +114,7 @@ impl Resolved {
         }
         if let Some(pair) = self.waiting.pop() {
             let Location { file, extent, .. } = &pair.location;
-            make_room(extent.bytes as usize);
+            make_room(extent.bytes as usize)?;
             let bytes = self.folder.open(file)?.read(*extent)?;
             self.loaded = Some((pair, bytes));
         }

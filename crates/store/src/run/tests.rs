@@ -45,7 +45,7 @@ fn read(pieces: &[Piece], range: KeyRange, folder: &Folder) -> Result<Vec<Pair>,
     let mut merged = Resolved::new(Merge::open(pieces, range, folder, LIMITS)?, folder.clone());
     let mut pairs = Vec::new();
     loop {
-        merged.advance(|_| ())?;
+        merged.advance(|_| Ok(()))?;
         let Some(record) = merged.current() else { return Ok(pairs) };
         pairs.push((record.key.to_vec(), record.order, record.value.to_vec()));
     }

@@ -190,12 +190,12 @@ fn a_program_that_its_user_cannot_read_is_refused_with_the_remedy() {
     if !machine::have_root() {
         return;
     }
-    // The job's own folder may lie where no other user can go.
+    // The job's own folder may lie where no other user can go. setpriv itself can still read anything.
     let (job, folder) = (Job::new(), tempfile::tempdir_in("/tmp").unwrap());
     let said = job.sh(&format!(
         r#"cd {} && chown 65534 . && seq 9 >in && install -m 711 "$(command -v logstep)" . &&
            timeout -s KILL 100 setpriv --reuid=65534 --regid=65534 --clear-groups \
-               ./logstep stream --input in --output out 2>&1; test $? = 1"#,
+               sh -c 'exec ./logstep stream --input in --output out' 2>&1; test $? = 1"#,
         folder.path().display()
     ));
     assert!(said.contains("mode 755"), "{said}");

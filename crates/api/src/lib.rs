@@ -25,7 +25,7 @@ pub mod parallel;
 mod plan;
 pub mod size;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub use anyhow::{Error, Result};
 pub use checksum::Checksum;
@@ -72,6 +72,11 @@ pub trait Job: Send + Sync + 'static {
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.
     fn list(&self, source: &Source, _add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)
+    }
+
+    /// Where one of an [`Item`]'s files lies, if the job does not name them from the working folder.
+    fn path_of(&self, file: &Path) -> PathBuf {
+        file.to_owned()
     }
 
     /// The files that [`Plan::shared`] will name, so that each host's default memory budget can

@@ -30,11 +30,11 @@ use crate::{
     launch::{
         self, Planned,
         overwrite::{self, Discard, History},
-        resume,
+        resume, safeguards,
     },
     listing::checks::{self, Size},
     panics, report,
-    state::{commit_log::CommitLog, files},
+    state::{commit_log::CommitLog, ownership},
 };
 
 /// For a job that gives no estimates of its own.
@@ -45,8 +45,10 @@ const AS_LARGE_AS_THE_INPUT: Proportions =
 /// need not exist: each is taken to be like this machine.
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { state, options, .. } = spec;
+    ownership::check_are_apart(state, &spec.output)?;
+    ownership::check(state)?;
     if secret::find(state)?.is_none() {
-        files::check_state_is_free(state)?;
+        ownership::check_is_free(state)?;
     }
     let plan = panics::catch("plan", || spec.job.plan())?;
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
@@ -131,6 +133,7 @@ fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
         (None, None) => RangeSet::default(),
     };
     overwrite::check_output(spec, history.old_output)?;
+    safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
     planned.resume(spec, &history, &discards)
 }
 

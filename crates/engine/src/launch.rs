@@ -4,6 +4,7 @@ pub(crate) mod again;
 pub(crate) mod overwrite;
 mod rerun;
 pub(crate) mod resume;
+pub(crate) mod safeguards;
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +21,7 @@ use logstep_protocol::{
     saved::ledger::Ledger,
     shape::Shape,
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::create_dir_durably};
 
 use self::overwrite::{History, Voters};
 use crate::{
@@ -31,7 +32,7 @@ use crate::{
         checks::{self, Preview, Size},
         repairs,
     },
-    output::{self, Fate},
+    output::{self, Fate, Whereabouts},
     panics, report, shared,
     state::{
         commit_log::CommitLog,
@@ -74,11 +75,13 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
     // In a folder that is not the shared one, the log would seem empty.
     anchor.find(state)?;
     let commit_log = CommitLog::anchored(anchor, "planner");
-    let records = commit_log.count()?;
+    let records = commit_log.count_without_gap()?;
     let mut history = History::read(&commit_log, records)?;
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
-    if let Some((_, sealed)) = history.finished.as_ref().filter(|(_, it)| output::locate(it).0) {
-        output::finish_for_leader(state, &commit_log, sealed)?;
+    if let Some((_, sealed)) = &history.finished
+        && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
+    {
+        output::finish_for_leader(&commit_log, sealed)?;
         history = History::read(&commit_log, records)?;
     }
     // A wrong mount that hides the log would have this job's output taken for another's.
@@ -94,6 +97,10 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
         "the job in {} is finished, but could not be checked: run the same command again",
         state.display()
     );
+    safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
+    if voters.is_some() {
+        safeguards::await_stillness(spec, &history, discard.is_some())?;
+    }
     let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
     let out = out_folder(output, anchor)?;
     let saved = planned.resume(spec, &history, &discards)?;
@@ -125,7 +132,16 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
     let replaces = history.old_output;
-    Ok(Launch { id, unix_ms, settings: settings(spec), tasks, shared, discards, replaces })
+    Ok(Launch {
+        id,
+        log: <_>::default(),
+        unix_ms,
+        settings: settings(spec),
+        tasks,
+        shared,
+        discards,
+        replaces,
+    })
 }
 
 /// Refuses to join a launch that was started with another command.
@@ -181,12 +197,12 @@ pub fn finish(
     sealed: &Sealed,
     has_taken_part: bool,
 ) -> Result<bool> {
-    if output::is_withdrawn(sealed) {
+    let (state, anchor) = (&spec.state, &Anchor::new(&spec.state));
+    if output::is_withdrawn(anchor, sealed)? {
         return Ok(false);
     }
-    let state = &spec.state;
-    let commit_log = CommitLog::open(state, "finisher");
-    let publish = || output::finish_for_leader(state, &commit_log, sealed);
+    let commit_log = CommitLog::anchored(anchor, "finisher").expecting(launch.log);
+    let publish = || output::finish_for_leader(&commit_log, sealed);
     // Keep the result of publishing out of the check's result. That is shared with other hosts as a
     // verdict on the inputs, and a failure to publish may be temporary.
     let mut fate = None;
@@ -194,17 +210,9 @@ pub fn finish(
         if !has_taken_part {
             check_finished(spec, launch.id, &commit_log, &plan(spec)?)?;
         }
-        // While this host was paused, the folder may have been withdrawn and another published.
-        output::check_is_whole(sealed).or_else(|error| match commit_log.last_seal() {
-            Ok(Some(last))
-                if last.staging != sealed.staging && last.replaces == sealed.replaces =>
-            {
-                output::check_is_whole(&last)
-            }
-            _ => Err(error),
-        })?;
+        output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
-        if spec.options.overwrite && output::is_removed(sealed) {
+        if spec.options.overwrite && output::locate(anchor, sealed)? == Whereabouts::Removed {
             bail!("{} has been removed", sealed.output.display());
         }
         if let Ok(Fate::Published) = fate.insert(publish()) {
@@ -317,7 +325,7 @@ fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
 fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
     let (parent, state) = (output.parent().unwrap_or(output), anchor.home());
     let volume = |dir: &Path| {
-        let volume = fs::create_dir_all(dir).and_then(|()| fs::volume(dir));
+        let volume = create_dir_durably(dir).and_then(|()| fs::volume(dir));
         volume.with_context(|| format!("cannot create {}", dir.display()))
     };
     if volume(parent)? == volume(state)? {

@@ -18,6 +18,7 @@ pub mod read_back;
 mod replacement;
 #[cfg(test)]
 mod tests;
+mod whereabouts;
 pub mod writer;
 
 use std::{collections::BTreeSet, path::PathBuf};
@@ -35,11 +36,11 @@ use logstep_store::{
     storage::sync_dir,
     sum::Sum,
 };
-pub use publish::{
-    Fate, check_is_whole, check_output_is_free, finish_for_leader, is_removed, is_withdrawn,
-    locate, publish, remove_work, what_is_lost,
+pub use publish::{Fate, finish_for_leader, publish, remove_work};
+pub use replacement::{
+    check_has_only_its_own, check_output_is_free, empty_grave, is_output, take_over_access,
 };
-pub use replacement::{check_has_only_its_own, is_output};
+pub use whereabouts::{Whereabouts, check_is_whole, is_withdrawn, locate, what_is_lost};
 use writer::Writer;
 
 use crate::{

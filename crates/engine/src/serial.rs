@@ -12,7 +12,7 @@ mod sources;
 
 use std::{
     fs,
-    io::Write,
+    io::{self, Write},
     os::unix::fs::symlink,
     path::{self, Path},
     sync::Arc,
@@ -21,57 +21,97 @@ use std::{
 use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_api::{
-    Checksum, Context, FileStamp, Job, Layout, NodeContext, Pairs, Part, Plan, Stage, TaskId,
-    WrittenPart, parallel,
+    Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Plan, Stage,
+    TaskId, WrittenPart, parallel,
 };
-use logstep_io::sync::Mutex;
+use logstep_io::{fs::FileKind, sync::Mutex};
 use logstep_launcher::{options::ClusterOptions, resources::Resources};
 use logstep_protocol::shape::Shape;
 use logstep_store::{ranges::RangeSet, storage::sync_dir};
 use named_outputs::Appended;
 
 use crate::{
-    JobSpec, allocator, attempt, launch,
+    JobSpec, allocator, attempt,
+    launch::{self, safeguards},
     output::{self, checksums::LIST},
     panics, report,
+    state::{files, ownership},
 };
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
     let JobSpec { job, output, options, .. } = spec;
-    // With no log to tell its own output from another's, `--overwrite` replaces any job's.
-    let has_old_output =
-        || match options.overwrite && output.join(LIST).is_file() && !output.is_symlink() {
-            true => output::check_has_only_its_own(output).map(|()| true),
-            false => output::check_output_is_free(output).map(|()| false),
-        };
-    if has_old_output()? {
+    let replaces = has_old_output(spec)?;
+    let plan = panics::catch("plan", || job.plan())?;
+    if replaces {
+        let shared = plan.shared.iter().map(|it| Input::of_all_tasks(&it.to_string_lossy(), ""));
+        let inputs: Vec<_> = plan.inputs.iter().cloned().chain(shared).collect();
+        safeguards::check_none_lies_in(output, &**job, &inputs, &plan.sources)?;
         report::warn(&[format!("--overwrite replaces {}", output.display())]);
     }
-    let plan = panics::catch("plan", || job.plan())?;
-    let mut name = std::ffi::OsString::from(".");
-    name.extend([output.file_name().unwrap_or_default(), ".serial-".as_ref()]);
-    name.push(std::process::id().to_string());
-    let scratch = output.with_file_name(name);
+    let name = output.file_name().unwrap_or_default().display();
+    let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
+    ownership::claim(&scratch)?;
 
+    let (staging, grave) = (scratch.join("output"), scratch.join("replaced"));
     let done = Serial::new(job.as_ref(), plan, &scratch, options).and_then(|serial| {
-        let staging = scratch.join("output");
         let warnings = serial.write(&staging)?;
-        let (replaces, aside) = (has_old_output()?, scratch.join("replaced"));
-        let commit = || {
-            sync_dir(&staging)?;
-            if replaces {
-                fs::rename(output, &aside)?;
-            }
-            fs::rename(&staging, output).inspect_err(|_| _ = fs::rename(&aside, output))?;
-            output.parent().map_or(Ok(()), sync_dir)
-        };
-        commit().with_context(|| format!("cannot create {}", output.display()))?;
+        commit(spec, &staging, &grave)?;
         report::warn(&warnings);
+        output::empty_grave(&grave);
         Ok(())
     });
-    let _ = fs::remove_dir_all(&scratch);
+    for own in [staging, scratch.join("shared")] {
+        let _ = fs::remove_dir_all(own);
+    }
+    // These stay if the old output, or anything of the user's, is still in the grave.
+    let _ = [grave, scratch].map(fs::remove_dir);
     done
+}
+
+/// With no log to tell its own output from another's, `--overwrite` replaces any job's.
+fn has_old_output(JobSpec { output, options, .. }: &JobSpec) -> Result<bool> {
+    let kind = |path: &Path| {
+        let found =
+            files::describe(path).with_context(|| format!("cannot read {}", path.display()));
+        found.map(|it| it.map(|it| it.kind))
+    };
+    let is_an_output = kind(output)? == Some(FileKind::Folder)
+        && kind(&output.join(LIST))? == Some(FileKind::File);
+    match options.overwrite && is_an_output {
+        true => output::check_has_only_its_own(output).map(|()| true),
+        false => output::check_output_is_free(output).map(|()| false),
+    }
+}
+
+/// Renames `staging` to the output, and any old output to `grave`.
+fn commit(spec: &JobSpec, staging: &Path, grave: &Path) -> Result<()> {
+    let (output, replaces) = (&spec.output, has_old_output(spec)?);
+    output::take_over_access(output, staging)?;
+    let swap = || {
+        sync_dir(staging)?;
+        if replaces {
+            rename(output, grave)?;
+        }
+        rename(staging, output)?;
+        output.parent().map_or(Ok(()), sync_dir)
+    };
+    let swapped = swap().with_context(|| format!("cannot create {}", output.display()));
+    swapped.map_err(|error| match rename(grave, output) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            error.context(format!("the old output is kept in {}", grave.display()))
+        }
+        _ => error,
+    })
+}
+
+/// NFS may fail a rename that it has carried out.
+fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    let has_moved = || Ok(files::describe(from)?.is_none() && files::describe(to)?.is_some());
+    fs::rename(from, to).or_else(|error| match has_moved() {
+        io::Result::Ok(true) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 struct Serial<'a> {

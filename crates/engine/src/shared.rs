@@ -106,7 +106,7 @@ impl Drop for SharedFiles {
 
 /// The folders of links that do not belong to `launch`.
 pub(crate) fn left_by_other_launches(state: &Path, launch: u64) -> Vec<PathBuf> {
-    files::list(&state.join("hosts"), |name| !name.ends_with(&format!("-{launch:016x}")))
+    files::leftovers(&state.join("hosts"), |name| !name.ends_with(&format!("-{launch:016x}")))
 }
 
 /// Removes the links of all hosts but the `living`, which remove their own. Call it only once the
@@ -115,7 +115,7 @@ pub(crate) fn sweep(state: &Path, commit_log: &CommitLog, living: &[Host]) {
     let living: HashSet<_> = living.iter().map(|host| host.id.to_string()).collect();
     let is_stale =
         |name: &str| name.split_once('-').is_some_and(|(host, _)| !living.contains(host));
-    let stale = files::list(&state.join("hosts"), is_stale);
+    let stale = files::leftovers(&state.join("hosts"), is_stale);
     // If the seal is still the last record, none of these links is of a launch with `--overwrite`.
     if !stale.is_empty() && matches!(commit_log.last_seal(), Ok(Some(_))) {
         parallel::map(&stale, |dir| _ = fs::remove_dir_all(dir));

@@ -7,6 +7,7 @@ pub mod files;
 mod format;
 pub mod heartbeat;
 pub mod manifests;
+pub mod ownership;
 pub mod plans;
 pub mod refusal;
 pub mod waiting;

@@ -18,15 +18,16 @@ use logstep_protocol::{
     saved::progress::{LongestRunning, Progress},
 };
 use logstep_store::{
+    anchor::Anchor,
     log::Protocol,
-    storage::{Folder, block_on},
+    storage::{Folder, Purpose, block_on},
 };
 use serde::Serialize;
 
 use self::liveness::Life;
 use crate::{
     host::{epoch_log::EpochLog, messages::Ending},
-    output,
+    output::{self, Whereabouts::*},
     state::{
         commit_log::CommitLog,
         heartbeat::{Heartbeat, HeartbeatReader},
@@ -95,17 +96,21 @@ pub fn read(state: &Path) -> Result<Status> {
     let mut status = history.saved();
     let life =
         if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
-    let sealed = history.sealed.as_ref().map(|sealed| (sealed, output::locate(sealed)));
+    let anchor = Anchor::new(state);
+    let locate = |sealed| output::locate(&anchor, sealed).map(|found| (sealed, found));
+    let sealed = history.sealed.as_ref().map(locate).transpose()?;
     match (sealed, &history.ending, life) {
-        (Some((sealed, (false, true))), ..) => match output::check_is_whole(sealed) {
-            Ok(()) => {
-                (status.state, status.output) = (State::Complete, Some(sealed.output.clone()))
+        (Some((sealed, InPlace | Altered | Unclear)), ..) => {
+            match output::check_is_whole(&anchor, sealed) {
+                Ok(()) => {
+                    (status.state, status.output) = (State::Complete, Some(sealed.output.clone()))
+                }
+                Err(error) => {
+                    (status.state, status.error) = (State::Failed, Some(format!("{error:#}")))
+                }
             }
-            Err(error) => {
-                (status.state, status.error) = (State::Failed, Some(format!("{error:#}")))
-            }
-        },
-        (Some((sealed, (false, false))), ..) => {
+        }
+        (Some((sealed, Removed | Lost)), ..) => {
             status.state = State::Failed;
             let output = sealed.output.display();
             status.error = Some(format!(
@@ -183,10 +188,12 @@ impl LogTail {
         let unreadable = || format!("cannot read the state folder {}", state.display());
         fs::read_dir(state).with_context(unreadable)?;
         let heartbeat = HeartbeatReader::default().read(state).with_context(unreadable)?;
-        let mut epoch_log =
-            EpochLog::new(Protocol::new(Folder::new(state.join("log")), "status", 0));
+        let folder = Folder::new(state.join("log"), Purpose::Report);
+        let mut epoch_log = EpochLog::new(Protocol::new(folder, "status", 0));
         block_on(epoch_log.look(heartbeat.as_ref()))?;
-        if epoch_log.sealed().is_some_and(output::is_withdrawn) {
+        if let Some(sealed) = epoch_log.sealed()
+            && output::is_withdrawn(&Anchor::new(state), sealed)?
+        {
             epoch_log.void_seal();
         }
         let (opened, sealed) = (epoch_log.opened(), epoch_log.sealed().cloned());

@@ -5,12 +5,12 @@ mod file;
 use std::{
     ffi::OsString,
     io::{self, ErrorKind, Write},
-    path::{Path, PathBuf},
+    path::{self, Component, Path, PathBuf},
 };
 
 pub use file::{File, OpenOptions};
 
-pub use crate::traits::{Advice, Mapping, Metadata, MountId, Place, Volume};
+pub use crate::traits::{Advice, FileKind, Mapping, Metadata, MountId, Place, Volume};
 use crate::{machine, traits::Names};
 
 /// The entries of a folder.
@@ -90,6 +90,48 @@ pub fn is_dir(path: impl AsRef<Path>) -> bool {
 pub fn read_dir(path: impl AsRef<Path>) -> io::Result<ReadDir> {
     let folder = path.as_ref().to_owned();
     Ok(ReadDir { names: machine::current().files.list(&folder)?, folder })
+}
+
+/// Like [`read_dir`], but fails if the path's last name is a symbolic link.
+pub fn read_dir_unless_link(path: impl AsRef<Path>) -> io::Result<ReadDir> {
+    let folder = path.as_ref().to_owned();
+    Ok(ReadDir { names: machine::current().files.list_unless_link(&folder)?, folder })
+}
+
+/// Where a path leads, with no symbolic link and no `..` in it. Its last names need not exist.
+pub fn resolve(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    let path = path::absolute(path)?;
+    match (machine::current().files.canonicalize(&path), path.parent()) {
+        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
+            let mut resolved = resolve(parent)?;
+            match path.components().next_back() {
+                Some(Component::ParentDir) => drop(resolved.pop()),
+                last => resolved.extend(last),
+            }
+            Ok(resolved)
+        }
+        (resolved, _) => resolved,
+    }
+}
+
+/// The account that this process runs as.
+pub fn user() -> u32 {
+    machine::current().files.user()
+}
+
+/// See [`FileSystem::create_private_dir`](crate::traits::FileSystem::create_private_dir).
+pub fn create_private_dir(path: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.create_private_dir(path.as_ref())
+}
+
+/// See [`FileSystem::copy_access`](crate::traits::FileSystem::copy_access).
+pub fn copy_access(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
+    machine::current().files.copy_access(from.as_ref(), to.as_ref())
+}
+
+/// See [`FileSystem::remove_below`](crate::traits::FileSystem::remove_below).
+pub fn remove_below(root: &Path, name: impl AsRef<Path>, kind: FileKind) -> io::Result<()> {
+    machine::current().files.remove_below(root, name.as_ref(), kind)
 }
 
 /// Makes a folder in one that exists.

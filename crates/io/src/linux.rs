@@ -3,6 +3,7 @@
 mod children;
 mod clock;
 mod files;
+mod folders;
 mod huge_pages;
 mod orphans;
 mod processes;

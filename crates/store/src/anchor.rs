@@ -42,7 +42,7 @@ struct Inner {
     /// Where another process of this machine has found the shared folder.
     inherited: OnceLock<Place>,
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
-    held: Mutex<Option<(Place, File)>>,
+    held: Mutex<Option<(Place, Arc<File>)>>,
     alarm: Alarm,
 }
 
@@ -102,6 +102,12 @@ impl Anchor {
     /// Where the shared folder lies, once it has been found.
     pub fn place(&self) -> Option<Place> {
         self.0.held.lock().as_ref().map(|(place, _)| *place)
+    }
+
+    /// The shared folder itself, once it has been found. Unlike its path, this never comes to mean
+    /// another folder.
+    pub fn held(&self) -> Option<Arc<File>> {
+        self.0.held.lock().as_ref().map(|(_, folder)| Arc::clone(folder))
     }
 
     /// Finds the shared folder now, before a mount can change. If that fails, the next use tries
@@ -169,17 +175,6 @@ impl Anchor {
         }
     }
 
-    /// Whether the home has been deleted from the shared storage, as opposed to hidden.
-    pub fn is_deleted(&self) -> io::Result<bool> {
-        let (Some(held), Some(parent), Some(name)) =
-            (self.place(), self.home().parent(), self.home().file_name())
-        else {
-            return Ok(false);
-        };
-        let Some(parent) = open_if_there(parent)? else { return Ok(false) };
-        Ok(parent.place()?.mount == held.mount && !parent.holds(name)?)
-    }
-
     /// Raises the alarm, and gives the error.
     pub fn refuse(&self, path: &Path) -> io::Error {
         let wrong = WrongMount(path.to_owned());
@@ -204,7 +199,7 @@ impl Anchor {
             _ => self.has_witness_on(place.mount)?,
         };
         if is_shared {
-            let _released = self.0.held.lock().replace((place, home));
+            let _released = self.0.held.lock().replace((place, Arc::new(home)));
         }
         Ok(is_shared.then_some(place.mount))
     }

@@ -3,6 +3,9 @@
 //! No call returns a record before it is durable, whoever wrote it. So a crash of the file server
 //! cannot undo a record that anyone has acted on, and leaves no gap. Records are never deleted, or
 //! a writer that was paused could take a number for the second time.
+//!
+//! The user may delete a whole log, though, and start another in its place. So every record says which
+//! log it is of, and a process that knows one log neither reads nor writes another.
 
 mod envelope;
 mod protocol;
@@ -10,21 +13,27 @@ mod protocol;
 mod tests;
 
 use std::{
-    io,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use logstep_io::fs;
 pub use protocol::Protocol;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     anchor::Anchor,
-    storage::{Folder, block_on},
+    storage::{Folder, Purpose, block_on, patiently, until_seen},
 };
 
 /// The log of one state folder. Every call blocks for as long as storage does.
 #[derive(Clone, Debug)]
 pub struct Log(Arc<Protocol<Folder>>, Anchor);
+
+/// Tells a log from any other that has been, or will be, at its path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogId(pub u64);
 
 /// Who got a position.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +65,25 @@ pub enum LogError {
         /// The record's file.
         path: PathBuf,
     },
+    /// A record is missing, and a later one is there.
+    #[error(
+        "the commit record {} is missing; restore it, or remove the state folder to start over",
+        path.display()
+    )]
+    Gap {
+        /// The record's file.
+        path: PathBuf,
+    },
+    /// A record is sound, but of another log than the one that this process knows.
+    #[error(
+        "{} is a record of another job: the state folder has been removed or replaced while this \
+         job ran, or the file has been copied there",
+        path.display()
+    )]
+    Foreign {
+        /// The record's file.
+        path: PathBuf,
+    },
     /// A record is sound, but of another version.
     #[error(
         "{} was written by another build of logstep, whose state folders have format {found}, and \
@@ -73,15 +101,46 @@ pub enum LogError {
 }
 
 impl Log {
-    /// Touches nothing until it is used. No two processes may give the same `writer`.
+    /// For a process that only [reports](Purpose::Report). Touches nothing until it is used.
     pub fn open(state_dir: &Path, writer: &str) -> Self {
-        Self::anchored(&Anchor::new(state_dir), writer)
+        let folder = Folder::new(state_dir.join("log"), Purpose::Report);
+        Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))), Anchor::new(state_dir))
     }
 
-    /// As [`Self::open`], for a process that already knows which state folder is the shared one.
+    /// For a process that takes part in the job. No two processes may give the same `writer`.
     pub fn anchored(state: &Anchor, writer: &str) -> Self {
         let folder = Folder::anchored(state.clone(), state.home().join("log"));
         Self(Arc::new(Protocol::new(folder, writer, fastrand::u64(..))), state.clone())
+    }
+
+    /// See [`Protocol::expect`].
+    pub fn expect(&self, id: LogId) {
+        self.0.expect(id);
+    }
+
+    /// See [`Protocol::check_id`].
+    pub fn check_id(&self, len: u64) -> Result<(), LogError> {
+        block_on(self.0.check_id(len))
+    }
+
+    /// As [`Self::len`], but it also lists the log's last folder. So it does not take a gap for the end.
+    pub fn len_without_gap(&self) -> Result<u64, LogError> {
+        let len = self.len(0)?;
+        let (end, next) = (self.path(len), self.path(len + protocol::RECORDS_A_FOLDER));
+        for folder in [end.parent(), next.parent()].into_iter().flatten() {
+            let last = patiently(|| last_record_in(folder))
+                .map_err(|cause| LogError::Io { path: folder.to_owned(), cause })?;
+            // The log may also have grown meanwhile.
+            if let Some(last) = last.filter(|&last| last > len) {
+                let is_there = |position| self.len(position).map(|len| len > position);
+                for position in len..last {
+                    if until_seen(|| is_there(position).map(|it| it.then_some(())))?.is_none() {
+                        return Err(LogError::Gap { path: self.path(position) });
+                    }
+                }
+            }
+        }
+        Ok(len)
     }
 
     /// The state folder that it lies in.
@@ -108,4 +167,14 @@ impl Log {
     pub fn path(&self, position: u64) -> PathBuf {
         self.0.path(position)
     }
+}
+
+fn last_record_in(folder: &Path) -> io::Result<Option<u64>> {
+    let mut entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        entries => entries?,
+    };
+    entries.try_fold(None, |last, entry| {
+        Ok(last.max(entry?.file_name().to_str().and_then(|name| name.parse().ok())))
+    })
 }

@@ -4,7 +4,6 @@ use std::{
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering},
     task::{Context, Poll, Waker},
     time::Duration,
 };
@@ -26,6 +25,10 @@ use crate::{
 /// only so that a simulator can interleave processes between them. [`Folder`] simply blocks.
 #[allow(async_fn_in_trait, reason = "these futures never change threads")]
 pub trait Storage {
+    /// Makes the folder durably, unless it exists.
+    async fn make(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Creates a file that must not exist yet. Its content is durable on return, its name is not.
     async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
     /// Gives a file a second name, unless that name is taken. It may lie in a new subfolder.
@@ -44,14 +47,22 @@ pub trait Storage {
     fn path(&self, name: &str) -> PathBuf;
 }
 
-/// A real folder, created when it is first written to. Nothing in it is read, written or made
-/// durable unless it lies on the shared storage.
+/// A real folder. Nothing in it is read, written or made durable unless it lies on the shared storage.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
     anchor: Anchor,
-    created: AtomicBool,
+    purpose: Purpose,
     patience: Patience,
+}
+
+/// What a process does with the files that it reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It acts on them, so they must be durable.
+    Act,
+    /// It only tells the user, and does so even from a file system that has turned read-only.
+    Report,
 }
 
 /// Whether a path is on a local file system, whose cache and modification times are never stale. An
@@ -114,22 +125,34 @@ pub fn replace(
 
 impl Folder {
     /// Touches nothing. The folder above it counts as shared.
-    pub fn new(path: PathBuf) -> Self {
-        Self::anchored(Anchor::new(path.parent().unwrap_or(&path)), path)
+    pub fn new(path: PathBuf, purpose: Purpose) -> Self {
+        Self { purpose, ..Self::anchored(Anchor::new(path.parent().unwrap_or(&path)), path) }
     }
 
     /// Touches nothing.
     pub fn anchored(anchor: Anchor, path: PathBuf) -> Self {
-        Self { path, anchor, created: AtomicBool::new(false), patience: Patience::default() }
+        Self { path, anchor, purpose: Purpose::Act, patience: Patience::default() }
+    }
+
+    fn sync_up_from(&self, name: &str) -> io::Result<()> {
+        // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
+        // changed does reach the metadata server. A reader may lack the right to change it.
+        let file = self.anchor.open(&self.path(name))?;
+        let _ = file.set_mode(file.metadata()?.mode);
+        sync(&file)?;
+        if let Some((subfolder, _)) = name.split_once('/') {
+            self.anchor.sync_dir(&self.path(subfolder))?;
+        }
+        self.anchor.sync_dir(&self.path)
     }
 }
 
 impl Storage for Folder {
+    async fn make(&self) -> io::Result<()> {
+        create_dir_durably(&self.path)
+    }
+
     async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        if !self.created.load(Ordering::Acquire) {
-            create_dir_durably(&self.path)?;
-            self.created.store(true, Ordering::Release);
-        }
         let (path, bytes, anchor) = (self.path(name), bytes.to_vec(), self.anchor.clone());
         let written = self.patience.wait_for(move || {
             let mut file = File::create_new(&path)?;
@@ -142,21 +165,20 @@ impl Storage for Folder {
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
         if let Some((subfolder, _)) = to.split_once('/') {
-            fs::create_dir_all(self.path(subfolder))?;
+            // Not its parents too. If those have been removed, they must stay so.
+            match fs::create_dir(self.path(subfolder)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                created => created?,
+            }
         }
         fs::hard_link(self.path(from), self.path(to))
     }
 
     async fn sync_name(&self, name: &str) -> io::Result<()> {
-        // Since 2.16, Lustre ignores fsync on a folder. Syncing a file whose metadata has just
-        // changed does reach the metadata server. A reader may lack the right to change it.
-        let file = self.anchor.open(&self.path(name))?;
-        let _ = file.set_mode(file.metadata()?.mode);
-        sync(&file)?;
-        if let Some((subfolder, _)) = name.split_once('/') {
-            self.anchor.sync_dir(&self.path(subfolder))?;
-        }
-        self.anchor.sync_dir(&self.path)
+        self.sync_up_from(name).or_else(|error| match (error.kind(), self.purpose) {
+            (ErrorKind::ReadOnlyFilesystem, Purpose::Report) => Ok(()),
+            _ => Err(error),
+        })
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {
@@ -191,13 +213,12 @@ pub fn block_on<T>(calls: impl Future<Output = T>) -> T {
     }
 }
 
-/// Some mounts have nothing to sync, and say so with an error.
+/// Some mounts have nothing to sync, and say so with an error. "Read-only" is no such error: a file
+/// system turns so when it fails, and drops what it had not yet written.
 pub(crate) fn sync(file: &File) -> io::Result<()> {
-    use ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+    use ErrorKind::{InvalidInput, Unsupported};
     match file.sync_all() {
-        Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => {
-            Ok(())
-        }
+        Err(error) if matches!(error.kind(), InvalidInput | Unsupported) => Ok(()),
         result => result,
     }
 }
@@ -214,13 +235,24 @@ pub fn until_seen<T, E>(look: impl Fn() -> Result<Option<T>, E>) -> Result<Optio
     look()
 }
 
-/// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.
-/// A failure counts as "no".
-pub fn is_listed(path: &Path) -> bool {
-    try_is_listed(path).unwrap_or(false)
+/// Repeats a call for a few seconds while it fails as a file server in trouble makes calls fail.
+pub fn patiently<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    for pause in UNSEEN.pauses() {
+        match call() {
+            Err(error) if is_trouble(&error) => thread::sleep(pause),
+            result => return result,
+        }
+    }
+    call()
 }
 
-pub(crate) fn try_is_listed(path: &Path) -> io::Result<bool> {
+fn is_trouble(error: &io::Error) -> bool {
+    use ErrorKind::{Interrupted, StaleNetworkFileHandle, TimedOut};
+    is_io_error(error) || matches!(error.kind(), StaleNetworkFileHandle | Interrupted | TimedOut)
+}
+
+/// Whether listing a path's folder shows it. That often bypasses a client's cache of absent names.
+pub fn is_listed(path: &Path) -> io::Result<bool> {
     let Some((folder, name)) = path.parent().zip(path.file_name()) else { return Ok(false) };
     match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),

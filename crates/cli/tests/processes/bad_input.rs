@@ -24,18 +24,18 @@ fn a_missing_file_is_named() {
     assert_refused(&small().args(["--share", "absent.idx"]), &["absent.idx", "No such file"]);
 }
 
+/// To remove even that, a host that is held up could take the folder from a later run.
 #[test]
-fn a_refused_job_leaves_no_state_folder_unless_it_found_one() {
+fn a_refused_job_leaves_nothing_but_its_secret() {
     let job = small().args(["--input", "absent.txt"]);
+    let left = || job.sh("find out* | xargs");
     job.run("--nodes 2").assert_refused(&["absent.txt"]);
-    assert_eq!(job.sh("find . -name 'out*'"), "");
+    assert_eq!(left(), "out.state out.state/secret\n");
+    job.reset();
     for host in job.start_hosts(&[1, 1, 1], "") {
         host.wait().assert_refused(&["absent.txt"]);
     }
-    assert_eq!(job.sh("find . -name 'out*'"), "");
-    job.sh("mkdir out.state");
-    job.run("--nodes 2").assert_refused(&["absent.txt"]);
-    assert!(job.state().exists());
+    assert_eq!(left().replace(" out.state/waiting", ""), "out.state out.state/secret\n");
 }
 
 #[test]

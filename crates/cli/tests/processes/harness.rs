@@ -1,6 +1,7 @@
 //! What the tests share.
 
 pub mod data;
+pub mod file_faults;
 mod host;
 mod job;
 pub mod machine;

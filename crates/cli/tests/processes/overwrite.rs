@@ -134,10 +134,12 @@ fn a_finished_job_that_has_changed_or_lost_its_output_is_done_again() {
     job.write("out/notes", "mine");
     job.run(AGAIN).assert_refused(&["out/notes"]);
     job.sh("mv out/notes out/.notes");
+    job.run(AGAIN).assert_refused(&["out/.notes"]);
+    job.sh("mv out/.notes out/.snakemake_timestamp");
     let exit = job.run(AGAIN);
     assert!(exit.stderr.contains("discards the finished job") && exit.stderr.contains("--map was"));
     job.assert_answer();
-    assert_eq!(job.sh("cat $(find out.state/out -type f ! -empty)"), "mine");
+    assert_eq!(job.sh("find out.state/out -type f ! -empty"), "");
 
     for loss in ["rm -r out", "rm out/*", "rm out/part-*"] {
         job.sh(loss);
@@ -201,7 +203,7 @@ fn no_old_output_is_left_when_a_killed_run_is_itself_replaced() {
     change(&mut job, "killed");
     job.finish([job.start(AGAIN)]);
     // As if it had been killed just after it put its output in place.
-    job.sh("cp first/* out.state/out/1.replaced/");
+    job.sh("cp first/* out.state/out/1-*.replaced/");
     change(&mut job, "new");
     job.finish([job.start(AGAIN)]);
     assert_eq!(job.sh("find out.state -name 'part-*'"), "");

@@ -93,13 +93,11 @@ fn a_part_that_is_damaged_after_the_seal_is_made_again() {
 }
 
 #[test]
-fn a_sealed_folder_that_has_gone_is_named_and_never_made_a_second_time() {
+fn a_sealed_folder_that_is_deleted_is_made_again() {
     let (job, hosts, gate) = sealed_job();
     job.sh("rm -r out.state/out/*.staging");
     gate.open();
-    hosts.into_iter().for_each(|host| host.wait().assert_refused(&[".staging", "removed"]));
-    job.run("--nodes 1").assert_refused(&[".staging", "removed"]);
-    job.assert_no_output();
+    job.finish(hosts);
 }
 
 #[test]

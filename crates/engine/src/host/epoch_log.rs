@@ -9,7 +9,7 @@ use logstep_collective::{
 };
 use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
 use logstep_store::{
-    log::{Appended, Protocol},
+    log::{Appended, LogId, Protocol},
     storage::Storage,
 };
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,7 @@ impl<S: Storage> EpochLog<S> {
 
     /// Takes in a record that a peer has passed on.
     pub fn learn(&mut self, opened: LoggedEpoch) {
+        self.log.expect(opened.opening.launch.log);
         if opened.position >= self.len {
             (self.len, self.last) = (opened.position + 1, Last::Open);
             self.opened = Some(opened);
@@ -122,7 +123,9 @@ impl<S: Storage> EpochLog<S> {
     }
 
     /// Appends the record that opens an epoch, unless another record stands in its way.
-    pub async fn open(&mut self, opening: EpochRecord, next: &Next) -> Result<()> {
+    pub async fn open(&mut self, mut opening: EpochRecord, next: &Next) -> Result<()> {
+        let known = self.opened.as_ref().map(|opened| opened.opening.launch.log);
+        opening.launch.log = known.unwrap_or(LogId(opening.launch.id));
         let record = Record::Epoch(opening);
         // The old leader may take this position with a phase. If the launch goes on, try the next
         // position until the record is in, which fences that leader.
@@ -197,7 +200,12 @@ impl<S: Storage> EpochLog<S> {
     /// Tries to append a record. If another took its position, returns that one.
     async fn append(&mut self, record: &Record) -> Result<Option<Record>> {
         let position = self.len;
-        let rival = match self.log.append(position, &postcard::to_stdvec(record)?).await? {
+        let bytes = postcard::to_stdvec(record)?;
+        let appended = match record {
+            Record::Epoch(it) => self.log.append_or_begin(position, &bytes, it.launch.log).await?,
+            _ => self.log.append(position, &bytes).await?,
+        };
+        let rival = match appended {
             Appended::Won => None,
             Appended::Lost(bytes) => Some(self.decode(position, &bytes)?),
         };

@@ -1,7 +1,7 @@
 //! The job's secret, in a file that only its owner can read.
 
 use std::{
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Write},
     path::Path,
     time::Duration,
 };
@@ -14,15 +14,17 @@ use logstep_io::{
 };
 use logstep_net::Secret;
 use logstep_store::{
-    anchor::Anchor,
-    storage::{create_dir_durably, is_listed},
+    storage::{create_dir_durably, is_listed, patiently},
     stuck::write_until_it_returns,
 };
 use logstep_timing::{DATE_LAG, LOG_RETRY};
 
-use crate::state::files;
+use crate::state::ownership::{self, DRAFT};
 
-/// Reads the secret of a state folder. Of the hosts that find none, one creates it.
+/// The file's first line. It tells a state folder from one with some other file of that name.
+const MAGIC: &[u8] = b"logstep secret\n";
+
+/// Reads the secret of a state folder that has been [claimed](ownership::claim). Of the hosts that find none, one creates it.
 pub(crate) fn obtain(state: &Path) -> Result<Secret> {
     let path = state.join("secret");
     // "Not found" can be stale, even just after our own link found the name taken.
@@ -31,10 +33,11 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
             return Ok(secret);
         }
         thread::sleep(pause);
-        match files::check_state_is_free(state) {
+        ownership::claim(state)?;
+        match ownership::check_is_free(state) {
             Ok(()) => offer(state, Secret::new(random_bytes()?))?,
             // Another host has made the secret and much else meanwhile.
-            Err(_) if is_listed(&path) => {}
+            Err(_) if is_listed(&path)? => {}
             // This host's cache may still show a folder that was removed a moment ago.
             Err(_) if pause < DATE_LAG / 2 => {}
             Err(refusal) => return find(state)?.ok_or(refusal),
@@ -46,37 +49,29 @@ pub(crate) fn obtain(state: &Path) -> Result<Secret> {
 /// Reads the secret of a state folder, if it has one.
 pub(crate) fn find(state: &Path) -> Result<Option<Secret>> {
     let path = state.join("secret");
-    match File::open(&path) {
-        Ok(file) => read(file, &path).map(Some),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error).context(format!("cannot read {}", path.display())),
-    }
-}
-
-fn read(mut file: File, path: &Path) -> Result<Secret> {
+    let read = || {
+        let file = File::options().read(true).no_follow().open(&path)?;
+        let found = file.metadata()?;
+        let has_the_size = found.is_file() && found.len() == MAGIC.len() as u64 + 32;
+        Ok((found.mode, if has_the_size { file.read_all()? } else { Vec::new() }))
+    };
     let name = path.display();
+    let (mode, bytes) = match patiently(read) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read.with_context(|| format!("cannot read {name}"))?,
+    };
+    let Some(secret) = bytes.strip_prefix(MAGIC).and_then(|it| it.try_into().ok()) else {
+        ownership::check_is_free(state)?;
+        bail!("the job's secret {name} is damaged: remove it, and a new one will be made");
+    };
     ensure!(
-        file.metadata()?.mode & 0o077 == 0,
+        mode & 0o077 == 0,
         "other users have access to the job's secret {name}: remove it, and a new one will be made"
     );
-    let mut secret = [0; 32];
-    file.read_exact(&mut secret).with_context(|| {
-        format!("cannot read the job's secret {name}: remove it, and a new one will be made")
-    })?;
-    Ok(Secret::new(secret))
+    Ok(Some(Secret::new(secret)))
 }
 
-/// Makes the state folder or its secret again, if the shared storage has lost it.
-pub(super) fn restore(state: &Anchor, secret: Secret) -> Result<()> {
-    let path = state.home().join("secret");
-    let is_lost = || io::Result::Ok(state.is_deleted()? || state.find(&path)?.is_none());
-    match is_lost().with_context(|| format!("cannot read {}", path.display()))? {
-        true => offer(state.home(), secret),
-        false => Ok(()),
-    }
-}
-
-/// Makes a state folder with this secret, unless there is one with a secret already.
+/// Gives a state folder this secret, unless it has one already.
 fn offer(state: &Path, secret: Secret) -> Result<()> {
     write(state, secret)
         .with_context(|| format!("cannot write in the state folder {}", state.display()))
@@ -87,9 +82,10 @@ fn write(state: &Path, secret: Secret) -> io::Result<()> {
     create_dir_durably(state)?;
     let folder = state.to_owned();
     let draft = write_until_it_returns(move || {
-        let draft = folder.join(format!(".secret-{:016x}", u64::from_le_bytes(random_bytes()?)));
+        let draft = folder.join(format!("{DRAFT}{:016x}", u64::from_le_bytes(random_bytes()?)));
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        let written = file.write_all(&secret.to_bytes()).and_then(|()| file.sync_all());
+        let written =
+            file.write_all(&[MAGIC, &secret.to_bytes()].concat()).and_then(|()| file.sync_all());
         written.inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| draft)
     })?;
     let linked = fs::hard_link(&draft, state.join("secret"));

@@ -8,16 +8,16 @@ use logstep_collective::{
     view::{Host, HostId, NodeId},
 };
 use logstep_io::{
-    fs, process,
+    process,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
-    time::{self, Instant, timeout},
+    time::{self, Instant},
 };
 use logstep_launcher::Placement;
 use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_protocol::message::record::Halt;
 use logstep_store::storage::sync_dir;
-use logstep_timing::{FAREWELL, NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
+use logstep_timing::{NOTABLE_WAIT, POLL, PORT_WAIT, STORAGE_WAIT};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +32,7 @@ use super::{
     storage_threads::{LogClient, may_pass},
 };
 use crate::{
-    state::files,
+    state::ownership,
     status::{self, State, Status},
 };
 
@@ -46,7 +46,6 @@ struct Findings {
     placement: Placement,
     absent: BTreeSet<Seat>,
     secret: Secret,
-    state_is_new: bool,
 }
 
 pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
@@ -65,19 +64,7 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
         }
         return Ok(Ending::Complete);
     };
-
-    let (state_is_new, is_alone) = (findings.state_is_new, findings.placement.roster.len() == 1);
-    let ending = take_part(&*workload, id, findings, signals).await;
-    // Remove a state folder that this command made and never used, but only if the launch has
-    // failed for all hosts. Otherwise the others need its secret.
-    let has_failed = ending
-        .as_ref()
-        .map_or(is_alone, |it| matches!(it, Ending::Halted(halt) if halt.cause().is_some()));
-    if state_is_new && has_failed {
-        let _ =
-            timeout(FAREWELL, detached(move || files::remove_unused_state(workload.state()))).await;
-    }
-    ending
+    take_part(&*workload, id, findings, signals).await
 }
 
 async fn take_part(
@@ -86,7 +73,7 @@ async fn take_part(
     findings: Findings,
     signals: StopSignals,
 ) -> Result<Ending> {
-    let Findings { log_client, log_status, placement, absent, secret, .. } = findings;
+    let Findings { log_client, log_status, placement, absent, secret } = findings;
     check_room(&placement)?;
     let endpoint = listen(placement.address(), id.0, secret).await?;
     let config = configure(workload, &placement, absent, id, endpoint.port());
@@ -136,13 +123,28 @@ pub(super) async fn listen(address: SocketAddr, me: u64, secret: Secret) -> Resu
 /// `None` if the job is finished already.
 fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let workload = Arc::clone(&log_client.workload);
-    let mut log_status =
-        explaining_delay(workload.options().quiet, || first_look(&mut log_client))?;
+    let mut log_status = explaining_delay(workload.options().quiet, || {
+        let state = workload.state();
+        workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
+        ownership::claim(state)?;
+        first_look(&mut log_client)
+    })?;
     if log_status.ending == Some(Ending::Complete) {
         workload.warn_of_earlier_output();
         return Ok(None);
     }
-    let state_is_new = matches!(fs::try_exists(workload.state()), Ok(false));
+    // The secret comes first: until there is a log, it is all that marks the folder as a job's.
+    let mut secret = secret::obtain(workload.state())?;
+    let has_company = logstep_launcher::host_number(workload.options()).is_some();
+    if has_company && workload.meeting_place() != workload.state() {
+        ownership::claim(workload.meeting_place())?;
+        secret = secret::obtain(workload.meeting_place())?;
+    }
+    // If a crash kept a later file and lost the secret, the same command would be refused.
+    if log_status.opening.is_none() {
+        let state = workload.state();
+        sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
+    }
     let placement = logstep_launcher::place(
         workload.options(),
         workload.meeting_place(),
@@ -161,23 +163,12 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         ));
     }
     log_client.learn_names(&placement);
-    let mut secret = secret::obtain(workload.state())?;
-    log_client.secret = Some(secret);
-    if placement.roster.len() > 1 && workload.meeting_place() != workload.state() {
-        secret = secret::obtain(workload.meeting_place())?;
-    }
     // The state folder exists by now, and is the one whose secret this host has.
     log_client.anchor.settle();
-    // Until there is a log, the secret is all that marks the folder as a job's. If a crash kept a
-    // later file and lost the secret, the same command would be refused.
-    if log_status.opening.is_none() {
-        let state = workload.state();
-        sync_dir(state).with_context(|| format!("cannot sync {}", state.display()))?;
-    }
     // To discard anything takes most hosts, so those that were merely late are worth a wait.
     let may_discard = workload.options().overwrite && log_status.opening.is_some();
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
-    Ok(Some(Findings { log_client, log_status, placement, absent, secret, state_is_new }))
+    Ok(Some(Findings { log_client, log_status, placement, absent, secret }))
 }
 
 /// Whether other hosts are known to be at work on the job, or to have finished it.

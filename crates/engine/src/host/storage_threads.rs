@@ -18,12 +18,11 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_launcher::Placement;
-use logstep_net::Secret;
 use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     log::{LogError, Protocol},
-    storage::{Folder, block_on, is_listed, knock, refresh},
+    storage::{Folder, block_on, is_listed, knock, patiently, refresh},
     stuck::Patience,
 };
 use logstep_timing::{FAREWELL, OVERDUE};
@@ -36,7 +35,6 @@ use super::{
     event::{Event, Events},
     failure,
     messages::Ending,
-    secret,
     supervisor::ReapLock,
 };
 use crate::{
@@ -88,8 +86,6 @@ pub(super) struct LogClient {
     heartbeats: HeartbeatReader,
     pub reap_lock: ReapLock,
     placement: Option<Placement>,
-    /// The state folder's secret, once this host has read it.
-    pub secret: Option<Secret>,
     planning_since: Arc<Mutex<Option<Instant>>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
@@ -185,7 +181,6 @@ impl LogClient {
             heartbeats: HeartbeatReader::default(),
             reap_lock: ReapLock::default(),
             placement: None,
-            secret: None,
             planning_since: Arc::default(),
             overwritable: None,
         }
@@ -318,12 +313,8 @@ impl LogClient {
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }
 
-    /// Plans a launch. If the first launch of a job has failed on hosts that this one could not hear,
-    /// they have removed the unused state folder. Then this host makes it again.
+    /// Plans a launch.
     fn prepare(&self, view: &View) -> Result<Launch> {
-        if let Some(secret) = self.secret.filter(|_| self.epoch_log.opened().is_none()) {
-            secret::restore(&self.anchor, secret)?;
-        }
         let voters = self.placement.as_ref().filter(|_| self.may_overwrite()).map(|placement| {
             let present = view.hosts.iter().map(|host| host.id).collect();
             Voters { me: self.me, present, roster: placement.roster.len() }
@@ -356,12 +347,14 @@ impl LogClient {
         }
     }
 
-    /// Whether this machine still takes the log for absent, though another has begun it.
+    /// Whether this machine may still take the log for absent, though another has begun it.
     pub fn is_log_hidden(&self) -> bool {
         let log = self.workload.state().join("log");
-        self.epoch_log.opened().is_none()
-            && is_listed(&log)
-            && (!fs::exists(&log) || is_listed(&self.epoch_log.first_path()))
+        let is_hidden = || {
+            let first = self.epoch_log.first_path();
+            io::Result::Ok(is_listed(&log)? && (!fs::try_exists(&log)? || is_listed(&first)?))
+        };
+        self.epoch_log.opened().is_none() && patiently(is_hidden).unwrap_or(false)
     }
 
     /// Runs the job's own code.

@@ -11,10 +11,15 @@ use std::io::ErrorKind;
 use anyhow::{Context, Result};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::message::record::{EpochRecord, Sealed};
-use logstep_store::storage::refresh;
+use logstep_store::{anchor::Anchor, storage::refresh};
 use logstep_timing::POLL;
 
-use crate::{JobSpec, output, report, state::files::RERUNS};
+use crate::{
+    JobSpec,
+    output::{self, Whereabouts},
+    report,
+    state::files::RERUNS,
+};
 
 /// A host knows that it belongs to a new run.
 const NEW_RUN: &str = "new-run";
@@ -23,10 +28,13 @@ const RESUMED: &str = "resumed";
 
 /// For a command with `--overwrite`, which finds the job sealed in the `last` epoch as it starts.
 pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<bool> {
-    if spec.job.uncompared().is_none() || output::is_withdrawn(sealed) {
+    if spec.job.uncompared().is_none() {
         return Ok(false);
     }
-    let is_unpublished = output::locate(sealed).0;
+    let is_unpublished = match output::locate(&Anchor::new(&spec.state), sealed)? {
+        Whereabouts::Withdrawn => return Ok(false),
+        found => matches!(found, Whereabouts::Staged | Whereabouts::Lost),
+    };
     let Some(host) = logstep_launcher::host_number(&spec.options) else {
         return Ok(!is_unpublished);
     };

@@ -79,11 +79,11 @@ impl<'a> History<'a> {
         for (later, record) in commit_log.backwards(records).enumerate() {
             match record? {
                 Record::Sealed(last) if later == 0 => {
-                    sealed = Some(last).filter(|it| !output::is_withdrawn(it));
+                    sealed = (!output::is_withdrawn(commit_log.anchor(), &last)?).then_some(last);
                 }
                 Record::Epoch(EpochRecord { view, launch, .. }) => {
-                    let own =
-                        sealed.as_ref().map(|it| OldOutput { epoch: view.epoch, list: it.list });
+                    let (log, epoch) = (launch.log, view.epoch);
+                    let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
                     history.old_output = own.or(launch.replaces);
                     history.finished = sealed.map(|it| (launch.id, it));
                     break;
@@ -108,7 +108,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     };
     let mut reasons = differences_in(check_finished(spec, *launch, commit_log, planned))?;
     if reasons.is_empty() {
-        reasons.extend(output::what_is_lost(sealed)?);
+        reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
     }
     if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
@@ -215,7 +215,7 @@ pub fn confirm(
     let patience = 2 * began.elapsed();
     loop {
         refresh(&folder);
-        let votes = files::list(&folder, |_| true).into_iter().flat_map(fs::read);
+        let votes = files::list(&folder, |_| true)?.into_iter().flat_map(fs::read);
         if votes.flat_map(|bytes| postcard::from_bytes(&bytes)).any(seconds) {
             return Ok(());
         }
@@ -229,7 +229,7 @@ pub fn confirm(
 /// Refuses an output folder that is neither free, nor the job's old one with leave to replace it.
 pub fn check_output(spec: &JobSpec, old_output: Option<OldOutput>) -> Result<()> {
     let output = &spec.output;
-    if !old_output.is_some_and(|old| output::is_output(output, old.list)) {
+    if !old_output.map_or(Ok(false), |old| output::is_output(output, old.list))? {
         return output::check_output_is_free(output);
     }
     ensure!(

@@ -91,7 +91,7 @@ impl Rounds {
     fn await_turn(&self) -> Result<Turn> {
         fs::create_dir_all(&self.folder)?;
         let (mut joined, mut refusals, mut overdue) = (Vec::new(), 0, 0);
-        let (mut latest, mut refuser) = (self.latest(), None);
+        let (mut latest, mut refuser) = (self.latest()?, None);
         if latest > 0 && self.sign(latest, self.host) && self.is_fresh(latest) {
             joined.push(latest);
         }
@@ -141,9 +141,9 @@ impl Rounds {
     }
 
     /// The number of the latest round, or 0 if there is none.
-    fn latest(&self) -> u64 {
+    fn latest(&self) -> io::Result<u64> {
         let number = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok();
-        files::list(&self.folder, |_| true).iter().filter_map(number).max().unwrap_or(0)
+        Ok(files::list(&self.folder, |_| true)?.iter().filter_map(number).max().unwrap_or(0))
     }
 
     /// Says whether `host` had not signed the round before.

@@ -314,7 +314,7 @@ fn assemble(
     runtime: &JobRuntime,
 ) -> Result<Answer, Trouble> {
     let JobRuntime { node_state, folders, .. } = runtime;
-    let staging = folders.out.child(&files::staging_name(epoch, write_id));
+    let staging = folders.out.child(&files::staging_name(epoch, write_id, launch));
     let site = Site { folders, staging, bookmarks: Bookmarks::new(&node_state.spec.state), launch };
     let progress = || {
         node_state.monitor.note_progress();

@@ -15,6 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     run::{Appender, Error, Extent, Flaw, Folder},
+    storage::patiently,
     sum::Summer,
 };
 
@@ -113,7 +114,7 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, E
                 Reading { folder, file: &part.file, name: &name, sum, date, launch: *launch };
             match bookmarks.read_back(&reading, progress) {
                 Err(Error::Damaged { flaw: Flaw::Missing, .. })
-                    if recover(&part.file, &name, folders) =>
+                    if recover(&part.file, &name, folders)? =>
                 {
                     bookmarks.read_back(&reading, progress)
                 }
@@ -164,11 +165,20 @@ fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result
 
 /// Gives a part its saved name again, if a withdrawn folder has it as `name`. Publishing deletes the
 /// saved names, and one damaged file must not cost the work behind all the others.
-fn recover(saved: &str, name: &str, folders: &Folders) -> bool {
-    let mut withdrawn = files::list(folders.out.path(), |it| it.ends_with(files::WITHDRAWN));
-    withdrawn.sort_by_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());
+fn recover(saved: &str, name: &str, folders: &Folders) -> Result<bool, Error> {
     let path = folders.out.path_of(saved);
-    withdrawn.iter().rev().any(|folder| fs::hard_link(folder.join(name), &path).is_ok())
+    let failed = |cause| Error::Io { action: "create", path: path.clone(), cause };
+    let withdrawn = files::list(folders.out.path(), |it| it.ends_with(files::WITHDRAWN));
+    let mut withdrawn = withdrawn.map_err(failed)?;
+    withdrawn.sort_by_cached_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());
+    for folder in withdrawn.iter().rev() {
+        match patiently(|| fs::hard_link(folder.join(name), &path)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => return Err(failed(cause)),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
 }
 
 fn copy_file(

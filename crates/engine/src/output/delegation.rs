@@ -6,7 +6,6 @@
 //! Nothing depends on the nodes. If one finds anything amiss, the last check reads those files
 //! itself, and the leader deletes whatever they have left.
 
-use logstep_io::fs;
 use logstep_protocol::{
     message::{orders::PublishOp, record::Sealed},
     saved::files::Content,
@@ -14,10 +13,7 @@ use logstep_protocol::{
 use logstep_store::run::Error;
 
 use super::inspection::FEW_BYTES;
-use crate::state::{
-    cleanup,
-    files::{self, Folders},
-};
+use crate::state::{cleanup, files::Folders};
 
 /// The leader is as quick to delete this many files alone.
 const FEW_FILES: u64 = 1024;
@@ -49,8 +45,7 @@ pub fn run(op: &PublishOp, folders: &Folders) -> Result<(), Error> {
             file.verify(stretch.offset, stretch.sum, |_| Ok(()))
         }
         PublishOp::Remove(folder) if folder.starts_with(folders.runs.path()) => {
-            files::delete_all(&files::list(folder, |_| true));
-            let _ = fs::remove_dir(folder);
+            cleanup::remove_writers_folder(folder, folders);
             Ok(())
         }
         PublishOp::Remove(_) => Err(Error::Malformed),

@@ -4,27 +4,24 @@
 //! marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
 //! processes may try at once.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::SystemTime,
-};
+use std::{io::ErrorKind, path::Path, sync::Arc, time::SystemTime};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use logstep_io::{fs, process, thread, time::Instant};
-use logstep_protocol::message::record::Sealed;
+use logstep_protocol::message::record::{Record, Sealed};
 use logstep_store::{
-    anchor::{Anchor, WrongMount},
-    run::{Error, Folder},
-    storage::{is_io_error, is_listed, is_local, refresh, sync_dir, until_seen},
+    anchor::Anchor,
+    run::Error,
+    storage::{is_listed, is_local, patiently, sync_dir},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, NOTABLE_WAIT, OVERDUE, POLL};
 
 use super::{
-    checksums::{LIST, List},
+    checksums::List,
     inspection,
     read_back::Bookmarks,
-    replacement,
+    replacement::{self, check_output_is_free},
+    whereabouts::{self, Whereabouts, locate, parent, unreadable, withdrawn},
 };
 use crate::{
     report,
@@ -45,127 +42,90 @@ pub enum Fate {
     Withdrawn(String),
 }
 
+/// What a publisher finds, once caches have had their time.
+enum Finding {
+    InPlace,
+    Staged,
+    /// The folder has been withdrawn, or the log has gone on without it.
+    Void,
+    /// It has been deleted from staging.
+    Deleted,
+}
+
 /// Writes the report, checks a sealed folder, and puts it in place, or withdraws it if the check
 /// finds damage. `read_back` is the date of any files that the nodes have read since the seal.
 pub fn publish(
-    state: &Path,
     commit_log: &CommitLog,
     sealed: &Sealed,
     read_back: Option<SystemTime>,
 ) -> Result<Fate> {
-    let Sealed { staging, output, .. } = sealed;
-    let folders = Folders::new(commit_log.anchor(), parent(staging), Arc::default());
-    let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
-    if let Err(error) = put_in_place(state, commit_log, sealed, &folder, read_back) {
-        let is_damage = matches!(error.downcast_ref(), Some(Error::Damaged { .. }));
-        let moved = if is_damage { fs::rename(staging, withdrawn(sealed)) } else { Ok(()) };
+    let folders = folders_of(commit_log, sealed);
+    let mut has_restaged = false;
+    loop {
+        let error = put_in_place(commit_log, sealed, &folders, read_back).err();
+        let error = error.map(|error| withdraw_if_damaged(sealed, error));
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
-        let is_published = is_in_place(sealed) || await_output(state, sealed, folder.anchor())?;
-        if !is_published && is_withdrawn(sealed) {
-            // While this process was paused, a later epoch may have finished and cleared up.
-            let is_cleared_up = || !exists(parent(staging)) || is_in_place(sealed);
-            folders.sync_staging().or_else(|error| is_cleared_up().then_some(()).ok_or(error))?;
-            return Ok(Fate::Withdrawn(error.to_string()));
+        match (find(commit_log, sealed)?, error) {
+            (Finding::InPlace, _) => break,
+            (Finding::Void, error) => {
+                // While this process was paused, a later epoch may have finished and cleared up.
+                folders.sync_staging().or_else(|error| match has_gone_on(commit_log, sealed)? {
+                    true => Ok(()),
+                    false => Err(error),
+                })?;
+                return Ok(Fate::Withdrawn(error.map(|it| it.to_string()).unwrap_or_default()));
+            }
+            (Finding::Deleted, _) if !has_restaged => restage(commit_log, sealed, &folders)?,
+            (_, Some(error)) => return Err(error),
+            (_, None) => bail!("{} has not become the output", sealed.staging.display()),
         }
-        // A withdrawn folder is deleted once a later one is the output, which may just have happened.
-        if !is_published && !is_in_place(sealed) {
-            moved.with_context(|| format!("{error}, and cannot rename {}", staging.display()))?;
-            return Err(error);
-        }
+        has_restaged = true;
     }
-    sync_name(output)?;
-    cleanup::remove_scratch(state);
+    sync_name(&sealed.output)?;
+    folders.pinned().iter().for_each(cleanup::remove_scratch);
     Ok(Fate::Published)
 }
 
-/// Deletes the work behind an output that is in place.
-pub fn remove_work(state: &Path, sealed: &Sealed) {
+/// Deletes the work behind an output that is in place, and any output that this has replaced.
+pub fn remove_work(commit_log: &CommitLog, sealed: &Sealed) {
+    let receipt = whereabouts::leave_receipt(commit_log.anchor(), sealed);
+    let Some(pinned) = folders_of(commit_log, sealed).pinned() else { return };
+    if let Err(error) = receipt.and_then(|()| commit_log.check_id(1)) {
+        return tracing::info!(%error, "the work is left for a rerun to delete");
+    }
     replacement::remove_old(sealed);
-    cleanup::remove_scratch(state);
-    let folders = Folders::new(&Anchor::new(state), parent(&sealed.staging), Arc::default());
-    cleanup::remove_all(&folders, cleanup::epoch_of_seal(sealed));
+    cleanup::remove_scratch(&pinned);
+    cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
 }
 
 /// Does whatever the leader that sealed the output may not have lived to do.
-pub fn finish_for_leader(state: &Path, commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
-    let fate = match is_in_place(sealed) {
-        true => sync_name(&sealed.output).map(|()| Fate::Published)?,
-        false => publish(state, commit_log, sealed, None)?,
+pub fn finish_for_leader(commit_log: &CommitLog, sealed: &Sealed) -> Result<Fate> {
+    let fate = match locate(commit_log.anchor(), sealed)? {
+        Whereabouts::InPlace => sync_name(&sealed.output).map(|()| Fate::Published)?,
+        _ => publish(commit_log, sealed, None)?,
     };
     // Even if the leader did clear up, a node that woke later may have written there since.
     if fate == Fate::Published {
-        remove_work(state, sealed);
+        remove_work(commit_log, sealed);
     }
     Ok(fate)
 }
 
-/// Whether a seal is void. The withdrawn folder is kept until the job is complete: it is the evidence.
-/// Its sound files are used again, and it is emptied after the next seal.
-pub fn is_withdrawn(sealed: &Sealed) -> bool {
-    exists(&withdrawn(sealed))
-}
-
-/// Whether a sealed folder is still in staging, and whether the output is there, by a fresh look.
-pub fn locate(Sealed { staging, output, .. }: &Sealed) -> (bool, bool) {
-    (exists(staging), (exists(output) || is_listed(output)) && !is_empty(output))
-}
-
-/// Refuses an output that was put in place, and now has a file missing or of the wrong size.
-pub fn check_is_whole(sealed: &Sealed) -> Result<()> {
-    let Some(damage) = find_damage(sealed)? else { return Ok(()) };
-    bail!(
-        "{0} is not this job's output as it was committed: {damage}. `logstep verify {0}` names \
-         every such file. Restore them, or run the job again with --overwrite or another --output",
-        sealed.output.display()
-    )
-}
-
-/// Whether a sealed folder has become the output, and is no longer there.
-pub fn is_removed(sealed: &Sealed) -> bool {
-    locate(sealed) == (false, false) && !is_withdrawn(sealed)
-}
-
-/// What has happened to an output that was put in place, unless it is still whole.
-pub fn what_is_lost(sealed: &Sealed) -> Result<Option<String>> {
-    if is_removed(sealed) {
-        return Ok(Some(format!("{} has been removed", sealed.output.display())));
-    }
-    Ok(find_damage(sealed)?.map(|damage| damage.to_string()))
-}
-
-fn find_damage(sealed: &Sealed) -> Result<Option<Error>> {
-    let Sealed { staging, output, list, .. } = sealed;
-    let is_gone = || !exists(output) || is_empty(output);
-    if exists(staging) || is_withdrawn(sealed) || is_gone() {
-        return Ok(None);
-    }
-    let folder = Folder::new(output, Arc::default());
-    let whole = List::read_sealed(&folder, *list).and_then(|list| {
-        inspection::dates(&list, &folder).into_iter().try_for_each(|it| it.map(drop))
-    });
-    // The user is free to move a finished output away, even while a late host is checking it.
-    if whole.is_err() && is_gone() {
-        return Ok(None);
-    }
-    match whole {
-        Err(Error::Io { path, cause, .. }) => Err(cause).context(unreadable(&path)),
-        whole => Ok(whole.err()),
-    }
-}
-
 /// Makes the last check of a sealed folder, and renames it.
 fn put_in_place(
-    state: &Path,
     commit_log: &CommitLog,
     sealed: &Sealed,
-    folder: &Folder,
+    folders: &Folders,
     read_back: Option<SystemTime>,
 ) -> Result<()> {
     let Sealed { staging, output, list, checked, .. } = sealed;
+    let state = commit_log.anchor().home();
+    let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
     // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
-    // new parts are written, and those must not be deleted.
+    // new parts are written, and those must not be deleted. Nor must those of a later job.
     let parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
-    fs::read_dir(staging).with_context(|| unreadable(staging))?;
+    patiently(|| fs::read_dir(staging)).with_context(|| unreadable(staging))?;
+    commit_log.check_id(1)?;
     // Delete the parts' original names, so that nothing can write to the output through them after
     // the check.
     files::delete_output_files(&parts);
@@ -177,14 +137,16 @@ fn put_in_place(
         check_output_is_free(output)?;
     }
     let trusted: Vec<_> = checked.iter().copied().chain(read_back).collect();
-    let list = List::read_sealed(folder, *list)?;
-    inspection::inspect(&list, folder, &trusted, &Bookmarks::new(state), quiet_since)?;
+    let list = List::read_sealed(&folder, *list)?;
+    inspection::inspect(&list, &folder, &trusted, &Bookmarks::new(state), quiet_since)?;
     tracing::info!("the last check is passed");
+    replacement::take_over_access(output, staging)?;
     replacement::make_room(sealed)?;
+    whereabouts::announce_rename(sealed)?;
     // This replaces an empty folder, and fails on anything else.
     let renamed = fs::rename(staging, output).map_err(|error| match error.kind() {
         // The staging folder was chosen to lie on the output's mount.
-        std::io::ErrorKind::CrossesDevices => folder.anchor().refuse(staging),
+        ErrorKind::CrossesDevices => folder.anchor().refuse(staging),
         _ => error,
     });
     renamed.with_context(|| format!("cannot create {}", output.display()))?;
@@ -193,45 +155,65 @@ fn put_in_place(
     Ok(())
 }
 
-/// Whether the folder at the output's place is the one that was sealed.
-fn is_in_place(sealed: &Sealed) -> bool {
-    let Sealed { staging, output, .. } = sealed;
-    // A staging folder is never deleted. So if it is gone and was not withdrawn, it became the
-    // output.
-    let renamed = || !exists(staging) && !is_withdrawn(sealed);
-    exists(output) && fs::exists(output.join(LIST)) && renamed()
+/// Gives the error back, with any failure to withdraw the folder.
+fn withdraw_if_damaged(sealed: &Sealed, error: anyhow::Error) -> anyhow::Error {
+    if !matches!(error.downcast_ref(), Some(Error::Damaged { .. })) {
+        return error;
+    }
+    match fs::rename(&sealed.staging, withdrawn(sealed)) {
+        Ok(()) => error,
+        Err(cause) => anyhow::Error::new(cause)
+            .context(format!("{error}, and cannot rename {}", sealed.staging.display())),
+    }
 }
 
-/// Waits for an output that has left staging, but that this host's cache may be hiding. Returns
-/// false if the folder is still in staging, or has been withdrawn. If it is nowhere, that is an error:
-/// it may have been published and then moved, so the job must never make a second output.
-fn await_output(state: &Path, sealed: &Sealed, anchor: &Anchor) -> Result<bool> {
-    let Sealed { staging, output, .. } = sealed;
+/// Puts an empty folder in the place of a sealed one that has been deleted. The last check then finds
+/// it damaged, and withdraws it. If the folder was only hidden from this host, it keeps its place.
+fn restage(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
+    let Sealed { staging, output, replaces, .. } = sealed;
+    commit_log.check_id(1)?;
+    if !replaces.map_or(Ok(false), |old| replacement::is_output(output, old.list))? {
+        check_output_is_free(output)?;
+    }
+    // On another file system than the state's, a missing folder may be this host's missing mount.
+    if staging.starts_with(commit_log.anchor().home()) {
+        folders.create()?;
+    }
+    match fs::create_dir(staging) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.with_context(|| {
+            format!(
+                "this host cannot find the finished output in {}. Check its mounts, or, if that \
+                 was deleted, make the folder again to have the work done again",
+                parent(staging).display()
+            )
+        }),
+    }?;
+    Ok(folders.out.make()?)
+}
+
+/// Locates a sealed folder, and waits for one that has left staging but that this host's cache may be
+/// hiding. An output that has been moved away is an error: the job must never make a second one.
+fn find(commit_log: &CommitLog, sealed: &Sealed) -> Result<Finding> {
+    let (state, Sealed { staging, output, .. }) = (commit_log.anchor(), sealed);
     let patience = if is_local(parent(output)) { DATE_LAG } else { CACHE_LIFE + OVERDUE };
     let (began, mut has_warned) = (Instant::now(), false);
-    // Listing the parent often bypasses the cache of names. If that shows the output, it is sure to
-    // appear, so keep waiting.
-    let is_hidden = || is_listed(output) && fs::symlink_metadata(output).is_err();
-    while !is_in_place(sealed) {
-        // A wrong mount may hide the staging folder, or show a copy of one that has gone.
-        if let Err(error) = anchor.find(staging)
-            && WrongMount::of(&error).is_some()
-        {
-            return Err(error.into());
-        }
-        if is_withdrawn(sealed) || exists(staging) && is_listed(staging) {
-            return Ok(false);
-        }
-        if began.elapsed() > patience && !is_hidden() && !is_in_place(sealed) {
-            check_output_is_free(output)?;
-            bail!(
-                "the job in {} is finished, but this host finds neither its output {} nor {}: \
-                 check the mount. If the output has been moved or removed, --overwrite runs the \
-                 job again",
-                state.display(),
-                output.display(),
-                staging.display()
-            );
+    loop {
+        let is_late = began.elapsed() > patience;
+        match locate(state, sealed)? {
+            Whereabouts::InPlace => return Ok(Finding::InPlace),
+            Whereabouts::Withdrawn => return Ok(Finding::Void),
+            // A cache may still open a folder that has been renamed, but does not list it.
+            Whereabouts::Staged if is_late || patiently(|| is_listed(staging))? => {
+                return Ok(Finding::Staged);
+            }
+            // A withdrawn folder is deleted once a later one is the output.
+            Whereabouts::Lost if has_gone_on(commit_log, sealed)? => return Ok(Finding::Void),
+            Whereabouts::Lost if is_late => return Ok(Finding::Deleted),
+            // If only the listing shows the output, it is sure to appear.
+            Whereabouts::Unclear if is_hidden(output)? => {}
+            _ if is_late => return Err(missing_output(state, sealed)),
+            _ => {}
         }
         if began.elapsed() > NOTABLE_WAIT && !std::mem::replace(&mut has_warned, true) {
             process::print_line(&format!(
@@ -241,53 +223,44 @@ fn await_output(state: &Path, sealed: &Sealed, anchor: &Anchor) -> Result<bool> 
         }
         thread::sleep(POLL.having_waited(began.elapsed()));
     }
-    Ok(true)
+}
+
+fn is_hidden(output: &Path) -> Result<bool> {
+    let look = || match fs::symlink_metadata(output) {
+        Err(error) if error.kind() == ErrorKind::NotFound => is_listed(output),
+        found => found.map(|_| false),
+    };
+    patiently(look).with_context(|| unreadable(output))
+}
+
+fn missing_output(state: &Anchor, Sealed { staging, output, .. }: &Sealed) -> anyhow::Error {
+    check_output_is_free(output).err().unwrap_or_else(|| {
+        anyhow::anyhow!(
+            "the job in {} is finished, but this host finds neither its output {} nor {}: check \
+             the mount. If the output has been moved or removed, --overwrite runs the job again",
+            state.home().display(),
+            output.display(),
+            staging.display()
+        )
+    })
+}
+
+/// Whether the log has a record after this seal.
+fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
+    for (later, record) in commit_log.backwards(commit_log.count()?).enumerate() {
+        match record? {
+            Record::Sealed(it) if it.staging == sealed.staging => return Ok(later > 0),
+            Record::Epoch(it) => return Ok(it.view.epoch > cleanup::epoch_of_seal(sealed)),
+            _ => {}
+        }
+    }
+    Ok(false)
+}
+
+fn folders_of(commit_log: &CommitLog, sealed: &Sealed) -> Folders {
+    Folders::new(commit_log.anchor(), parent(&sealed.staging), Arc::default())
 }
 
 fn sync_name(output: &Path) -> Result<()> {
     sync_dir(parent(output)).with_context(|| format!("cannot sync {}", parent(output).display()))
-}
-
-fn unreadable(folder: &Path) -> String {
-    format!("cannot read {}", folder.display())
-}
-
-fn withdrawn(sealed: &Sealed) -> PathBuf {
-    sealed.staging.with_extension(files::WITHDRAWN)
-}
-
-/// Opening a folder and its parent, unlike a look at its name, gets past an NFS client's cache.
-fn exists(folder: &Path) -> bool {
-    refresh(parent(folder));
-    // An I/O error is no answer, so ask again.
-    let look = || match fs::read_dir(folder) {
-        Err(error) if is_io_error(&error) => Ok(None),
-        listed => listed.map(Some),
-    };
-    until_seen(look).is_ok_and(|found| found.is_some())
-}
-
-pub(super) fn parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
-}
-
-fn is_empty(folder: &Path) -> bool {
-    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
-}
-
-/// Refuses an output that is there already, unless it is an empty folder that a rename can replace.
-pub fn check_output_is_free(output: &Path) -> Result<()> {
-    let Ok(found) = fs::symlink_metadata(output) else { return Ok(()) };
-    ensure!(
-        found.is_dir() && is_empty(output),
-        "{} exists and is not this job's output: choose another --output",
-        output.display()
-    );
-    let volumes = fs::volume(output).ok().zip(fs::volume(parent(output)).ok());
-    ensure!(
-        volumes.is_none_or(|(own, parents)| own == parents),
-        "{} is a mount point, which the output cannot replace: give --output a new folder in it",
-        output.display()
-    );
-    Ok(())
 }

@@ -6,46 +6,83 @@
 //! good, and no folder can be renamed onto one that is not empty.
 
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::parallel;
 use logstep_collective::view::Epoch;
-use logstep_io::fs;
+use logstep_io::fs::{self, FileKind, Metadata};
 use logstep_protocol::message::record::{OldOutput, Sealed};
 use logstep_store::{
-    run::Folder,
-    storage::{refresh, sync_dir},
+    run::{Error, Folder},
+    storage::{patiently, refresh, sync_dir},
     sum::Sum,
 };
 
 use super::{
-    check_output_is_free,
     checksums::{LIST, List},
     inspection, named,
-    publish::parent,
+    whereabouts::{is_empty, parent, unreadable},
 };
-use crate::state::{cleanup, files};
+use crate::{report, state::files};
 
-const GRAVE_SUFFIX: &str = ".replaced";
 const MARKER: &str = ".replaced";
 
+/// Snakemake leaves this empty file in a `directory` output, and makes it again.
+const TIMESTAMP: &str = ".snakemake_timestamp";
+
 /// Whether `output` is a folder whose list of checksums has this sum.
-pub fn is_output(output: &Path, list: Sum) -> bool {
+pub fn is_output(output: &Path, list: Sum) -> Result<bool> {
     refresh(parent(output));
-    fs::symlink_metadata(output).is_ok_and(|it| it.is_dir())
-        && List::read_sealed(&Folder::new(output, Arc::default()), list).is_ok()
+    let is_folder = || anyhow::Ok(describe(output)?.is_some_and(|it| it.is_dir()));
+    if !is_folder()? {
+        return Ok(false);
+    }
+    match List::read_sealed(&Folder::new(output, Arc::default()), list) {
+        Ok(_) => Ok(true),
+        Err(Error::Damaged { .. }) => Ok(false),
+        // Another process may have renamed it just now.
+        Err(_) if !is_folder()? => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
-/// Refuses to replace an output in which the user keeps other files. Hidden ones, such as a workflow
-/// manager's, do not count.
+/// Refuses an output that is there already, unless it is an empty folder that a rename can replace.
+pub fn check_output_is_free(output: &Path) -> Result<()> {
+    let Some(found) = describe(output)? else { return Ok(()) };
+    let holds_nothing = || match patiently(|| is_empty(output)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+        listed => listed.with_context(|| unreadable(output)),
+    };
+    ensure!(
+        found.is_dir() && holds_nothing()?,
+        "{} exists and is not this job's output: choose another --output",
+        output.display()
+    );
+    // This only spares the user the work. The rename would fail in any case.
+    let volumes = fs::volume(output).ok().zip(fs::volume(parent(output)).ok());
+    ensure!(
+        volumes.is_none_or(|(own, parents)| own == parents),
+        "{} is a mount point, which the output cannot replace: give --output a new folder in it",
+        output.display()
+    );
+    Ok(())
+}
+
+/// Refuses to replace an output in which the user keeps other files, or links.
 pub fn check_has_only_its_own(output: &Path) -> Result<()> {
     let (list, _) = List::read(&Folder::new(output, Arc::default()))?;
-    let is_hidden = |path: &&PathBuf| {
-        path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."))
-    };
-    match inspection::compare_names(&list, output)?.1.iter().find(|path| !is_hidden(path)) {
+    let (_, mut extra) = inspection::compare_names(&list, output)?;
+    extra.remove(&output.join(TIMESTAMP));
+    let names = entries_of(&list);
+    let kinds = parallel::map(&names, |(name, _)| describe(&output.join(name)));
+    for ((name, kind), found) in names.iter().zip(kinds) {
+        extra.extend(found?.is_some_and(|it| it.kind != *kind).then(|| output.join(name)));
+    }
+    match extra.first() {
         Some(extra) => bail!(
             "--overwrite would replace {}, but the job did not write {}: move that elsewhere",
             output.display(),
@@ -55,21 +92,44 @@ pub fn check_has_only_its_own(output: &Path) -> Result<()> {
     }
 }
 
+/// Gives `staging` the mode, group and ACLs of the folder at `output`, if there is one. The user may
+/// have closed that to others.
+pub fn take_over_access(output: &Path, staging: &Path) -> Result<()> {
+    if !describe(output)?.is_some_and(|it| it.is_dir()) {
+        return Ok(());
+    }
+    match patiently(|| fs::copy_access(output, staging)) {
+        // Another process has renamed one of them, and has done this first.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        copied => copied.and_then(|()| sync_dir(staging)).with_context(|| {
+            format!("cannot give {} the permissions of {}", staging.display(), output.display())
+        }),
+    }
+}
+
 /// Renames aside the output that a seal replaces, if there is one.
 pub(super) fn make_room(sealed: &Sealed) -> Result<()> {
     let output = &sealed.output;
     let Some(old) = sealed.replaces else { return Ok(()) };
     let grave = grave(sealed, old);
-    if is_output(output, old.list) {
-        // Another process may have been quicker.
-        fs::rename(output, &grave)
-            .or_else(|error| if is_output(output, old.list) { Err(error) } else { Ok(()) })
-            .with_context(|| {
+    if is_output(output, old.list)? {
+        // The job may have run for days since its launch checked this.
+        let buried = check_has_only_its_own(output).and_then(|()| {
+            fs::rename(output, &grave).with_context(|| {
                 format!("cannot rename {} to {}", output.display(), grave.display())
-            })?;
+            })
+        });
+        // Another process may have been quicker.
+        buried.or_else(|error| if is_output(output, old.list)? { Err(error) } else { Ok(()) })?;
     }
     check_output_is_free(output)?;
-    fs::create_dir_all(grave.join(MARKER))
+    // One at a time, so that a process that wakes late makes no removed folder again.
+    let make = |folder: &Path| match fs::create_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made,
+    };
+    make(&grave)
+        .and_then(|()| make(&grave.join(MARKER)))
         .and_then(|()| [&grave, parent(&grave)].into_iter().try_for_each(sync_dir))
         .with_context(|| format!("cannot write in {}", grave.display()))
 }
@@ -77,23 +137,54 @@ pub(super) fn make_room(sealed: &Sealed) -> Result<()> {
 /// Once the new output is in place, deletes the older ones. There may be several, since a run can
 /// be killed before it gets here and then be replaced itself.
 pub(super) fn remove_old(sealed: &Sealed) {
+    let Some(old) = sealed.replaces else { return };
     let is_older = |name: &str| {
-        let epoch = name.strip_suffix(GRAVE_SUFFIX).and_then(|it| it.parse().ok());
-        epoch.is_some_and(|epoch| Epoch(epoch) < cleanup::epoch_of_seal(sealed))
+        let epoch = name.strip_suffix(&grave_suffix(old)).and_then(|it| it.parse().ok());
+        epoch.is_some_and(|epoch| Epoch(epoch) <= old.epoch)
     };
-    files::list(parent(&sealed.staging), is_older).iter().for_each(|grave| empty(grave));
+    files::leftovers(parent(&sealed.staging), is_older).iter().for_each(|grave| empty_grave(grave));
 }
 
-/// Deletes those files of an old output that its list names.
-fn empty(grave: &Path) {
+/// Deletes those files of an old output that its list names. It leaves anything else, and says so.
+pub fn empty_grave(grave: &Path) {
     let Ok((list, _)) = List::read(&Folder::new(grave, Arc::default())) else { return };
-    files::delete_all(&list.0.keys().map(|name| grave.join(name)).collect::<Vec<_>>());
-    for folder in named::subfolders(list.0.keys().map(String::as_str)).into_iter().rev() {
-        let _ = fs::remove_dir(grave.join(folder));
+    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(grave, name, kind) {
+        Err(error) if error.kind() == ErrorKind::NotFound => true,
+        removed => removed.is_ok(),
+    };
+    let entries = entries_of(&list);
+    let (files, folders) = entries.split_at(list.0.len());
+    // The list stays while any of its files does, so that a rerun tries again.
+    if parallel::map(files, remove).into_iter().all(|is_gone| is_gone) {
+        remove(&(LIST.as_ref(), FileKind::File));
     }
-    let _ = fs::remove_file(grave.join(LIST));
+    folders.iter().for_each(|folder| _ = remove(folder));
+    remove(&(TIMESTAMP.as_ref(), FileKind::File));
+    let kept = files::leftovers(grave, |name| name != MARKER && name != LIST);
+    if let Some(kept) = kept.iter().min() {
+        report::warn(&[format!(
+            "{} is left of the old output, and is yours to remove",
+            kept.display()
+        )]);
+    }
+}
+
+/// The files that a list names, and then their folders, the deepest first.
+fn entries_of(list: &List) -> Vec<(&Path, FileKind)> {
+    let folders = named::subfolders(list.0.keys().map(String::as_str)).into_iter().rev();
+    let files = list.0.keys().map(|name| (name.as_ref(), FileKind::File));
+    files.chain(folders.map(|name| (name, FileKind::Folder))).collect()
+}
+
+fn describe(path: &Path) -> Result<Option<Metadata>> {
+    files::describe(path).with_context(|| unreadable(path))
 }
 
 fn grave(sealed: &Sealed, old: OldOutput) -> PathBuf {
-    sealed.staging.with_file_name(format!("{}{GRAVE_SUFFIX}", old.epoch))
+    sealed.staging.with_file_name(format!("{}{}", old.epoch, grave_suffix(old)))
+}
+
+/// A hidden folder beside the output outlives the log, and the next log's epochs start again.
+fn grave_suffix(old: OldOutput) -> String {
+    format!("-{:016x}.replaced", old.log.0)
 }

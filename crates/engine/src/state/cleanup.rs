@@ -1,4 +1,7 @@
 //! Deleting files that no record will name again. A failure here costs only space.
+//!
+//! All of it happens in folders that only the job's owner can write in, and that were empty when the
+//! job took them. It goes by [`Folders::pinned`] paths, and descends through no symbolic link.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -17,7 +20,8 @@ use logstep_store::run::MARKER;
 
 use super::{
     files::{
-        Folders, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host, list,
+        Folders, Pinned, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host,
+        leftovers,
     },
     manifests::loose_files,
 };
@@ -28,28 +32,38 @@ const MOST_LOOSE_FILES: u64 = 100_000;
 
 /// Deletes the files of manifests that a durable record has released.
 pub fn release(manifests: &[Manifest], folders: &Folders) {
+    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
     for manifest in manifests {
         let mut files = loose_files(manifest, folders).unwrap_or_default();
         files.push(manifest.file());
         delete_all(&files.iter().map(|file| folders.path_of(file)).collect::<Vec<_>>());
         let packs = folders.packs_of(manifest.id);
-        delete_all(&list(&packs, |_| true));
+        delete_all(&leftovers(&packs, |_| true));
         let _ = fs::remove_dir(packs);
     }
+}
+
+/// Deletes a manifest that no record names, and its folders if the final clean-up has had to leave them.
+pub fn remove_manifest(name: &str, folders: &Folders) {
+    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
+    let path = folders.path_of(name);
+    let _ = fs::remove_file(&path);
+    path.ancestors().skip(1).take(2).for_each(|folder| _ = fs::remove_dir(folder));
 }
 
 /// Deletes what earlier epochs left behind: whatever `ledger` does not name, and no member of
 /// `view` can still be holding.
 pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
+    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
     let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
-        delete_all(&list(root, |name| {
+        delete_all(&leftovers(root, |name| {
             is_old(name) && name.contains('.') && !name.ends_with(WITHDRAWN)
         }));
-        for epoch in list(root, |name| is_old(name) && !name.contains('.')) {
-            hosts.extend(list(&epoch, is_host));
-            phases.extend(list(&epoch, |name| !is_host(name)));
+        for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
+            hosts.extend(leftovers(&epoch, is_host));
+            phases.extend(leftovers(&epoch, |name| !is_host(name)));
         }
     }
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
@@ -69,7 +83,7 @@ pub fn sweep(view: &View, ledger: &Ledger, folders: &Folders) {
         !is_held && !saved.contains(name)
     };
     parallel::map(&hosts, |folder| {
-        list(folder, is_litter).into_iter().for_each(|file| _ = fs::remove_file(file));
+        leftovers(folder, is_litter).into_iter().for_each(|file| _ = fs::remove_file(file));
     });
 }
 
@@ -80,29 +94,38 @@ pub fn epoch_of_seal(sealed: &Sealed) -> Epoch {
 
 /// The folders of all phases and hosts below `root`, up to the epoch `last`.
 pub fn writers_folders(root: &Path, last: Epoch) -> Vec<PathBuf> {
-    let epochs = list(root, |name| is_made_by(name, last) && !name.contains('.'));
-    epochs.iter().flat_map(|epoch| list(epoch, |_| true)).collect()
+    let epochs = leftovers(root, |name| is_made_by(name, last) && !name.contains('.'));
+    epochs.iter().flat_map(|epoch| leftovers(epoch, |_| true)).collect()
 }
 
 /// Every other name in the folder `out` that a file of the output may have: the one that it was
 /// written under, and any in a withdrawn folder.
 pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
     let hosts = writers_folders(out, last);
-    let mut names = parallel::map(&hosts, |host| list(host, |name| name.ends_with(".part")));
-    let withdrawn = list(out, |name| name.ends_with(WITHDRAWN));
-    names.extend(withdrawn.iter().map(|folder| list(folder, |_| true)));
+    let mut names = parallel::map(&hosts, |host| leftovers(host, |name| name.ends_with(".part")));
+    let withdrawn = leftovers(out, |name| name.ends_with(WITHDRAWN));
+    names.extend(withdrawn.iter().map(|folder| leftovers(folder, |_| true)));
     names.concat()
 }
 
+/// Deletes one of the [`writers_folders`] of the runs, once the output is in place.
+pub fn remove_writers_folder(folder: &Path, folders: &Folders) {
+    let Ok(below) = folder.strip_prefix(folders.runs.path()) else { return };
+    let Some(Pinned { folders, .. }) = &folders.pinned() else { return };
+    let folder = folders.runs.path().join(below);
+    delete_all(&leftovers(&folder, |_| true));
+    let _ = fs::remove_dir(folder);
+}
+
 /// Deletes all but the listings, once the output of the epoch `last` is in place.
-pub fn remove_all(folders: &Folders, last: Epoch) {
+pub fn remove_all(Pinned { folders, .. }: &Pinned, last: Epoch) {
     remove_if_empty(folders.listings.path());
     for root in folders.roots().into_iter().filter(|root| *root != folders.listings.path()) {
-        let entries = list(root, |name| is_made_by(name, last));
+        let entries = leftovers(root, |name| is_made_by(name, last));
         for entry in &entries {
             match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
-                true => delete_output_files(&list(entry, |_| true)),
-                false => delete_all(&list(entry, |_| true)),
+                true => delete_output_files(&leftovers(entry, |_| true)),
+                false => delete_all(&leftovers(entry, |_| true)),
             }
         }
         delete_all(&entries);
@@ -115,16 +138,16 @@ fn is_made_by(name: &str, last: Epoch) -> bool {
 }
 
 fn remove_if_empty(root: &Path) {
-    if list(root, |name| name != MARKER).is_empty() {
+    if leftovers(root, |name| name != MARKER).is_empty() {
         let _ = fs::remove_file(root.join(MARKER));
         let _ = fs::remove_dir(root);
     }
 }
 
 /// Deletes the scratch folder, once the output is in place.
-pub fn remove_scratch(state: &Path) {
+pub fn remove_scratch(Pinned { state, .. }: &Pinned) {
     let scratch = state.join(SCRATCH);
-    list(&scratch, |_| true).iter().for_each(|entry| delete_all(&list(entry, |_| true)));
+    leftovers(&scratch, |_| true).iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     let _ = fs::remove_dir_all(scratch);
 }
 

@@ -11,7 +11,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     anchor::Anchor,
-    log::{Appended, Log},
+    log::{Appended, Log, LogId},
     ranges::RangeSet,
     storage::until_seen,
 };
@@ -21,14 +21,26 @@ use logstep_store::{
 pub struct CommitLog(Log);
 
 impl CommitLog {
-    /// Touches nothing until it is used. No two processes that append may give the same `writer`.
+    /// For a process that only reports. Touches nothing until it is used.
     pub fn open(state: &Path, writer: &str) -> Self {
         Self(Log::open(state, writer))
     }
 
-    /// As [`Self::open`], for a process that already knows which state folder is the shared one.
+    /// For a process that takes part in the job. No two that append may give the same `writer`.
     pub fn anchored(state: &Anchor, writer: &str) -> Self {
         Self(Log::anchored(state, writer))
+    }
+
+    /// Has it refuse the records of any other log.
+    #[must_use]
+    pub fn expecting(self, id: LogId) -> Self {
+        self.0.expect(id);
+        self
+    }
+
+    /// Fails if the log, which had so many `records`, has been removed, or replaced by another job's.
+    pub fn check_id(&self, records: u64) -> Result<()> {
+        Ok(self.0.check_id(records)?)
     }
 
     /// The state folder that it lies in.
@@ -39,6 +51,11 @@ impl CommitLog {
     /// The number of records.
     pub fn count(&self) -> Result<u64> {
         Ok(self.0.len(0)?)
+    }
+
+    /// As [`Self::count`], but refuses a log that goes on after a missing record.
+    pub fn count_without_gap(&self) -> Result<u64> {
+        Ok(self.0.len_without_gap()?)
     }
 
     /// Reads a record that is known to have been written.

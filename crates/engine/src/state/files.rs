@@ -12,30 +12,34 @@
 //! runs/EPOCH/PHASE/EPOCH-PHASE-HOST.pack
 //! runs/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.spill
 //! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
-//! out/EPOCH-PHASE.staging/
+//! out/EPOCH-PHASE-LAUNCH.staging/
 //! ```
 
 use std::{
     collections::BTreeMap,
-    ffi::OsStr,
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
-use logstep_io::fs;
+use logstep_io::fs::{self, File, Metadata};
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
-    log::Log,
     run::{Folder, MARKER, Traffic},
+    storage::patiently,
 };
+
+use super::ownership;
 
 /// The extension of a staging folder that was found damaged after its seal.
 pub(crate) const WITHDRAWN: &str = "withdrawn";
+
+/// The extension of an empty file that says that a staging folder is about to become the output.
+pub(crate) const LEAVING: &str = "leaving";
 
 /// The subfolder of the state folder for files that can be made again: cursors, and jobs' own
 /// files.
@@ -61,6 +65,14 @@ pub struct Folders {
     pub listings: Folder,
 }
 
+/// See [`Folders::pinned`].
+pub struct Pinned {
+    pub folders: Folders,
+    pub state: PathBuf,
+    /// The paths are valid while this is open.
+    _held: Arc<File>,
+}
+
 impl Folders {
     /// Touches nothing.
     pub fn new(state: &Anchor, out: &Path, traffic: Arc<Traffic>) -> Self {
@@ -82,10 +94,28 @@ impl Folders {
         }
     }
 
+    /// The same folders by paths that are fit for deleting, unless the state folder has never been
+    /// found. The user may remove that folder while this process is paused, and start another job in
+    /// its place, whose files have the same names. These paths do not lead to that one.
+    pub fn pinned(&self) -> Option<Pinned> {
+        let state = self.runs.anchor();
+        let held = state.held()?;
+        let home = held.lasting_path().unwrap_or_else(|| state.home().to_owned());
+        let out = match self.out.path().strip_prefix(state.home()) {
+            Ok(below) => home.join(below),
+            Err(_) => self.out.path().to_owned(),
+        };
+        let folders = Self::new(&Anchor::new(&home), &out, self.runs.traffic().clone());
+        Some(Pinned { folders, state: home, _held: held })
+    }
+
     /// Makes them, durably. A folder that exists, and that this host sees wrongly, is left as it is, so
     /// that it can still plan the job for the others. Its nodes will meet the wrong mount, and have it
     /// excluded.
     pub fn create(&self) -> Result<()> {
+        if !self.out.path().starts_with(self.runs.anchor().home()) {
+            ownership::claim(self.out.path())?;
+        }
         self.all().into_iter().try_for_each(|folder| match folder.make() {
             Err(error) if WrongMount::of(&error).is_some() && folder.is_on_shared_storage() => {
                 Ok(())
@@ -173,11 +203,32 @@ pub(crate) fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {
     errors.find_map(|error| WrongMount::of(&error).cloned()).map_or(Ok(()), Err)
 }
 
-/// What a folder holds under some names. Nothing, if it cannot be read.
-pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let entries = entries.filter(|entry| entry.file_name().to_str().is_some_and(&wanted));
-    entries.map(|entry| entry.path()).collect()
+/// What has this name, if anything does. It follows no link there.
+pub(crate) fn describe(path: &Path) -> io::Result<Option<Metadata>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match patiently(|| fs::symlink_metadata(path)) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+/// What a folder holds under some names. It is nothing if there is no such folder.
+pub(crate) fn list(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    match patiently(|| select(fs::read_dir(folder)?, &wanted)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        listed => listed,
+    }
+}
+
+/// As [`list`], for a clean-up, where a miss costs only space. It gives nothing if the folder cannot
+/// be read, or is a symbolic link.
+pub(crate) fn leftovers(folder: &Path, wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    fs::read_dir_unless_link(folder).and_then(|it| select(it, wanted)).unwrap_or_default()
+}
+
+fn select(entries: fs::ReadDir, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let is_wanted = |entry: &fs::DirEntry| wanted(&entry.file_name().to_string_lossy());
+    entries.filter(|it| it.as_ref().map_or(true, is_wanted)).map(|it| Ok(it?.path())).collect()
 }
 
 /// A failure here costs only space, and the next sweep tries again.
@@ -192,53 +243,9 @@ pub(crate) fn delete_output_files(paths: &[PathBuf]) {
         fs::remove_file(path).is_err_and(|error| error.kind() == io::ErrorKind::IsADirectory)
     };
     for (folder, _) in paths.iter().zip(parallel::map(paths, is_folder)).filter(|it| it.1) {
-        delete_all(&list(folder, |_| true));
+        delete_all(&leftovers(folder, |_| true));
         let _ = fs::remove_dir(folder);
     }
-}
-
-/// Refuses to make a state folder of one in which the job would overwrite or delete something.
-pub fn check_state_is_free(state: &Path) -> Result<()> {
-    const OURS: [&str; 15] = [
-        RERUNS,
-        SCRATCH,
-        "hosts",
-        "listings",
-        "log",
-        "logstep_mqc.json",
-        "manifests",
-        "out",
-        "plans",
-        "provenance.json",
-        "heartbeat",
-        "report.html",
-        "report.json",
-        "runs",
-        "waiting",
-    ];
-    let is_there = |name: &str| fs::symlink_metadata(state.join(name)).is_ok();
-    match OURS.into_iter().find(|name| is_there(name)) {
-        Some(name) if !fs::exists(Log::open(state, "").path(0)) => bail!(
-            "{} is not a job's state folder, and the job would need the name {name} in it: \
-             choose a new folder for --state",
-            state.display()
-        ),
-        _ => Ok(()),
-    }
-}
-
-/// Removes a state folder that holds only what hosts need to find each other.
-pub fn remove_unused_state(state: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(state)? {
-        let name = entry?.file_name();
-        if !["rendezvous", "secret", "waiting"].map(OsStr::new).contains(&&*name) {
-            return Ok(());
-        }
-    }
-    // Rename it away first. A half-deleted state folder would be refused as somebody else's.
-    let doomed = state.with_added_extension(format!("{:x}", fastrand::u64(..)));
-    fs::rename(state, &doomed)?;
-    fs::remove_dir_all(doomed)
 }
 
 /// The file that all nodes of a host write in one phase.
@@ -251,14 +258,15 @@ pub fn probe_path(state: &Path, epoch: Epoch, host: HostId, serial: u64) -> Path
     state.join(format!("runs/{epoch}-{host}-{serial}.probe"))
 }
 
-/// The folder that will become the output if this phase gets that far.
-pub fn staging_name(epoch: Epoch, write_id: WriteId) -> String {
-    format!("{epoch}-{write_id}.staging")
+/// The folder that will become the output if this phase gets that far. The launch's id keeps a process
+/// of an earlier job with the same state folder from renaming it.
+pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
+    format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub(super) fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 3] = ["probe", "staging", WITHDRAWN];
+    const EXTENSIONS: [&str; 4] = ["probe", "staging", LEAVING, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

@@ -28,7 +28,7 @@ use super::plans::{Dependencies, NodePlan};
 
 /// `FORMAT` of `store::log`, and the digests of what it stands for.
 const PINNED: (u32, &str) =
-    (7, "types 07730529, envelope 76d61a31, manifest 8e717cc8, run e1802abe");
+    (8, "types 4530c188, envelope f611f350, manifest 8e717cc8, run e1802abe");
 
 #[test]
 fn what_is_stored_changes_only_with_the_formats_version() {
@@ -69,7 +69,8 @@ fn types() -> String {
 
 /// The format's version, and a record's file.
 fn envelope(state: &Path) -> (u32, Vec<u8>) {
-    let log = Protocol::new(storage::Folder::new(state.join("log")), "writer", 0);
+    let log =
+        Protocol::new(storage::Folder::new(state.join("log"), storage::Purpose::Act), "writer", 0);
     storage::block_on(log.append(0, b"record")).unwrap();
     let file = fs::read(log.path(0)).unwrap();
     let line = file.split(|&byte| byte == b'\n').next().unwrap();

@@ -84,7 +84,8 @@ impl Heartbeat {
         state.join("heartbeat")
     }
 
-    fn read(state: &Path) -> io::Result<Option<Self>> {
+    /// Unlike a [`HeartbeatReader`], this waits for as long as storage does.
+    pub fn read(state: &Path) -> io::Result<Option<Self>> {
         // A read that meets a write may be torn.
         for _ in 0..3 {
             match fs::read(Self::path(state)).map(|bytes| Self::decode(&bytes)) {
@@ -113,7 +114,7 @@ impl Heartbeat {
     fn write_to(&self, path: &Path) -> io::Result<()> {
         let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let file = File::options().write(true).create(true).truncate(false).open(path);
+        let file = File::options().write(true).create(true).truncate(false).no_follow().open(path);
         file?.write_all_at(&bytes, 0)
     }
 

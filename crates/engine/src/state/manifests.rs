@@ -80,11 +80,15 @@ impl<'a> ManifestReader<'a> {
 
 /// Turns a change into its entry for the log. On return, its manifest and the names of all its
 /// files are durable.
+///
+/// A later job in the same state folder uses the same names. So `check_job` is called between opening
+/// the manifest and writing it.
 pub fn entry_for(
     change: &Change,
     epoch: Epoch,
     ledger: &Ledger,
     folders: &Folders,
+    check_job: impl FnOnce() -> Result<()>,
 ) -> Result<Entry> {
     let (entry, bytes) = Entry::of(change, epoch);
     if let Entry::Discarded(Loss { files, .. }) = entry {
@@ -92,6 +96,7 @@ pub fn entry_for(
     }
     if let Some(name) = entry.manifest().map(Manifest::file) {
         let file = folders.manifests.write_from(name.clone(), 0)?;
+        check_job()?;
         file.append(&bytes)?;
         file.sync()?;
         folders.sync_names(change.files().chain([&name]))?;

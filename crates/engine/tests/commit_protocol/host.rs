@@ -22,7 +22,7 @@ use logstep_protocol::message::{
 use logstep_store::{
     anchor::Anchor,
     log::Protocol,
-    storage::{Folder, block_on},
+    storage::{Folder, Purpose, block_on},
 };
 
 use crate::{
@@ -117,6 +117,7 @@ impl Setting {
 
     fn lead(&self, opened: LoggedEpoch) -> Result<()> {
         machine::checkpoint(format!("it leads {opened:?}"));
+        let launch = opened.opening.launch.id;
         let (view, shared) = (opened.opening.view.clone(), shared_folder(&opened.opening.launch));
         // So every record tells which epoch's leader wrote it.
         machine::set_date(Duration::from_millis(view.epoch.0.into()));
@@ -133,7 +134,7 @@ impl Setting {
         };
         let mut leader = LoneLeader::start(self.spec.clone(), &config, shared, opened)?;
         let trouble = if view.epoch == Epoch(1) { self.scenario.trouble } else { Trouble::None };
-        let mut members = Members::new(&view, &self.spec, self.scenario.stages, trouble);
+        let mut members = Members::new(&view, launch, &self.spec, self.scenario.stages, trouble);
         for _ in 0..MOST_TICKS {
             let orders = leader.decide(members.report());
             let mut has_ended = false;
@@ -174,7 +175,7 @@ impl Setting {
 }
 
 fn epoch_log(host: u64) -> EpochLog<Folder> {
-    EpochLog::new(Protocol::new(Folder::new(LOG.into()), &format!("host-{host}"), 0))
+    EpochLog::new(Protocol::new(Folder::new(LOG.into(), Purpose::Act), &format!("host-{host}"), 0))
 }
 
 /// Stands for the copy of a launch's shared files that each host has in memory.

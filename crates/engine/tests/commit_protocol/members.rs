@@ -45,6 +45,7 @@ const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
 
 pub struct Members {
     epoch: Epoch,
+    launch: u64,
     nodes: u32,
     folders: Folders,
     save_every: Duration,
@@ -72,9 +73,10 @@ pub fn folders() -> Folders {
 }
 
 impl Members {
-    pub fn new(view: &View, spec: &JobSpec, stages: u8, trouble: Trouble) -> Self {
+    pub fn new(view: &View, launch: u64, spec: &JobSpec, stages: u8, trouble: Trouble) -> Self {
         Self {
             epoch: view.epoch,
+            launch,
             nodes: view.node_count() as u32,
             folders: folders(),
             save_every: spec.options.save_every,
@@ -154,7 +156,7 @@ impl Members {
     }
 
     fn assemble(&mut self, write_id: WriteId, op: AssemblyOp) -> Result<Answer, Error> {
-        let staging = self.folders.out.child(&staging_name(self.epoch, write_id));
+        let staging = self.folders.out.child(&staging_name(self.epoch, write_id, self.launch));
         let bookmarks = Bookmarks::new(STATE.as_ref());
         let site = Site { folders: &self.folders, staging: staging.clone(), bookmarks, launch: 0 };
         match assembly::run(op, &site, &|| Ok(())) {

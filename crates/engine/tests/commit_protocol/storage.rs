@@ -109,6 +109,10 @@ impl Storage {
     pub fn is_independent(&self, call: &Call) -> bool {
         let is_work = |path: &Path| WORK.iter().any(|folder| path.starts_with(folder));
         match call {
+            // Any host may leave the receipt for the output.
+            Call::Read(path) if path.extension().is_some_and(|it| it == "published") => {
+                self.has(path)
+            }
             // Records never change, and nor does the output, or the log once there is an output. If
             // one did, an invariant would fail at once.
             Call::Read(path) if path.starts_with(LOG) && self.has(path) => true,

@@ -91,6 +91,11 @@ impl File {
         self.0.holds(name)
     }
 
+    /// See [`OpenFile::lasting_path`].
+    pub fn lasting_path(&self) -> Option<PathBuf> {
+        self.0.lasting_path()
+    }
+
     /// Sets when the file was last written.
     pub fn set_modified(&self, date: SystemTime) -> io::Result<()> {
         self.0.set_modified(date)
@@ -135,6 +140,12 @@ impl OpenOptions {
     #[must_use]
     pub fn mode(self, mode: u32) -> Self {
         Self(OpenFlags { mode: Some(mode), ..self.0 })
+    }
+
+    /// Fails if the path's last name is a symbolic link.
+    #[must_use]
+    pub fn no_follow(self) -> Self {
+        Self(OpenFlags { no_follow: true, ..self.0 })
     }
 
     /// Opens a file.

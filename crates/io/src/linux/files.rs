@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+        unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     },
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,13 +18,13 @@ use std::{
 use memmap2::Mmap;
 use rustix::{
     fs::{
-        AtFlags, CWD, MemfdFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals, fcntl_get_seals,
-        memfd_create, statat, statfs, statx,
+        AtFlags, CWD, MemfdFlags, OFlags, SealFlags, StatxFlags, fadvise, fcntl_add_seals,
+        fcntl_get_seals, memfd_create, statat, statfs, statx,
     },
     io::Errno,
 };
 
-use super::{Linux, huge_pages};
+use super::{Linux, folders, huge_pages};
 use crate::traits::{
     Advice, FileKind, FileSystem, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags, Place,
     Volume,
@@ -46,6 +46,9 @@ impl FileSystem for Linux {
         let mut options = File::options();
         options.read(flags.read).write(flags.write).append(flags.append).truncate(flags.truncate);
         options.create(flags.create).create_new(flags.create_new).mode(flags.mode.unwrap_or(0o666));
+        if flags.no_follow {
+            options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+        }
         Ok(Box::new(options.open(path)?))
     }
 
@@ -112,6 +115,37 @@ impl FileSystem for Linux {
         REQUESTS.swap(0, Relaxed)
     }
 
+    fn user(&self) -> u32 {
+        rustix::process::geteuid().as_raw()
+    }
+
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        count_request();
+        fs::canonicalize(path)
+    }
+
+    fn list_unless_link(&self, path: &Path) -> io::Result<Names> {
+        match fs::symlink_metadata(path)?.is_dir() {
+            true => self.list(path),
+            false => Err(Errno::NOTDIR.into()),
+        }
+    }
+
+    fn remove_below(&self, root: &Path, name: &Path, kind: FileKind) -> io::Result<()> {
+        count_request();
+        folders::remove_below(root, name, kind)
+    }
+
+    fn create_private_dir(&self, path: &Path) -> io::Result<()> {
+        count_request();
+        fs::DirBuilder::new().mode(0o700).create(path)
+    }
+
+    fn copy_access(&self, from: &Path, to: &Path) -> io::Result<()> {
+        count_request();
+        folders::copy_access(from, to)
+    }
+
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         fs::create_dir_all(path)
     }
@@ -166,6 +200,10 @@ impl OpenFile for File {
             Err(Errno::NOENT) => Ok(false),
             found => Ok(found.map(|_| true)?),
         }
+    }
+
+    fn lasting_path(&self) -> Option<PathBuf> {
+        Some(format!("/proc/self/fd/{}", self.as_raw_fd()).into())
     }
 
     fn set_modified(&self, date: SystemTime) -> io::Result<()> {

@@ -19,6 +19,8 @@ pub type Mapping = Box<dyn AsRef<[u8]> + Send + Sync>;
 ///
 /// Any call may block for ever, or fail though it took effect. What it says of a name, a listing or
 /// a date may come from the client's cache. Nothing is durable before it is synced.
+///
+/// The provided methods suit a simulated machine, which has one account and no links to folders.
 pub trait FileSystem: Sync {
     /// Opens a file, or a folder in order to sync it.
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>>;
@@ -58,6 +60,41 @@ pub trait FileSystem: Sync {
     /// It is only reported, so a simulated machine need not count.
     fn take_request_count(&self) -> u64 {
         0
+    }
+
+    /// The account that this process runs as.
+    fn user(&self) -> u32 {
+        0
+    }
+
+    /// The absolute path of something that exists, with no symbolic link and no `..` in it.
+    fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        std::path::absolute(path)
+    }
+
+    /// As [`Self::list`], but fails if the path's last name is a symbolic link.
+    fn list_unless_link(&self, path: &Path) -> io::Result<Names> {
+        self.list(path)
+    }
+
+    /// Removes a regular file or an empty folder, by a relative path below `root`. It follows no
+    /// symbolic link from `root` on, even one that appears meanwhile.
+    fn remove_below(&self, root: &Path, name: &Path, kind: FileKind) -> io::Result<()> {
+        match kind {
+            FileKind::Folder => self.remove_dir(&root.join(name)),
+            _ => self.remove_file(&root.join(name)),
+        }
+    }
+
+    /// Makes a folder that no other account can enter, whatever the umask or a default ACL says.
+    fn create_private_dir(&self, path: &Path) -> io::Result<()> {
+        self.create_dir(path)
+    }
+
+    /// Gives the folder `to` the mode, group and ACLs of the folder `from`. Where that cannot be
+    /// done, or `from` is another account's, `to` is left no more open than either was.
+    fn copy_access(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Ok(())
     }
 
     /// Makes a folder and its parents, unless they exist.
@@ -108,6 +145,12 @@ pub trait OpenFile: Debug + Send + Sync {
     /// Whether this folder has a name in it, whatever has been mounted over the folder since.
     fn holds(&self, name: &OsStr) -> io::Result<bool>;
 
+    /// A path that leads this process to the file for as long as it is open, whatever becomes of its
+    /// name. A simulated machine has none.
+    fn lasting_path(&self) -> Option<PathBuf> {
+        None
+    }
+
     /// Sets when the file was last written.
     fn set_modified(&self, date: SystemTime) -> io::Result<()>;
 
@@ -135,6 +178,8 @@ pub struct OpenFlags {
     pub create: bool,
     pub create_new: bool,
     pub mode: Option<u32>,
+    /// Fail if the path's last name is a symbolic link.
+    pub no_follow: bool,
 }
 
 /// How the bytes of a file will be used.

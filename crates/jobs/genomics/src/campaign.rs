@@ -164,6 +164,14 @@ impl Job for Campaign {
         items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
     }
 
+    fn path_of(&self, file: &Path) -> PathBuf {
+        // Evidence is named as in `--reuse`, and all else as in the sheet.
+        match self.options.reuse.iter().any(|output| file.starts_with(output)) {
+            true => file.to_owned(),
+            false => self.folders.root().join(file),
+        }
+    }
+
     fn shared_files(&self) -> Vec<PathBuf> {
         crate::index::shared_files(&self.reference)
     }

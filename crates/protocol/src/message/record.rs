@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
 use logstep_collective::view::{Epoch, View};
-use logstep_store::{ranges::RangeSet, sum::Sum};
+use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
@@ -54,6 +54,8 @@ pub struct ExcludedHost {
 pub struct Launch {
     /// Drawn at random.
     pub id: u64,
+    /// The log that it is in, which is named after its first launch. Set as its first epoch opens.
+    pub log: LogId,
     /// When its command was started, in milliseconds since 1970. For people only.
     pub unix_ms: u64,
     /// Every host compares these with its own before it does anything else.
@@ -71,6 +73,8 @@ pub struct Launch {
 /// An output that a job made before `--overwrite` had it run again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldOutput {
+    /// The log that has its seal.
+    pub log: LogId,
     /// The epoch that sealed it.
     pub epoch: Epoch,
     /// The sum of its list of checksums, which tells it from any other folder.

@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::LogId;
+
 const MAGIC: &str = "logstep record ";
 
 /// The version of the state folder's format: of the records, and of the plans, manifests and runs,
 /// which are reached only through records. Raise it when any of them changes its layout or meaning.
-pub(super) const FORMAT: u32 = 7;
+pub(super) const FORMAT: u32 = 8;
 
 /// Why some bytes are no envelope.
 #[derive(Debug, PartialEq, Eq)]
@@ -19,6 +21,8 @@ pub(super) enum Unreadable {
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Envelope {
+    /// Exposes a record of another job.
+    pub log: LogId,
     /// Exposes a file that was copied to the wrong name.
     pub position: u64,
     pub writer: String,

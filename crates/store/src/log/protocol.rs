@@ -3,23 +3,28 @@
 use std::{
     io::{self, ErrorKind},
     path::PathBuf,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use logstep_timing::LOG_RETRY;
 
 use super::{
-    Appended, LogError,
+    Appended, LogError, LogId,
     envelope::{Envelope, Unreadable},
 };
 use crate::{anchor::WrongMount, storage::Storage};
 
-const RECORDS_A_FOLDER: u64 = 4096;
+pub(super) const RECORDS_A_FOLDER: u64 = 4096;
 
 /// One writer's access to the log.
 #[derive(Debug)]
 pub struct Protocol<S> {
     storage: S,
+    /// The log that this process knows: the one it was told of, or that of the first record it met.
+    id: OnceLock<LogId>,
     writer: String,
     next_attempt: AtomicU64,
 }
@@ -27,7 +32,18 @@ pub struct Protocol<S> {
 impl<S: Storage> Protocol<S> {
     /// `salt` keeps this writer's drafts apart from those of an earlier one with its name.
     pub fn new(storage: S, writer: &str, salt: u64) -> Self {
-        Self { storage, writer: writer.to_owned(), next_attempt: AtomicU64::new(salt) }
+        let (id, writer) = (OnceLock::new(), writer.to_owned());
+        Self { storage, id, writer, next_attempt: AtomicU64::new(salt) }
+    }
+
+    /// Says which log this is. Only the first call counts, and only before any record has been met.
+    pub fn expect(&self, id: LogId) {
+        let _ = self.id.set(id);
+    }
+
+    /// Fails unless storage still holds the log that this process knows to have `len` records.
+    pub async fn check_id(&self, len: u64) -> Result<(), LogError> {
+        self.persevere(async || self.id_on_storage(len).await.map(drop)).await
     }
 
     /// The durable record at a position, counted from 0.
@@ -43,7 +59,7 @@ impl<S: Storage> Protocol<S> {
                 None if followed => return Err(self.missing(position)),
                 found => found,
             };
-            Ok(envelope.map(|envelope| envelope.record))
+            envelope.map(|envelope| self.admit(&envelope).map(|_| envelope.record)).transpose()
         })
         .await
     }
@@ -51,7 +67,18 @@ impl<S: Storage> Protocol<S> {
     /// Writes a record, unless its position is taken. The record before it must be known to be
     /// durable: this process, or a peer that told it, must have read or appended that one.
     pub async fn append(&self, position: u64, record: &[u8]) -> Result<Appended, LogError> {
-        let winner = self.persevere(async || self.claim(position, record).await).await?;
+        self.append_or_begin(position, record, LogId::default()).await
+    }
+
+    /// As [`Self::append`]. If the record becomes the first, it gives the log the id `new`.
+    pub async fn append_or_begin(
+        &self,
+        position: u64,
+        record: &[u8],
+        new: LogId,
+    ) -> Result<Appended, LogError> {
+        let winner = self.persevere(async || self.claim(position, record, new).await).await?;
+        self.admit(&winner)?;
         let ours = winner.writer == self.writer && winner.record == record;
         Ok(if ours { Appended::Won } else { Appended::Lost(winner.record) })
     }
@@ -82,18 +109,28 @@ impl<S: Storage> Protocol<S> {
 
     /// Tries once to take a position, and returns whatever holds it. Each try writes a new draft,
     /// because a file whose fsync failed can never be trusted again.
-    async fn claim(&self, position: u64, record: &[u8]) -> Result<Envelope, LogError> {
+    async fn claim(&self, position: u64, record: &[u8], new: LogId) -> Result<Envelope, LogError> {
+        let log = match (position, self.id.get()) {
+            (0, _) => self.storage.make().await.map(|()| new).map_err(|cause| self.io(0, cause))?,
+            (_, Some(&known)) => known,
+            (_, None) => self.id_on_storage(position).await?,
+        };
         let attempt = self.next_attempt.fetch_add(1, Ordering::Relaxed);
         let writer = self.writer.clone();
         let draft = format!(".{}-{attempt:016x}", writer.replace('/', "_"));
-        let ours = Envelope { position, writer, attempt, record: record.to_vec() };
+        let ours = Envelope { log, position, writer, attempt, record: record.to_vec() };
 
-        let linked = match self.storage.create(&draft, &ours.encode()).await {
-            Ok(()) => self.storage.link(&draft, &name(position)).await,
-            failed => failed,
+        let created = self.storage.create(&draft, &ours.encode()).await;
+        // If the log is replaced before this check, the check fails. If it is replaced after it, the
+        // draft goes with it, and the link fails.
+        let checked = if position > 0 { self.id_on_storage(position).await } else { Ok(log) };
+        let linked = match created {
+            Ok(()) if checked.is_ok() => self.storage.link(&draft, &name(position)).await,
+            created => created,
         };
         // If this fails, the leftover draft is harmless.
         let _ = self.storage.remove(&draft).await;
+        checked?;
         let seen = match linked {
             Ok(()) => ours,
             // Over NFS, "already exists" may answer a retransmission of this very link, which
@@ -110,6 +147,24 @@ impl<S: Storage> Protocol<S> {
         self.storage.sync_name(&name(position)).await.map_err(|cause| self.io(position, cause))?;
         let kept = self.fetch(position).await?;
         kept.filter(|kept| *kept == seen).ok_or_else(|| self.missing(position))
+    }
+
+    /// The id in the last of `len` records. A cache may be hiding that one, and the first does as well.
+    async fn id_on_storage(&self, len: u64) -> Result<LogId, LogError> {
+        let last = len.saturating_sub(1);
+        let envelope = match self.fetch(last).await? {
+            Some(envelope) => envelope,
+            None => self.fetch(0).await?.ok_or_else(|| self.missing(last))?,
+        };
+        self.admit(&envelope)
+    }
+
+    /// Refuses a durable record of another log than the one that this process knows.
+    fn admit(&self, envelope: &Envelope) -> Result<LogId, LogError> {
+        match *self.id.get_or_init(|| envelope.log) == envelope.log {
+            true => Ok(envelope.log),
+            false => Err(LogError::Foreign { path: self.path(envelope.position) }),
+        }
     }
 
     async fn fetch(&self, position: u64) -> Result<Option<Envelope>, LogError> {
@@ -167,7 +222,10 @@ impl LogError {
                     | StorageFull
                     | QuotaExceeded
             ),
-            Self::Damaged { .. } | Self::Format { .. } => false,
+            Self::Damaged { .. }
+            | Self::Gap { .. }
+            | Self::Foreign { .. }
+            | Self::Format { .. } => false,
         }
     }
 }

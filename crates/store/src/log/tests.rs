@@ -85,7 +85,13 @@ fn a_record_in_another_format_is_refused_with_both_versions() {
 
 #[test]
 fn every_flipped_bit_and_every_truncation_is_noticed() {
-    let envelope = Envelope { position: 7, writer: "w".into(), attempt: 9, record: vec![1, 2, 3] };
+    let envelope = Envelope {
+        log: LogId(3),
+        position: 7,
+        writer: "w".into(),
+        attempt: 9,
+        record: vec![1, 2, 3],
+    };
     let bytes = envelope.encode();
     assert_eq!(Envelope::decode(&bytes), Ok(envelope));
     for bit in 0..bytes.len() * 8 {
@@ -94,4 +100,21 @@ fn every_flipped_bit_and_every_truncation_is_noticed() {
         assert_eq!(Envelope::decode(&damaged), Err(Unreadable::Damaged));
         assert_eq!(Envelope::decode(&bytes[..bit / 8]), Err(Unreadable::Damaged));
     }
+}
+
+#[test]
+fn a_process_that_knows_one_log_neither_writes_nor_reads_the_next_in_its_place() {
+    let dir = tempfile::tempdir().unwrap();
+    let begin = |id| {
+        let log = log(&dir, "writer");
+        block_on(log.0.append_or_begin(0, b"opening", LogId(id))).unwrap();
+        log
+    };
+    let old = begin(1);
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    let new = begin(2);
+    assert!(matches!(old.append(1, b"late"), Err(LogError::Foreign { .. })));
+    assert!(matches!(old.read(0), Err(LogError::Foreign { .. })));
+    assert!(matches!(old.check_id(1), Err(LogError::Foreign { .. })));
+    assert_eq!(new.append(1, b"own").unwrap(), Appended::Won);
 }

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     anchor::{Anchor, Sight, WrongMount},
-    storage::{is_local, refresh, sync, try_is_listed},
+    storage::{is_listed, is_local, refresh, sync},
     sum::{Sum, Summer},
 };
 
@@ -298,6 +298,11 @@ impl Folder {
         &self.anchor
     }
 
+    /// Where it counts its bytes.
+    pub fn traffic(&self) -> &Arc<Traffic> {
+        &self.traffic
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
@@ -339,7 +344,7 @@ impl Folder {
             }
             // A client may find only the files that it made itself, and the marker may be one of
             // them. So a file is not missing while its folder lists it.
-            Ok(if try_is_listed(&path)? { Sight::Hidden } else { Sight::Absent })
+            Ok(if is_listed(&path)? { Sight::Hidden } else { Sight::Absent })
         };
         match self.anchor.until_clear(&path, look).map_err(self.failed("read", name))? {
             Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),

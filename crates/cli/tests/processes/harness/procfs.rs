@@ -27,6 +27,11 @@ pub fn group(leader: u32) -> Vec<Process> {
     fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
 }
 
+/// Whether a process has been stopped by a signal.
+pub fn is_stopped(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") T "))
+}
+
 impl Process {
     pub fn signal(&self, signal: Signal) {
         let _ = kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal);

@@ -70,7 +70,8 @@ impl Archive {
         if positions.is_empty() {
             return None;
         }
-        let folders = list(&self.folder, |_| true);
+        // A cursor that is not found is only made again.
+        let folders = list(&self.folder, |_| true).ok()?;
         let shards = folders.iter().filter_map(|folder| shard_in(folder, sequence));
         let found = shards.filter_map(|shard| search(&shard, key_of(sequence), &positions));
         found.max_by_key(|cursor| cursor.position)
@@ -181,7 +182,7 @@ mod tests {
         let cursor = |id: u128| Cursor::new(1 + id as u64 % 5, id.to_le_bytes().into()).unwrap();
         archive.set_hosts(2);
         archive.write((0..10_000).map(|id| (SequenceId(id), cursor(id))).collect());
-        assert_eq!(list(&state.path().join("cursors/1"), |_| true).len(), 4);
+        assert_eq!(list(&state.path().join("cursors/1"), |_| true).unwrap().len(), 4);
         archive.set_hosts(100);
         for id in (0..10_000).step_by(97) {
             assert_eq!(archive.latest(SequenceId(id), 1..9), Some(cursor(id)));

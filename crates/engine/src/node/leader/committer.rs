@@ -13,6 +13,7 @@ use logstep_protocol::{
     saved::{
         files::{Change, Content},
         ledger::Ledger,
+        manifest::Manifest,
         progress::Progress,
     },
     snapshot::PhaseWriter,
@@ -99,10 +100,17 @@ impl Committer {
 
     fn commit(&mut self, change: &Change, progress: Progress) -> Result<Outcome, Stop> {
         let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
-        let entry = manifests::entry_for(change, epoch, self.phases.ledger(), &folders)?;
+        let check_job = || self.writer.log().check_id(self.writer.log_len());
+        let entry = manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        let manifest = entry.manifest().map(Manifest::file);
         let (record, released) =
             self.phases.record(entry, progress, mem::take(&mut self.usage), unix_ms());
-        self.writer.append(&record)?;
+        self.writer.append(&record).inspect_err(|why| {
+            // If the job is complete by now, nobody else will sweep.
+            if let (Stop::Fenced, Some(manifest)) = (why, manifest) {
+                cleanup::remove_manifest(&manifest, &folders);
+            }
+        })?;
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
@@ -117,7 +125,7 @@ impl Committer {
 
     fn stage(&mut self, write_id: WriteId) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
-        let name = files::staging_name(view.epoch, write_id);
+        let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         let staging = Staging {
             job: runtime.job(),
             cx: &runtime.context(),
@@ -184,9 +192,7 @@ impl Committer {
         mut publication: Box<Publication>,
         is_done: bool,
     ) -> Result<Outcome, Stop> {
-        let JobRuntime { node_state, folders, .. } = &*self.runtime;
-        let next =
-            publication.advance(is_done, &node_state.spec.state, &self.writer.log(), folders);
+        let next = publication.advance(is_done, &self.writer.log(), &self.runtime.folders);
         Ok(Outcome::Output(match next.map_err(|error| Stop::Sealed(Err(error)))? {
             Next::Delegate(ops) => {
                 self.output = Output::Sealed(publication);
@@ -227,6 +233,9 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     let failed = |error| Halt::Failed(node_state.uplink.describe(error));
     match &why {
         Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
+        Stop::Astray(error) => {
+            node_state.uplink.tell_host(ToHost::Ended(Ending::Halted(failed(error))));
+        }
         // The coordinator takes an error on the only member for one that every host would meet. If
         // it comes of that member's mount, a host outside the view may still finish the job.
         Stop::Halt(Halt::Failed(_))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, anyhow};
 use logstep_io::process;
 use logstep_protocol::message::record::{EpochRecord, Halt, Record};
 use logstep_store::anchor::Anchor;
@@ -26,6 +26,8 @@ pub struct EpochWriter {
 pub enum Stop {
     /// A later epoch has opened.
     Fenced,
+    /// The log holds what this epoch's cannot, so nothing may be added to it.
+    Astray(Error),
     /// The launch is over, and this is to be recorded.
     Halt(Halt),
     /// The seal is the last record, and this is how publishing went.
@@ -46,16 +48,29 @@ impl EpochWriter {
 
     pub fn log(&self) -> CommitLog {
         let writer = format!("{}-{}", self.uplink.id, self.opening.view.epoch);
-        CommitLog::anchored(&self.anchor, &writer)
+        CommitLog::anchored(&self.anchor, &writer).expecting(self.opening.launch.log)
     }
 
     /// Succeeds only once the record is durable.
     pub fn append(&mut self, record: &Record) -> Result<(), Stop> {
         if !self.log().append(self.next, record)? {
-            return Err(Stop::Fenced);
+            return Err(self.why_overtaken());
         }
         self.next += 1;
         Ok(())
+    }
+
+    /// Only a new epoch may take a leader's position. Its host would wait for one for ever.
+    fn why_overtaken(&self) -> Stop {
+        match self.log().read(self.next) {
+            Ok(Record::Epoch(_)) | Err(_) => Stop::Fenced,
+            Ok(_) => Stop::Astray(anyhow!(
+                "record {} of the log in {} is not this launch's: if a record was missing there, \
+                 restore it, or else start again with another --state",
+                self.next,
+                self.anchor.home().display()
+            )),
+        }
     }
 
     /// Ends the launch, even if storage will not take the record.

@@ -1,6 +1,6 @@
 //! The leader's steps from the seal to the end of the job. The nodes help if the output is large.
 
-use std::{path::Path, time::SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use logstep_protocol::{
@@ -47,7 +47,6 @@ impl Publication {
     pub fn advance(
         &mut self,
         is_done: bool,
-        state: &Path,
         commit_log: &CommitLog,
         folders: &Folders,
     ) -> Result<Next> {
@@ -61,7 +60,7 @@ impl Publication {
         }
         if self.asked != Asked::ToRemove {
             let read_back = (self.asked == Asked::ToRead && is_done).then_some(*date);
-            let fate = output::publish(state, commit_log, sealed, read_back)?;
+            let fate = output::publish(commit_log, sealed, read_back)?;
             if fate != Fate::Published {
                 return Ok(Next::Done(fate));
             }
@@ -71,7 +70,7 @@ impl Publication {
                 return Ok(Next::Delegate(ops));
             }
         }
-        output::remove_work(state, sealed);
+        output::remove_work(commit_log, sealed);
         Ok(Next::Done(Fate::Published))
     }
 }

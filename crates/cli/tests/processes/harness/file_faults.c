@@ -1,0 +1,65 @@
+// Preloaded, this spoils some of logstep's file calls, in all of its processes.
+//
+// A call counts if its name matches the pattern $FAULT_CALL, and its path $FAULT_PATH. $FAULT_LOG gets a
+// byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
+// or the number of an error. After a `+`, the call is carried out all the same.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <limits.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int is_logstep(void) {
+    char program[PATH_MAX] = "";
+    return readlink("/proc/self/exe", program, sizeof program - 1) > 0 && !fnmatch("*/logstep", program, 0);
+}
+
+// Gives the error that the call is to meet, or 0.
+static int fault(const char *call, const char *path) {
+    if (!path || fnmatch(getenv("FAULT_CALL"), call, FNM_EXTMATCH) ||
+        fnmatch(getenv("FAULT_PATH"), path, FNM_EXTMATCH) || !is_logstep())
+        return 0;
+    int log = syscall(SYS_openat, AT_FDCWD, getenv("FAULT_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
+    long count = syscall(SYS_write, log, ".", 1) == 1 ? lseek(log, 0, SEEK_CUR) : 0;
+    close(log);
+    if (count < atol(getenv("FAULT_FIRST")) || count > atol(getenv("FAULT_LAST"))) return 0;
+    const char *what = getenv("FAULT");
+    if (!strcmp(what, "kill") || !strcmp(what, "stop")) {
+        kill(0, what[0] == 'k' ? SIGKILL : SIGSTOP);
+        // Another thread may take the signal, and stop this one only after its call.
+        usleep(100000);
+    }
+    return atoi(what);
+}
+
+static const char *path_of(long descriptor, char *path) {
+    char link[32];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", (int)descriptor);
+    return readlink(link, path, PATH_MAX - 1) > 0 ? path : NULL;
+}
+
+// No such call has more than five arguments, and each fits a register.
+#define SPOILT(call, path, failure)                                                      \
+    long spoilt_##call(long a, long b, long c, long d, long e) __asm__(#call);           \
+    long spoilt_##call(long a, long b, long c, long d, long e) {                         \
+        long (*real)(long, long, long, long, long) = dlsym(RTLD_NEXT, #call);            \
+        __attribute__((unused)) char buffer[PATH_MAX] = "";                              \
+        int error = fault(#call, (const char *)(path));                                  \
+        if (!error) return real(a, b, c, d, e);                                          \
+        if (getenv("FAULT")[0] == '+') real(a, b, c, d, e);                              \
+        errno = error;                                                                   \
+        return failure;                                                                  \
+    }
+
+SPOILT(open64, a, -1) SPOILT(opendir, a, 0) SPOILT(statx, b, -1)
+SPOILT(mkdir, a, -1) SPOILT(rmdir, a, -1) SPOILT(unlink, a, -1)
+SPOILT(rename, a, -1) SPOILT(linkat, d, -1)
+SPOILT(pread64, path_of(a, buffer), -1) SPOILT(pwrite64, path_of(a, buffer), -1)
+SPOILT(fsync, path_of(a, buffer), -1)

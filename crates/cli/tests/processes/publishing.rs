@@ -1,0 +1,220 @@
+//! Putting the output in place, and replacing an old one: no error passes for an answer, and nothing
+//! is deleted that the job has not made.
+
+use rustix::io::Errno;
+use tempfile::TempDir;
+
+use crate::harness::{
+    Job, Signal,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
+
+const ONE: &str = "--threads 1";
+const AGAIN: &str = "--threads 1 --overwrite";
+const SERIAL: &str = "--serial --overwrite";
+
+/// Its lines get a `word`. It waits while there is a file `hold-WORD`.
+pub fn job(word: &str) -> Job {
+    let mut job = Job::new().args(["logstep", "stream", "--input", "in", "--map", ""]);
+    job.write("in", "1\n2\n");
+    change(&mut job, word);
+    job
+}
+
+pub fn change(job: &mut Job, word: &str) {
+    let map = "echo 0 >>ran; while [ -e hold-WORD ]; do sleep 0.05; done; sed 's/$/ WORD/'";
+    job.set("--map", &map.replace("WORD", word));
+    job.sh(&format!("sed 's/$/ {word}/' in >expected; rm -f ran"));
+}
+
+/// A finished job whose command has been edited since.
+pub fn edited_job() -> Job {
+    let mut job = job("old");
+    job.finish([job.start(ONE)]);
+    change(&mut job, "new");
+    job
+}
+
+fn kill_before_the_rename(job: &Job, options: &str) {
+    let _ = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, options).wait();
+    job.assert_no_output();
+    job.sh("rm ran");
+}
+
+#[test]
+fn the_old_output_is_not_taken_for_a_new_one_that_cannot_be_listed() {
+    let job = edited_job();
+    let fault = Fault::Error(Errno::ACCESS);
+    let exit = job.start_faulty(Calls::all("opendir", "*.staging"), fault, AGAIN).wait();
+    exit.assert_refused(&[".staging", "denied"]);
+    job.sh("grep old out/part-*; rm ran");
+    job.finish([job.start(ONE)]);
+    assert!(job.attempts().is_empty());
+}
+
+#[test]
+fn a_sealed_folder_that_cannot_be_seen_is_not_discarded() {
+    let job = job("old");
+    kill_before_the_rename(&job, ONE);
+    let fault = Fault::Error(Errno::ACCESS);
+    let exit = job.start_faulty(Calls::all("open*", "*.staging"), fault, AGAIN).wait();
+    exit.assert_refused(&[".staging", "denied"]);
+    job.finish([job.start(AGAIN)]);
+    assert!(job.attempts().is_empty());
+}
+
+#[test]
+fn the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published() {
+    let job = job("old");
+    kill_before_the_rename(&job, ONE);
+    job.sh("rm -r out.state/out");
+    job.finish([job.start(ONE)]);
+
+    // Killed just after the rename, or at the end.
+    job.reset();
+    let receipt = Calls::first("open64", "*/out/checksums.tsv");
+    let _ = job.start_faulty(receipt, Fault::Kill, ONE).wait();
+    for _ in 0..2 {
+        job.sh("mv out moved");
+        job.run(ONE).assert_refused(&["moved or removed"]);
+        job.sh("test ! -e out; mv moved out");
+        job.finish([job.start(ONE)]);
+    }
+}
+
+#[test]
+fn a_sync_that_finds_the_file_system_read_only_is_no_success() {
+    let fault = Fault::Error(Errno::ROFS);
+    let job = job("old");
+    let exit = job.start_faulty(Calls::all("fsync", "*/log/0000000001"), fault, ONE).wait();
+    exit.assert_refused(&["Read-only"]);
+    assert!(!exit.stderr.contains("saved phase"), "{}", exit.stderr);
+
+    kill_before_the_rename(&job, ONE);
+    let here = job.path("").canonicalize().unwrap();
+    let exit = job.start_faulty(Calls::all("fsync", here.to_str().unwrap()), fault, ONE).wait();
+    exit.assert_refused(&["Read-only"]);
+}
+
+#[test]
+fn the_folders_that_are_made_above_the_output_are_synced() {
+    for options in ["--state state", "--serial"] {
+        let mut job = job("old");
+        job.store_in(&job.path("above/below"));
+        let syncs = Calls { numbers: 0..=0, ..Calls::all("fsync", "*/above") };
+        job.finish([job.start_faulty(syncs, Fault::Kill, options)]);
+        assert!(job.matching_calls() > 0, "{options}");
+    }
+}
+
+#[test]
+fn an_input_in_the_old_output_is_refused() {
+    let mut job = edited_job();
+    job.sh("ln -s out/part-00000 link");
+    for (input, options) in [("out/part-00000", AGAIN), ("link", AGAIN), ("link", SERIAL)] {
+        job.set("--input", input);
+        job.run(options).assert_refused(&[input, "copy it"]);
+    }
+    job.sh("grep -v new out/part-00000");
+}
+
+fn job_with_subfolders(data: &TempDir) -> Job {
+    let job = Job::call(data.path(), "--patients 1 --genome-size 30k --depth 5").args(["--cram"]);
+    job.run(ONE).assert_success();
+    job
+}
+
+#[test]
+fn a_cram_file_or_evidence_in_the_old_output_is_refused() {
+    let data = TempDir::new().unwrap();
+    let mut job = job_with_subfolders(&data);
+    job.run("--overwrite --reuse out").assert_refused(&["out/evidence", "copy it"]);
+    job.sh("mkdir sheets");
+    job.write("sheets/again.csv", "patient,sample,lane,cram\nP,P,1,../out/samples/P0001.cram\n");
+    job.set("--samples", "sheets/again.csv");
+    for options in [AGAIN, SERIAL] {
+        job.run(options).assert_refused(&["P0001.cram", "copy it"]);
+    }
+    job.sh("logstep verify out");
+}
+
+#[test]
+fn no_link_is_followed_out_of_the_old_output() {
+    let data = TempDir::new().unwrap();
+    let job = job_with_subfolders(&data);
+    let options = "--overwrite --keep-duplicates";
+    job.sh("cp -r out first; mv out/samples archive; ln -s $PWD/archive out/samples");
+    job.run(options).assert_refused(&["out/samples", "did not write"]);
+
+    job.sh("rm out/samples");
+    job.run(options).assert_success();
+    // As if the link had been made at the last moment, and the run killed before it cleared up.
+    job.sh("rm -r first/samples; ln -s $PWD/archive first/samples
+        cp -a first/* out.state/out/*.replaced");
+    let exit = job.run("--keep-duplicates");
+    exit.assert_success();
+    assert!(exit.stderr.contains("samples is left of the old output"), "{}", exit.stderr);
+    job.sh("test -s archive/P0001.cram && test ! -e out.state/out/*.replaced/cohort.vcf.gz");
+}
+
+#[test]
+fn a_file_that_is_put_in_the_old_output_during_the_run_stays_there() {
+    for options in [AGAIN, SERIAL] {
+        let job = edited_job();
+        job.write("hold-new", "");
+        let host = job.start(options);
+        wait_until("it maps", || job.path("ran").exists());
+        job.sh("echo mine >out/.RData; rm hold-new");
+        host.wait().assert_refused(&["out/.RData"]);
+        job.sh("mv out/.RData .; rm ran");
+        job.finish([job.start(options)]);
+        assert_eq!(job.attempts().is_empty(), options == AGAIN);
+    }
+}
+
+#[test]
+fn a_serial_run_whose_renames_fail_keeps_an_output() {
+    let job = edited_job();
+    let first = Calls::first("rename", "*/out");
+    job.finish([job.start_faulty(first, Fault::ErrorAfterwards(Errno::NOENT), SERIAL)]);
+
+    let later = Calls { numbers: 2..=9, ..Calls::all("rename", "*") };
+    let exit = job.start_faulty(later, Fault::Error(Errno::IO), SERIAL).wait();
+    exit.assert_refused(&["the old output is kept in"]);
+    job.sh("logstep verify .out.serial-*/replaced");
+}
+
+#[test]
+fn a_grave_of_an_earlier_job_is_in_nobodys_way() {
+    let elsewhere = TempDir::new_in("/dev/shm").unwrap();
+    let options = format!("{AGAIN} --state {}/state", elsewhere.path().display());
+    let mut job = job("old");
+    for _ in 0..2 {
+        for word in ["old", "new"] {
+            change(&mut job, word);
+            job.finish([job.start(&options)]);
+        }
+        job.sh(&format!("rm -r out {}/state", elsewhere.path().display()));
+    }
+}
+
+#[test]
+fn a_job_that_runs_on_another_machine_is_not_overwritten() {
+    if !crate::harness::machine::have_root() {
+        return;
+    }
+    let mut job = job("old");
+    job.write("hold-old", "");
+    let running = job.start(ONE);
+    wait_until("it maps", || job.path("ran").exists());
+    job.set("--map", "sed s/^/new/");
+    let elsewhere = ["unshare", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"];
+    let mut second = job.start_under(&elsewhere, "--overwrite --suspect-after 2m");
+    // If it sees the heartbeat move before it plans, it waits for the job instead.
+    wait_until("it gives way", || second.has_exited() || second.stderr().contains("hold this job"));
+    second.signal_all(Signal::KILL);
+    job.sh("rm hold-old");
+    job.finish([running]);
+    assert_eq!(job.count("epoch"), 1);
+}

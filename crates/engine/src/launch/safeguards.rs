@@ -1,0 +1,123 @@
+//! What `--overwrite` must never destroy: the job's own inputs, and the work of a job that is running.
+
+use std::{
+    io::ErrorKind::{InvalidFilename, NotADirectory},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Input, Item, Job, Source, parallel};
+use logstep_io::{fs, thread, time::Instant};
+use logstep_protocol::message::record::{OldOutput, Record};
+use logstep_store::storage::{patiently, refresh};
+use logstep_timing::{FALTERING, LOOK_OFTEN, NOTABLE_WAIT};
+
+use super::{Planned, overwrite::History, resume, settings};
+use crate::{JobSpec, listing, output, report, state::heartbeat::Heartbeat};
+
+/// Sources that are listed at once. Each may take some megabytes.
+const THREADS: usize = 8;
+
+/// Refuses a job that reads a file of the output that it is to replace.
+pub fn check_inputs_outlive(
+    spec: &JobSpec,
+    old_output: Option<OldOutput>,
+    Planned { plan, dependencies, .. }: &Planned,
+) -> Result<()> {
+    if !old_output.map_or(Ok(false), |old| output::is_output(&spec.output, old.list))? {
+        return Ok(());
+    }
+    check_none_lies_in(&spec.output, &*spec.job, &dependencies.inputs, &plan.sources)
+}
+
+/// Refuses any of the `inputs`, or of the files in the `sources`, that lies in `output` by whatever links.
+pub fn check_none_lies_in(
+    output: &Path,
+    job: &dyn Job,
+    inputs: &[Input],
+    sources: &[Source],
+) -> Result<()> {
+    let doomed =
+        fs::resolve(output).with_context(|| format!("cannot read {}", output.display()))?;
+    let check = |file: &Path| {
+        let look = || Ok(fs::resolve(file)?.starts_with(&doomed) && fs::try_exists(file)?);
+        let is_doomed = match patiently(look) {
+            // Not every input is a file.
+            Err(error) if matches!(error.kind(), InvalidFilename | NotADirectory) => false,
+            found => found.with_context(|| format!("cannot read {}", file.display()))?,
+        };
+        ensure!(
+            !is_doomed,
+            "--overwrite would delete the input {} with the old output {}: copy it elsewhere first, \
+             or choose another --output",
+            file.display(),
+            output.display()
+        );
+        Ok(())
+    };
+    parallel::map(inputs, |it| check(it.name.as_ref())).into_iter().collect::<Result<()>>()?;
+    let check_item =
+        |_, item: Item| item.files.iter().try_for_each(|it| check(&job.path_of(&it.0)));
+    let check_source = |&source: &(u32, &Source)| listing::list(job, source, check_item).map(drop);
+    parallel::map_on(THREADS, &Vec::from_iter((0..).zip(sources)), check_source)
+        .into_iter()
+        .collect()
+}
+
+/// Refuses to undo a launch that has not ended, unless its heartbeat stands still for as long as it
+/// takes to replace a leader. This command undoes it if it `discards` work, or has other settings.
+///
+/// That its hosts refuse connections is enough for a resume, but proves nothing: a firewall may reject
+/// this machine, and a job of one host listens only on its own.
+pub fn await_stillness(spec: &JobSpec, history: &History, discards: bool) -> Result<()> {
+    let History { commit_log, records, finished, .. } = history;
+    let mut opening = None;
+    for record in commit_log.backwards(*records).take_while(|_| finished.is_none()) {
+        match record? {
+            Record::Halt(_) => break,
+            Record::Epoch(found) => {
+                opening = Some(found);
+                break;
+            }
+            Record::Phase(_) | Record::Sealed(_) => {}
+        }
+    }
+    let Some(opening) = opening else { return Ok(()) };
+    let changed = resume::changed_settings(&opening.launch.settings, &settings(spec), |_| true);
+    if !discards && changed.is_empty() {
+        return Ok(());
+    }
+
+    let state = &spec.state;
+    let look = || {
+        refresh(state);
+        let found = patiently(|| Heartbeat::read(state));
+        let found = found.with_context(|| format!("cannot read {}", state.display()))?;
+        anyhow::Ok(found.filter(|heartbeat| heartbeat.launch == opening.launch.id))
+    };
+    let first = look()?;
+    // Only a launch of several hosts can replace its leader, and it does so in its own time.
+    let theirs = first.as_ref().filter(|_| opening.view.hosts.len() > 1).map(|it| it.suspect_after);
+    let patience = FALTERING.max(2 * spec.options.suspect_after.max(theirs.unwrap_or_default()));
+    if patience > NOTABLE_WAIT {
+        report::warn(&[format!(
+            "the last run in {} did not end, so --overwrite first watches it for {patience:.0?}",
+            state.display()
+        )]);
+    }
+    let mut still_for = Duration::ZERO;
+    while still_for < patience {
+        let began = Instant::now();
+        thread::sleep(LOOK_OFTEN);
+        if look()? != first || commit_log.count()? > *records {
+            bail!(
+                "the job in {} is still running, so --overwrite leaves it alone: stop it first",
+                state.display()
+            );
+        }
+        // While storage does not answer, the heartbeat cannot move.
+        still_for += began.elapsed().min(2 * LOOK_OFTEN);
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! Making sure that a folder of the job's work is the user's own.
+//!
+//! Scratch folders are shared, and the names of ours follow from the command line. Whoever can write
+//! in one can read the output, change it, or have the job run their code. So it is made private, and
+//! nothing in it is read before it has passed this check.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_io::fs::{self, File, FileKind, Metadata};
+use logstep_store::{
+    log::Log,
+    storage::{create_dir_durably, patiently, refresh, until_seen},
+};
+
+use super::files::{self, list};
+
+/// How the names start of the files that hosts make for a moment in a new state folder.
+pub const DRAFT: &str = ".logstep-draft-";
+
+const OTHERS: u32 = 0o077;
+const OTHERS_WRITE: u32 = 0o022;
+
+/// Makes a private folder, or takes over an empty one, or else [`check`]s the one that is there.
+pub fn claim(path: &Path) -> Result<()> {
+    let (folder, found) = match open_own(path)? {
+        Some(opened) => opened,
+        None => create(path)?,
+    };
+    if found.mode & OTHERS == 0 || !contents(path)?.is_empty() {
+        return check_is_closed(path, &folder);
+    }
+    let set_mode = |mode| {
+        patiently(|| folder.set_mode(mode))
+            .with_context(|| format!("cannot make {} private", path.display()))
+    };
+    set_mode(found.mode & !OTHERS)?;
+    // Other hosts may have begun to use it by now, but another account may have been quicker too.
+    for entry in contents(path)? {
+        let is_planted = |it: Metadata| it.kind == FileKind::Other || it.owner.0 != found.owner.0;
+        if describe(&entry)?.is_some_and(is_planted) {
+            set_mode(found.mode)?;
+        }
+    }
+    check_is_closed(path, &folder)
+}
+
+/// Refuses a folder that is a link, or another account's, or that others may have put files in. It may
+/// be absent. The owner is free to let others read it.
+pub fn check(path: &Path) -> Result<()> {
+    match open_own(path)? {
+        Some((folder, _)) if !contents(path)?.is_empty() => check_is_closed(path, &folder),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses to make a state folder of one that holds anything but a job. The job deletes in it.
+pub fn check_is_free(state: &Path) -> Result<()> {
+    let Some(entry) = contents(state)?.into_iter().min() else { return Ok(()) };
+    ensure!(
+        describe(&Log::open(state, "").path(0))?.is_some(),
+        "{} is not a job's state folder, and holds {}: choose a new folder for --state",
+        state.display(),
+        entry.display()
+    );
+    Ok(())
+}
+
+/// Refuses a state folder and an output that lie one inside the other, by whatever links.
+pub fn check_are_apart(state: &Path, output: &Path) -> Result<()> {
+    let resolve = |path: &Path| patiently(|| fs::resolve(path)).with_context(|| unusable(path));
+    let (real_state, real_output) = (resolve(state)?, resolve(output)?);
+    let (state, output) = (state.display(), output.display());
+    ensure!(
+        !real_state.starts_with(&real_output),
+        "the state folder {state} lies inside the output, which must be absent or empty until the \
+         job is done"
+    );
+    ensure!(
+        !real_output.starts_with(&real_state),
+        "the output {output} lies inside the state folder {state}, which the job clears up: put \
+         them side by side"
+    );
+    Ok(())
+}
+
+fn create(path: &Path) -> Result<(File, Metadata)> {
+    let parent = path.parent().unwrap_or(path);
+    let create = || match create_dir_durably(parent).and_then(|()| fs::create_private_dir(path)) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created,
+    };
+    patiently(create).with_context(|| format!("cannot create {}", path.display()))?;
+    let look = || {
+        refresh(parent);
+        open_own(path)
+    };
+    until_seen(look)?
+        .with_context(|| format!("{} was created, but cannot be found", path.display()))
+}
+
+fn open_own(path: &Path) -> Result<Option<(File, Metadata)>> {
+    let Some(named) = describe(path)? else { return Ok(None) };
+    let name = path.display();
+    ensure!(
+        named.is_dir(),
+        "{name} is a link or a file, where the job needs a folder of its own: remove it, or choose \
+         another --state"
+    );
+    let foreign =
+        || format!("{name} belongs to another account: have it removed, or choose another --state");
+    let open = || {
+        let folder = File::options().read(true).no_follow().open(path)?;
+        folder.metadata().map(|found| (folder, found))
+    };
+    let (folder, found) = match patiently(open) {
+        // A cache may still show a folder that has been removed.
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(_) if named.owner.0 != fs::user() => bail!(foreign()),
+        opened => opened.with_context(|| unusable(path))?,
+    };
+    let is_own = found.owner.0 == fs::user()
+        || patiently(|| owner_of_new_files(path)).with_context(foreign)? == found.owner.0;
+    ensure!(is_own, foreign());
+    Ok(Some((folder, found)))
+}
+
+/// A mount may show this user's files under another account's name, as NFS can.
+fn owner_of_new_files(folder: &Path) -> io::Result<u32> {
+    let path = folder.join(format!("{DRAFT}{:016x}", fastrand::u64(..)));
+    let found = File::create_new(&path)?.metadata();
+    let _ = fs::remove_file(&path);
+    Ok(found?.owner.0)
+}
+
+fn check_is_closed(path: &Path, folder: &File) -> Result<()> {
+    // Another host may have closed it just now.
+    refresh(path);
+    let found = patiently(|| folder.metadata()).with_context(|| unusable(path))?;
+    ensure!(
+        found.mode & OTHERS_WRITE == 0,
+        "other accounts can write in {}, and it is not empty: choose a new folder for --state, or, \
+         if all in it is the job's, run `chmod -R go-w` on it",
+        path.display()
+    );
+    Ok(())
+}
+
+fn contents(folder: &Path) -> Result<Vec<PathBuf>> {
+    list(folder, |name| !name.starts_with(DRAFT)).with_context(|| unusable(folder))
+}
+
+fn describe(path: &Path) -> Result<Option<Metadata>> {
+    files::describe(path).with_context(|| unusable(path))
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use {}", path.display())
+}

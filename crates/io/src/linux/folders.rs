@@ -1,0 +1,83 @@
+//! Calls on folders in which another account may be able to write. They go by open folders, since a
+//! name could be swapped for a symbolic link between a look at it and its use.
+
+use std::{
+    fs::{File, Permissions},
+    io::{self, ErrorKind},
+    os::{
+        fd::AsFd,
+        unix::fs::{MetadataExt, PermissionsExt, fchown},
+    },
+    path::Path,
+};
+
+use rustix::{
+    fs::{
+        AtFlags, CWD, FileType, Mode, OFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr,
+        openat, statat, unlinkat,
+    },
+    io::Errno,
+};
+
+use crate::traits::FileKind;
+
+/// The extended attributes that hold a folder's ACLs.
+const ACLS: [&str; 3] = ["system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"];
+
+/// The kernel's limit on the size of an extended attribute.
+const MOST_ACL_BYTES: usize = 1 << 16;
+
+const OWNER: u32 = 0o700;
+const GROUP: u32 = 0o070;
+
+pub fn remove_below(root: &Path, name: &Path, kind: FileKind) -> io::Result<()> {
+    let (parent, last) = name.parent().zip(name.file_name()).ok_or(ErrorKind::InvalidInput)?;
+    let mut folder = open_folder(CWD, root)?;
+    for step in parent {
+        folder = open_folder(&folder, step.as_ref())?;
+    }
+    let found = FileType::from_raw_mode(statat(&folder, last, AtFlags::SYMLINK_NOFOLLOW)?.st_mode);
+    match (kind, found) {
+        (FileKind::File, FileType::RegularFile) => Ok(unlinkat(&folder, last, AtFlags::empty())?),
+        (FileKind::Folder, FileType::Directory) => Ok(unlinkat(&folder, last, AtFlags::REMOVEDIR)?),
+        _ => Err(io::Error::other("it is of another kind")),
+    }
+}
+
+pub fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
+    let (from, to) = (open_folder(CWD, from)?, open_folder(CWD, to)?);
+    let (old, new) = (from.metadata()?, to.metadata()?);
+    // The owner needs to write in a folder in order to rename it.
+    let mut mode = old.mode() & 0o7777 | OWNER;
+    if old.uid() == new.uid() {
+        ACLS.into_iter().try_for_each(|name| copy_acl(name, &from, &to))?;
+    } else {
+        mode &= new.mode();
+    }
+    if old.gid() != new.gid() {
+        match fchown(&to, None, Some(old.gid())) {
+            // This user is not in that group, and its rights must not pass to another.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => mode &= !GROUP,
+            changed => changed?,
+        }
+    }
+    to.set_permissions(Permissions::from_mode(mode))
+}
+
+fn copy_acl(name: &str, from: &File, to: &File) -> io::Result<()> {
+    let mut acl = vec![0; MOST_ACL_BYTES];
+    let copied = match fgetxattr(from, name, &mut acl) {
+        Ok(bytes) => fsetxattr(to, name, &acl[..bytes], XattrFlags::empty()),
+        Err(Errno::NODATA) => fremovexattr(to, name),
+        Err(error) => Err(error),
+    };
+    match copied {
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
+        copied => Ok(copied?),
+    }
+}
+
+fn open_folder(within: impl AsFd, path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(openat(within, path, flags, Mode::empty())?.into())
+}

@@ -1,0 +1,17 @@
+# A sealed folder that is deleted loses the job
+
+**Showed.** After `rm -r STATE/out` between the seal and the rename, the same command refused for good. Two smaller faults were
+near it. A rerun just after `mv` on another machine exited 0, and a leader that woke after the end left a manifest.
+
+**Cause.** Nothing told a deleted folder from an output that had been published and moved. The look at the output believed cached
+names. A leader that was fenced left its last manifest for a sweep that had been.
+
+**Fix.** An empty file beside the folder announces its rename, and a receipt in `plans` takes over before the clean-up. With
+neither, an empty folder is put in its place, which the last check withdraws, so the work is done again. An output counts only if
+its parent lists it. A fenced leader deletes its manifest.
+
+**Test.** `publishing::the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published`, and
+`sealing::a_sealed_folder_that_is_deleted_is_made_again`.
+
+**Cost.** Two empty files and a sync. On a network file system, a host waits 65 s for its caches before it takes the folder for
+deleted.

@@ -1,0 +1,11 @@
+# An output inside the state folder is deleted
+
+**Showed.** `--state . --output scratch/counts` gave status 0 and no output.
+
+**Cause.** Only the reverse was refused, and only by the paths as they were written.
+
+**Fix.** `ownership::check_are_apart` resolves both paths, and refuses either inside the other before anything is made.
+
+**Test.** `state_folder::the_output_and_the_state_folder_do_not_lie_in_one_another`.
+
+**Cost.** `--state work --output work/result` is refused. Each host resolves two paths.

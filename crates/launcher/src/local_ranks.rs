@@ -109,11 +109,11 @@ impl LocalRanks {
 
 /// What every task but a host's first does: wait for the first, and return its exit status.
 pub(super) fn stand_by(task: &LauncherRank, command: Command) -> Result<ExitCode> {
+    let mut first = wait_for("this host's first task", RENDEZVOUS, || find_first(task))?;
     // Block stop signals. A launcher signals every task, and may end the job as soon as one exits,
-    // before the first has had time to save.
+    // before the first has had time to save. Until now it had nothing to save, and might never come.
     let stops = [Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1, Signal::SIGUSR2];
     SigSet::from_iter(stops).thread_block()?;
-    let mut first = wait_for("this host's first task", RENDEZVOUS, || find_first(task))?;
     _ = first.write_all(&command.0);
     // If the first task closes the socket without a status, it was killed.
     let mut status = [128 + Signal::SIGKILL as u8];

@@ -1,6 +1,8 @@
 //! Jobs as a scientist starts them: under a real Slurm, or under mpirun.
 
-use std::{fs, process};
+use std::{fs, os::unix::process::ExitStatusExt, process};
+
+use rustix::process::Signal;
 
 use crate::{
     harness::{Host, Job, MIB, Pipeline, data, machine, wait_until},
@@ -192,6 +194,16 @@ time.sleep(3600)";
     let _squatter = Host::spawn(&mut squat, job.path("squatter"));
     wait_until("the name is taken", || job.sh("cat squatter") == "taken\n");
     job.finish([1, 0].map(|rank| step.start(&job, rank, "")));
+}
+
+#[test]
+fn a_task_can_be_stopped_while_it_waits_for_its_host_s_first() {
+    let job = Job::grouping(b"line\n");
+    let second = Step::new(1, 2).start(&job, 1, "");
+    let status = format!("grep -E '^(Name|State):' /proc/{}/status", second.pid());
+    wait_until("it waits", || job.sh(&status) == "Name:\tlogstep\nState:\tS (sleeping)\n");
+    second.signal(Signal::TERM);
+    assert_eq!(second.wait().status.signal(), Some(Signal::TERM.as_raw()));
 }
 
 #[test]

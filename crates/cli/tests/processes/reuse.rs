@@ -113,3 +113,24 @@ fn evidence_that_does_not_fit_or_is_damaged_is_refused_by_name() {
     job.run("--nodes 1").assert_refused(&["--reuse old", "the reference was"]);
     job.assert_no_output();
 }
+
+/// Its checksums are in order, so only its content can tell.
+#[test]
+fn evidence_that_reaches_past_the_genome_is_refused() {
+    let job = Job::new().args(CALL.split(' ')).args(["--samples", "sim/samples.csv"]);
+    let manifests = [("long", "20k"), ("short", "10k")].map(|(output, size)| {
+        job.sh(&format!(
+            "rm -rf sim && logstep simulate --output sim --patients 1 --genome-size {size} --depth 12 &&
+             logstep index sim/ref.fa && {CALL} --samples sim/samples.csv --serial --output {output}"
+        ));
+        let manifest = job.sh(&format!("cat {output}/evidence/manifest.json"));
+        serde_json::from_str::<serde_json::Value>(&manifest).unwrap()
+    });
+    let [mut forged, short] = manifests;
+    forged["made_with"] = short["made_with"].clone();
+    job.write("long/evidence/manifest.json", forged.to_string());
+    job.sh("rm -r sim/reads");
+    let exit = job.run("--reuse long --serial");
+    assert!(!exit.stderr.contains("panicked"), "{}", exit.stderr);
+    exit.assert_refused(&["P0001", "past the genome's end"]);
+}

@@ -4,6 +4,7 @@
 //! in a chunk under the sample's key, to be written to the sample's own files. Under
 //! `--reuse`, the windows of an earlier output cross the first shuffle in place of the reads.
 
+use anyhow::ensure;
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Result, Values};
 
@@ -12,7 +13,7 @@ use crate::{
     baseline::{self, REGION_WINDOWS},
     cram::{ArchivedCram, Checksums},
     evidence::Evidence,
-    grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey},
+    grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, window_start},
     qc::{Profile, Tally},
     study::Study,
     vcf::Gvcf,
@@ -22,6 +23,7 @@ use crate::{
 pub struct Sender<'a> {
     study: &'a Study,
     sample: u32,
+    genome_size: u64,
     blocks: Blocks,
     file_key: Vec<u8>,
     chunk: Chunk,
@@ -58,7 +60,7 @@ impl<'a> Sender<'a> {
         let (chunk, profile) = Default::default();
         let (blocks, file_key) = (Blocks::new(samples), EvidenceKey::File(file).encode());
         let depths = baseline::Counter::new(sample, study, genome.size());
-        Self { study, sample, blocks, file_key, chunk, profile, depths }
+        Self { study, sample, genome_size: genome.size(), blocks, file_key, chunk, profile, depths }
     }
 
     /// Takes a window's evidence, which encodes as `bytes`.
@@ -82,6 +84,13 @@ impl<'a> Sender<'a> {
         let mut evidence = Evidence::default();
         while let Some(pair) = windows.next_pair()? {
             evidence.decode(pair.value)?;
+            let start = window_start(pair.order as u32);
+            let mut offsets = evidence.sites.iter().map(|site| site.offset).chain([0]);
+            ensure!(
+                offsets.all(|offset| start + u64::from(offset) < self.genome_size),
+                "the evidence that --reuse has for {} reaches past the genome's end: it is damaged",
+                self.study.samples[self.sample as usize].name
+            );
             self.send(pair.order as u32, &evidence, pair.value, out)?;
         }
         Ok(())

@@ -105,9 +105,10 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
 fn a_soft_clip_that_is_longer_than_its_read_is_refused() {
     const READS: usize = 9000;
     let (job, clip) = (tiny_campaign(), "CATTAG".repeat(15));
+    // The last read lies apart, so that the others stay within the slice once their clips are short.
     job.sh(&format!(
         "seq {READS} | awk -v OFS='\t' -v s={clip}A -v q={} -v c=$(cut -f1 ref.fa.fai | head -n 1) \
-           '{{ print $1, 0, c, $1, 60, \"90S1M\", \"*\", 0, 0, s, q }}' |
+           '{{ print $1, 0, c, ($1 < {READS} ? $1 : $1 + 100), 60, \"90S1M\", \"*\", 0, 0, s, q }}' |
          samtools view -T ref.fa -O cram,version=3.0,level=0 >in",
         "F".repeat(91)
     ));

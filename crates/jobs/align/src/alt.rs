@@ -11,12 +11,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
 use crate::{Contig, Genome, with_suffix};
 
 /// The contigs that a reference's `.alt` file lists. The file is no part of the index, so it may
 /// appear or change at any time between two jobs.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AltContigs {
     /// Their positions, ascending.
     spans: Vec<Range<u64>>,
@@ -32,10 +33,12 @@ impl AltContigs {
     /// Names that `genome` lacks are passed over, since GRCh38's file also lists optional contigs.
     pub fn read(reference: &Path, genome: &Genome) -> Result<Self> {
         let path = Self::path(reference);
-        let text = match fs::read(&path) {
+        // A link that leads nowhere is a list that cannot be read.
+        let text = match fs::symlink_metadata(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+            found => found.and_then(|_| fs::read(&path)),
         };
+        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
         let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"@"));
         let names: HashSet<_> =
             lines.filter_map(|line| line.split(u8::is_ascii_whitespace).next()).collect();

@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
+
 /// The contigs, at two bits a base.
 pub const SEQUENCE: &str = ".l2b";
 /// minibwa's FM-index.
@@ -12,9 +14,10 @@ pub const KMERS: &str = ".kmers";
 pub const SEEDS: &str = ".seeds";
 
 /// Which aligners an index serves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexKind {
     /// The fast path, and minibwa for what it leaves.
+    #[default]
     Fast,
     /// minibwa alone: smaller, and several times slower.
     Compact,

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 
-use crate::{AltContigs, Genome, fast::SeedTable, files, minibwa::FmIndex, with_suffix};
+use crate::{AltContigs, Genome, IndexKind, fast::SeedTable, files, minibwa::FmIndex, with_suffix};
 
 /// An index, for any number of threads to align against.
 pub struct Index {
@@ -21,18 +21,17 @@ pub(crate) enum Tables {
 }
 
 impl Index {
-    /// Maps the index at `prefix`. Its pages are touched only as reads need them.
-    pub fn open(prefix: &Path) -> Result<Self> {
+    /// Maps the index of this `kind` at `prefix`. Its pages are touched only as reads need them.
+    pub fn open(prefix: &Path, kind: IndexKind, alt: AltContigs) -> Result<Self> {
         let genome = Arc::new(Genome::open(prefix)?);
-        let has = |suffix| with_suffix(prefix, suffix).try_exists();
         let seeds = || SeedTable::open(&with_suffix(prefix, files::SEEDS), genome.size());
         let fm_index = || FmIndex::open(prefix, genome.clone());
-        let tables = match (has(files::SEEDS)?, has(files::FM_INDEX)?) {
-            (true, true) => Tables::Both(seeds()?, fm_index()?),
-            (true, false) => Tables::Seeds(seeds()?),
-            (false, _) => Tables::FmIndex(fm_index()?),
+        let tables = match kind {
+            IndexKind::Fast => Tables::Both(seeds()?, fm_index()?),
+            IndexKind::Lean => Tables::Seeds(seeds()?),
+            IndexKind::Compact => Tables::FmIndex(fm_index()?),
         };
-        Ok(Self { alt: AltContigs::read(prefix, &genome)?, tables, genome })
+        Ok(Self { alt, tables, genome })
     }
 
     /// The sequence that was indexed.

@@ -45,9 +45,13 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
     letters.extend(random(rng, 3000));
     let (first, second) = letters.split_at(letters.len() - 1000);
     let [index, compact, lean] = [IndexKind::Fast, IndexKind::Compact, IndexKind::Lean]
-        .map(|kind| Index::open(&build(&[first, second], kind).path().join("ref")).unwrap());
+        .map(|kind| open(&build(&[first, second], kind), kind).unwrap());
     World { letters, index, compact, lean }
 });
+
+fn open(folder: &TempDir, kind: IndexKind) -> anyhow::Result<Index> {
+    Index::open(&folder.path().join("ref"), kind, logstep_align::AltContigs::default())
+}
 
 fn build(contigs: &[&[u8]], kind: IndexKind) -> TempDir {
     let (folder, mut genome) = (TempDir::new().unwrap(), builder::GenomeWriter::default());
@@ -329,7 +333,7 @@ fn scraps_of_tandem_repeats_in_tiny_genomes_give_sound_alignments() {
         let lengths: Vec<_> = (0..rng.usize(1..6)).map(|_| 1 << rng.usize(..15)).collect();
         let contigs: Vec<_> = lengths.into_iter().map(|length| scraps(rng, length)).collect();
         let folder = build(&contigs.iter().map(Vec::as_slice).collect::<Vec<_>>(), kind);
-        let index = Index::open(&folder.path().join("ref")).unwrap();
+        let index = open(&folder, kind).unwrap();
 
         let lengths: Vec<_> = (0..41).map(|_| rng.usize(..270)).collect();
         let reads: Vec<_> = lengths.into_iter().map(|length| scraps(rng, length)).collect();
@@ -358,11 +362,21 @@ fn a_damaged_seed_table_causes_no_panic() {
     }
     fs::write(with_suffix(&prefix, ".seeds"), &table).unwrap();
     let reads = sequence(5, 3000, UNIQUE + 20_000, 0.01);
-    let index = Index::open(&prefix).unwrap();
+    let index = open(&folder, IndexKind::Fast).unwrap();
     align(Aligner::new(&index, Simd::detect()), reads.iter().map(|read| &read.0), Some(INSERT));
     drop(index);
     fs::write(with_suffix(&prefix, ".seeds"), &table[1..]).unwrap();
     assert!(
-        Index::open(&prefix).is_err_and(|error| error.to_string().contains("ref.seeds is damaged"))
+        open(&folder, IndexKind::Fast)
+            .is_err_and(|error| error.to_string().contains("ref.seeds is damaged"))
     );
+}
+
+#[test]
+fn an_index_that_has_lost_a_file_is_not_taken_for_another_kind() {
+    for suffix in [".seeds", ".mbw"] {
+        let folder = build(&[&WORLD.letters[..5000]], IndexKind::Fast);
+        fs::remove_file(with_suffix(&folder.path().join("ref"), suffix)).unwrap();
+        assert!(open(&folder, IndexKind::Fast).is_err());
+    }
 }

@@ -1,6 +1,12 @@
 //! The text of a file, through a buffer.
 
-use std::{fs::File, mem, ops::Range};
+use std::{
+    fs::File,
+    io::{self, BufRead},
+    mem,
+    ops::Range,
+    path::Path,
+};
 
 use anyhow::{Result, ensure};
 
@@ -21,7 +27,39 @@ pub struct Reader {
     unread: Range<usize>,
 }
 
+/// A [`Reader`] for code that takes the standard library's.
+struct Stream(Reader);
+
+impl io::Read for Stream {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        self.0.read(out).map_err(io::Error::other)
+    }
+}
+
+impl BufRead for Stream {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.0.fill().map_err(io::Error::other)
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.0.consume(bytes);
+    }
+}
+
 impl Reader {
+    /// Reads the regular file at `path` from its start.
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = File::open(path)?;
+        let metadata = file.metadata()?;
+        ensure!(metadata.is_file(), "it is not a regular file");
+        Self::new(file, metadata.len())
+    }
+
+    /// The rest of the text.
+    pub fn into_stream(self) -> impl BufRead {
+        Stream(self)
+    }
+
     /// Reads a file of `size` bytes from its start.
     pub fn new(file: File, size: u64) -> Result<Self> {
         Self::at(file, size, &Bookmark::default())

@@ -86,7 +86,8 @@ impl Campaign {
         if let Some(index) = self.index.get() {
             return Ok(index);
         }
-        let index = Index::open(&self.index_prefix(cx))?;
+        let Study { index_kind, alt_contigs, .. } = self.study(cx)?;
+        let index = Index::open(&self.index_prefix(cx), *index_kind, alt_contigs.clone())?;
         Ok(self.index.get_or_init(|| index))
     }
 
@@ -173,7 +174,7 @@ impl Job for Campaign {
     }
 
     fn shared_files(&self) -> Vec<PathBuf> {
-        crate::index::shared_files(&self.reference)
+        crate::index::likely_files(&self.reference)
     }
 
     fn proportions(&self, plan: &Plan) -> Result<Option<Proportions>> {

@@ -81,6 +81,11 @@ pub fn build_with(
     let existing = check(reference)
         .ok()
         .filter(|it| it.kind() == builder::possible_kind(it.bases, kind) && it.is_sound(reference));
+    // An edit may have kept the reference's size and its time.
+    let existing = match existing {
+        Some(manifest) => (digest(reference)? == manifest.digest).then_some(manifest),
+        None => None,
+    };
     let manifest = match existing {
         Some(manifest) if manifest.reference == stamp => return Ok(manifest),
         // The folder was copied. A new stamp spares every later job from reading the reference.
@@ -135,9 +140,8 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     Ok(manifest)
 }
 
-/// Warns of ALT contigs that `REF.fa.alt` does not list. Describes those that it does, in words
-/// that change whenever they do.
-pub fn check_alt_contigs(reference: &Path) -> Result<String> {
+/// Reads `REF.fa.alt`, and warns of ALT contigs that it does not list.
+pub fn read_alt_contigs(reference: &Path) -> Result<AltContigs> {
     let genome = Genome::open(reference)?;
     let alt = AltContigs::read(reference, &genome)?;
     let overlooked: Vec<_> = alt.overlooked(&genome).collect();
@@ -152,23 +156,18 @@ pub fn check_alt_contigs(reference: &Path) -> Result<String> {
             first.name.escape_ascii(),
         );
     }
-    Ok(match alt.spans() {
-        [] => "none".into(),
-        spans => {
-            format!("{} contigs ({:016x})", spans.len(), xxh3_64(&postcard::to_stdvec(spans)?))
-        }
-    })
+    Ok(alt)
 }
 
-/// The files that the nodes need: the index, and the list of ALT contigs if there is one.
-pub fn shared_files(reference: &Path) -> Vec<PathBuf> {
-    let alt = Some(AltContigs::path(reference)).filter(|path| path.exists());
+/// The files that the nodes will probably need. It is a guess, for the budget of memory alone.
+pub fn likely_files(reference: &Path) -> Vec<PathBuf> {
     let manifest = fs::read(with_suffix(reference, MANIFEST)).unwrap_or_default();
     let kind = serde_json::from_slice(&manifest).map_or(IndexKind::Fast, |it: Manifest| it.kind());
-    files(reference, kind).into_iter().chain(alt).collect()
+    files(reference, kind)
 }
 
-fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
+/// The files that the nodes need.
+pub(crate) fn files(prefix: &Path, kind: IndexKind) -> Vec<PathBuf> {
     kind.files(prefix).into_iter().chain([with_suffix(prefix, dictionary::SUFFIX)]).collect()
 }
 
@@ -198,7 +197,7 @@ impl Manifest {
         checksums.all(|(file, checksum)| Checksum::crc32_of(&file).ok() == Some(checksum.crc32))
     }
 
-    fn kind(&self) -> IndexKind {
+    pub(crate) fn kind(&self) -> IndexKind {
         match (self.fast_path, self.lean) {
             (true, false) => IndexKind::Fast,
             (true, true) => IndexKind::Lean,

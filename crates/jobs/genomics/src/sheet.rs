@@ -3,6 +3,7 @@
 mod file_columns;
 mod headings;
 mod lane;
+mod mates;
 mod origin;
 mod pattern;
 mod phenotype;
@@ -18,7 +19,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
@@ -130,6 +131,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     let mut reader =
         csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(text);
     let header = reader.headers().context("line 1")?.clone();
+    refuse_line_ends(&header, 1)?;
     let headings = Headings::new(&header)?;
     let columns = [headings.require("patient")?, headings.require("sample")?];
     let file_columns = FileColumns::new(&headings)?;
@@ -144,6 +146,7 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         if record.iter().all(str::is_empty) {
             continue;
         }
+        refuse_line_ends(&record, line)?;
         let (fields, expected) = (record.len(), header.len());
         ensure!(fields <= expected, "line {line}, column {}: it has no heading", expected + 1);
         let cell = |(column, heading)| Cell {
@@ -171,6 +174,12 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
         let (format, files) = file_columns.read(cell)?;
+        // With a cell left out before them, the second of two files would pass for single reads.
+        ensure!(
+            fields == expected || format != Format::Fastq || files.len() == 2,
+            "line {line}: it has {fields} cells for the {expected} headings: fill in the one that is \
+             missing, or for single reads add a comma for each empty cell at its end"
+        );
         let lane = headings.find("lane").and_then(|(column, _)| record.get(column));
         rows.push(Row {
             sample: *number,
@@ -181,6 +190,18 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
     }
     ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
     Ok((samples, phenotypes, rows))
+}
+
+/// A quote that is not closed would take the rows after it into its cell.
+fn refuse_line_ends(record: &csv::StringRecord, line: u64) -> Result<()> {
+    match record.iter().position(|cell| cell.contains(['\n', '\r'])) {
+        Some(column) => bail!(
+            "line {line}, column {}: the cell runs on into the next line: close its quote, or take \
+             out its line break",
+            column + 1
+        ),
+        None => Ok(()),
+    }
 }
 
 /// The CSV reader's own count stops short of the blank lines before a record.

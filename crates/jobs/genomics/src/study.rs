@@ -7,7 +7,7 @@ mod karyotype;
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
-use logstep_align::Genome;
+use logstep_align::{AltContigs, Genome, IndexKind};
 use logstep_api::Setting;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,6 +30,9 @@ pub struct Study {
     /// Without any, the whole genome is called.
     pub targets: Option<Intervals>,
     pub provenance: Provenance,
+    /// A node that looked for itself might miss a file, and align otherwise than the rest.
+    pub index_kind: IndexKind,
+    pub alt_contigs: AltContigs,
 }
 
 /// Everything but the reads that decides a sample's evidence, by the names that users know.
@@ -65,7 +68,7 @@ impl Study {
             lanes: Vec::new(),
         };
         let samples = sheet.paths().into_iter().enumerate().map(sample).collect();
-        Ok((Self { samples, karyotype, targets, provenance: Provenance::new() }, warnings))
+        Ok((Self { samples, karyotype, targets, ..Self::default() }, warnings))
     }
 
     /// What must stay the same for saved work to count.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use logstep_align::Genome;
+use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +32,8 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         settings.push(cram::plan(&sheet, &mut study)?);
     }
 
-    let mut inputs = evidence_inputs(reference, &manifest, options.caller)?;
+    (study.index_kind, study.alt_contigs) = (manifest.kind(), index::read_alt_contigs(reference)?);
+    let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
     let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
     let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
@@ -41,7 +42,7 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     Ok(Plan {
         stages: 2,
         inputs,
-        shared: index::shared_files(reference),
+        shared: index::files(reference, manifest.kind()),
         checksums: manifest.checksums(reference),
         settings,
         layout: Layout::Joined(Campaign::VCF.into()),
@@ -52,15 +53,21 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
 
 /// What a sample's evidence depends on, apart from its reads and the options.
 fn evidence_inputs(
-    reference: &Path,
     index: &index::Manifest,
+    alt_contigs: &AltContigs,
     caller: Caller,
 ) -> Result<Vec<Input>> {
+    let alt_contigs = match alt_contigs.spans() {
+        [] => "none".into(),
+        spans => {
+            format!("{} contigs ({:016x})", spans.len(), xxh3_64(&postcard::to_stdvec(spans)?))
+        }
+    };
     let mut inputs = vec![
         Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
         Input::of_all_tasks("the index's fast path", index.fast_path),
         Input::of_all_tasks("the index's digest", index.digest_of_files()),
-        Input::of_all_tasks("the list of ALT contigs", index::check_alt_contigs(reference)?),
+        Input::of_all_tasks("the list of ALT contigs", alt_contigs),
     ];
     if caller == Caller::Bcftools {
         inputs.push(Input::of_all_tasks(bcftools::NAME, bcftools::version()?));

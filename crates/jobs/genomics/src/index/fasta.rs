@@ -1,15 +1,10 @@
 //! Reads a reference, and refuses one that a VCF and its index could not describe.
 
-use std::{
-    collections::HashSet,
-    fs::File,
-    io::{self, BufRead, BufReader},
-    path::Path,
-};
+use std::{collections::HashSet, io::BufRead, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use flate2::bufread::MultiGzDecoder;
 use logstep_align::builder::GenomeWriter;
+use logstep_compressed::Reader;
 
 /// Packs a plain or gzipped FASTA file.
 pub fn load(path: &Path) -> Result<GenomeWriter> {
@@ -20,12 +15,8 @@ pub fn load(path: &Path) -> Result<GenomeWriter> {
 /// Positions in BCF, BAM and CRAM are signed numbers of 32 bits.
 const LONGEST_CONTIG: u64 = i32::MAX as u64;
 
-pub fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
-    let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
-    Ok(match file.fill_buf()? {
-        [0x1f, 0x8b, ..] => Box::new(BufReader::new(MultiGzDecoder::new(file))),
-        _ => Box::new(file),
-    })
+pub fn open(path: &Path) -> Result<impl BufRead> {
+    Ok(Reader::open(path)?.into_stream())
 }
 
 fn read(mut file: impl BufRead) -> Result<GenomeWriter> {

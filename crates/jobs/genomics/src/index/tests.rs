@@ -55,6 +55,27 @@ fn a_copy_of_the_reference_fits_and_an_edit_does_not() {
 }
 
 #[test]
+fn an_edit_that_keeps_the_size_and_the_time_gets_a_new_index() {
+    let (_folder, path) = reference(FASTA);
+    let (digest, time) = (build(&path).unwrap().digest, fs::metadata(&path).unwrap().modified());
+    fs::write(&path, FASTA.replace("GATTACA", "NNNNNNN")).unwrap();
+    File::options().write(true).open(&path).unwrap().set_modified(time.unwrap()).unwrap();
+    assert_ne!(build(&path).unwrap().digest, digest);
+}
+
+#[test]
+fn a_bgzf_reference_without_its_end_is_refused() {
+    let (_folder, path) = reference("");
+    let mut packed = noodles_bgzf::io::Writer::new(Vec::new());
+    packed.write_all(FASTA.as_bytes()).unwrap();
+    let packed = packed.finish().unwrap();
+    fs::write(&path, &packed[..packed.len() - 28]).unwrap();
+    assert_refused(build(&path), "truncated");
+    fs::write(&path, packed).unwrap();
+    assert_eq!(build(&path).unwrap().bases, 40);
+}
+
+#[test]
 fn a_missing_or_short_file_is_refused_by_name() {
     let (_folder, path) = reference(FASTA);
     assert_refused(check(&path), "is missing");

@@ -41,6 +41,10 @@ impl FileColumns {
         for Cell { text, place } in &files {
             let is_misplaced =
                 format == Format::Fastq && (text.ends_with(".bam") || text.ends_with(".cram"));
+            ensure!(
+                !text.contains("**"),
+                "{place}: `**` does not search all folders: give a row for each depth, with `*`"
+            );
             ensure!(!is_misplaced, "{place}: {text} belongs in a column `bam` or `cram`");
         }
         Ok((format, files))

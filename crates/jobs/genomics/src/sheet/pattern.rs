@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result};
 use glob::{MatchOptions, Pattern};
 
 /// Older listings are forgotten once those in memory have this many names, or are this many.
@@ -93,9 +93,9 @@ impl Folders {
         self.listings.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
-    /// The paths that `pattern` stands for, in order. A plain path stands for itself.
+    /// The paths that `pattern` stands for, in order, which may be none. A plain path stands for itself.
     pub fn expand(&self, pattern: &str) -> Result<Vec<PathBuf>> {
-        if !pattern.contains(WILDCARDS) || self.root.join(pattern).is_file() {
+        if !pattern.contains(WILDCARDS) || is_file(&self.root.join(pattern))? {
             return Ok(vec![pattern.into()]);
         }
         let mut paths = vec![PathBuf::new()];
@@ -109,7 +109,6 @@ impl Folders {
                 paths.iter_mut().for_each(|path| path.push(step));
             }
         }
-        ensure!(!paths.is_empty(), "no file matches {}", self.root.join(pattern).display());
         Ok(paths)
     }
 
@@ -117,8 +116,8 @@ impl Folders {
         let pattern = Pattern::new(step)?;
         let full = self.root.join(folder).join(".");
         let listing = self.listing_of(&full);
-        let names = listing.get_or_init(|| list(&full)).as_ref();
-        let names = names.map_err(|error| anyhow!("cannot list {}: {error}", full.display()))?;
+        let names =
+            listing.names(&full).with_context(|| format!("cannot list {}", full.display()))?;
 
         let stem = step.split(WILDCARDS).next().unwrap_or_default();
         let from = names.partition_point(|name| name.as_str() < stem);
@@ -135,7 +134,7 @@ impl Folders {
         let (path, listing) = known.unwrap_or_else(|| (folder.to_owned(), Arc::default()));
         let mut names = 0;
         let fit = listings.iter().take(MOST_FOLDERS).take_while(|(_, listing)| {
-            names += listing.get().and_then(|it| it.as_ref().ok()).map_or(0, Vec::len);
+            names += listing.names.get().map_or(0, Vec::len);
             names <= MOST_NAMES
         });
         let kept = fit.count();
@@ -143,20 +142,6 @@ impl Folders {
         listings.push_front((path, listing.clone()));
         listing
     }
-}
-
-/// If two sorted lists of mates differ in length, the first path that seems to lack its mate.
-pub fn first_without_mate<'p>(firsts: &'p [PathBuf], seconds: &'p [PathBuf]) -> Option<&'p Path> {
-    if firsts.len() == seconds.len() {
-        return None;
-    }
-    let look_like_mates = |(first, second): &(&PathBuf, &PathBuf)| {
-        let [first, second] = [first, second].map(|path| path.as_os_str().as_encoded_bytes());
-        let differences = first.iter().zip(second).filter(|(a, b)| a != b).count();
-        first.len() == second.len() && differences == 1
-    };
-    let paired = firsts.iter().zip(seconds).take_while(look_like_mates).count();
-    Some(if firsts.len() > seconds.len() { &firsts[paired] } else { &seconds[paired] })
 }
 
 /// Whether a cell may stand for several files.
@@ -177,12 +162,40 @@ fn normalized(root: &Path, path: &Path) -> PathBuf {
     path.components().filter(|step| *step != Component::CurDir).collect()
 }
 
-type Listing = OnceLock<io::Result<Vec<String>>>;
+/// A folder's names, once they have been read. An error is not kept, so the next to ask tries again.
+#[derive(Default)]
+struct Listing {
+    names: OnceLock<Vec<String>>,
+    reading: Mutex<()>,
+}
+
+impl Listing {
+    fn names(&self, folder: &Path) -> io::Result<&[String]> {
+        let _turn = self.reading.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(names) = self.names.get() {
+            return Ok(names);
+        }
+        let names = list(folder)?;
+        Ok(self.names.get_or_init(|| names))
+    }
+}
+
+/// Whether `error` says that nothing has the path, and not just that storage has failed.
+pub fn is_absence(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+    matches!(error.kind(), NotFound | NotADirectory | InvalidFilename)
+}
+
+fn is_file(path: &Path) -> Result<bool> {
+    match fs::metadata(path) {
+        Err(error) if is_absence(&error) => Ok(false),
+        found => Ok(found.with_context(|| format!("cannot read {}", path.display()))?.is_file()),
+    }
+}
 
 fn list(folder: &Path) -> io::Result<Vec<String>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
     let entries = match fs::read_dir(folder) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(Vec::new()),
+        Err(error) if is_absence(&error) => return Ok(Vec::new()),
         entries => entries?,
     };
     let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));

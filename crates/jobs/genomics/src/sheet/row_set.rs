@@ -1,17 +1,19 @@
 //! The rows that one process finds the files of: a pattern, or the plain rows of one sample.
 
 use std::{
-    collections::HashSet,
-    iter,
+    collections::{HashMap, HashSet},
+    fs, iter,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cell, Lane, Place, Row,
-    pattern::{self, Folders, Glob},
+    Cell, Lane, Place, Row, mates,
+    pattern::{Folders, Glob},
     stamps,
 };
 
@@ -69,19 +71,40 @@ impl RowSet {
 
     /// Finds and stamps its files, in order.
     pub fn lanes(&self, folders: &Folders) -> Result<Vec<Lane>> {
+        let mut matches = self.matches(folders)?.into_iter();
         let mut found = Vec::new();
         for row in &self.rows {
-            found.extend(iter::repeat(row).zip(expand(row, folders)?));
+            let own = matches.by_ref().take(row.files.len()).collect();
+            found.extend(iter::repeat(row).zip(lanes_of(row, own, folders.root())?));
         }
         let files = found.iter().flat_map(|(row, paths)| paths.iter().zip(&row.files));
         let files: Vec<_> = files.map(|(path, cell)| (path.as_path(), &cell.place)).collect();
-        self.refuse_twins(&files, folders.root())?;
-        let mut stamps = stamps::of_all(&files, folders.root(), self.few_files)?.into_iter();
+        let stamps = stamps::of_all(&files, folders.root(), self.few_files)?;
+        warn_of_aliases(&files, &stamps, folders.root())?;
+        let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
             let files = paths.into_iter().zip(&mut stamps).collect();
             Lane { sample: row.sample, name: row.lane.clone(), format: row.format, files }
         };
         Ok(found.into_iter().map(lane).collect())
+    }
+
+    fn cells(&self) -> impl Iterator<Item = &Cell> {
+        self.rows.iter().flat_map(|row| &row.files)
+    }
+
+    /// The paths that each cell stands for.
+    fn matches(&self, folders: &Folders) -> Result<Vec<Vec<PathBuf>>> {
+        let expand =
+            |cell: &Cell| folders.expand(&cell.text).with_context(|| cell.place.to_string());
+        let matches = self.cells().map(expand).collect::<Result<Vec<_>>>()?;
+        self.refuse_twins(&self.with_places(&matches), folders.root())?;
+        Ok(matches)
+    }
+
+    fn with_places<'a>(&'a self, matches: &'a [Vec<PathBuf>]) -> Vec<(&'a Path, &'a Place)> {
+        let each = matches.iter().zip(self.cells());
+        each.flat_map(|(paths, cell)| paths.iter().map(|path| (&**path, &cell.place))).collect()
     }
 
     /// Plain paths have been held against each other already, when the sheet was read.
@@ -100,17 +123,34 @@ impl RowSet {
     }
 }
 
-/// The paths of each lane that a row stands for.
-fn expand(row: &Row, folders: &Folders) -> Result<Vec<Vec<PathBuf>>> {
-    let expand = |cell: &Cell| folders.expand(&cell.text).with_context(|| cell.place.to_string());
-    let firsts = expand(row.files.first().context("a row has no file")?)?;
-    let Some(cell) = row.files.get(1) else {
-        return Ok(firsts.into_iter().map(|path| vec![path]).collect());
-    };
-    let seconds = expand(cell)?;
-    if let Some(orphan) = pattern::first_without_mate(&firsts, &seconds) {
-        let (place, ones, twos) = (&cell.place, firsts.len(), seconds.len());
-        bail!("{place}: {twos} files for the {ones} of fastq_1: {} has no mate", orphan.display());
+/// The paths of each lane that a row stands for, given the `matches` of each of its cells.
+fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Vec<PathBuf>>> {
+    for (Cell { text, place }, paths) in row.files.iter().zip(&matches) {
+        ensure!(!paths.is_empty(), "{place}: no file matches {}", root.join(text).display());
     }
-    Ok(firsts.into_iter().zip(seconds).map(|(first, second)| vec![first, second]).collect())
+    match <[_; 2]>::try_from(matches) {
+        Ok(both) => mates::pair([0, 1].map(|mate| &*row.files[mate].text), both)
+            .with_context(|| row.files[1].place.to_string()),
+        Err(singles) => Ok(singles.into_iter().flatten().map(|path| vec![path]).collect()),
+    }
+}
+
+/// One file may have two paths, by way of a link or `..`. That is allowed, but seldom meant.
+fn warn_of_aliases(files: &[(&Path, &Place)], stamps: &[FileStamp], root: &Path) -> Result<()> {
+    let mut by_stamp = HashMap::new();
+    for (&(path, place), stamp) in files.iter().zip(stamps).filter(|(_, stamp)| stamp.bytes > 0) {
+        let Some(other) = by_stamp.insert((stamp.bytes, stamp.modified_ns), path) else { continue };
+        let identity = |path: &Path| {
+            let found = fs::metadata(root.join(path)).map(|it| (it.dev(), it.ino()));
+            found.with_context(|| format!("{place}: cannot read {}", path.display()))
+        };
+        if identity(path)? == identity(other)? {
+            let (path, other) = (path.display(), other.display());
+            eprintln!(
+                "logstep: warning: {place}: {path} is the file {other}, so its reads come twice"
+            );
+            break;
+        }
+    }
+    Ok(())
 }

@@ -62,6 +62,26 @@ fn a_pattern_stands_for_a_lane_for_each_match() {
 }
 
 #[test]
+fn mates_are_paired_by_name_however_they_sort_and_wherever_their_mark_is() {
+    let files = ["x_1", "x_2", "x_1_1", "x_1_2", "f/a1", "f/b1", "r/a2", "r/b2", "r/.c2"];
+    let sheet = parse(&files, &format!("{HEADER}p,S,1,x*_1,x*_2\np,S,2,f/*,r/*\n")).unwrap();
+    assert_eq!(lanes(&sheet), ["S: f/a1 r/a2", "S: f/b1 r/b2", "S: x_1 x_2", "S: x_1_1 x_1_2"]);
+    let error = parse(&["f/a1", "f/b1", "r/a2", "r/c2"], &format!("{HEADER}p,S,1,f/*,r/*\n"));
+    assert!(format!("{:#}", error.unwrap_err()).ends_with("f/b1 has no mate"));
+}
+
+#[test]
+fn a_folder_that_could_not_be_listed_is_tried_again() {
+    let folder = TempDir::new().unwrap();
+    let (folders, link) = (Folders::new(folder.path().into()), folder.path().join("run"));
+    symlink("run", &link).unwrap();
+    assert!(folders.expand("r*/*").is_err());
+    fs::remove_file(&link).unwrap();
+    fs::create_dir_all(link.join("a")).unwrap();
+    assert_eq!(folders.expand("r*/*").unwrap(), [Path::new("run/a")]);
+}
+
+#[test]
 fn a_row_names_fastq_files_or_a_bam_or_a_cram() {
     let sheet = Sheet::parse(b"patient,sample,cram,bam\np,S,a,\np,S,,b\n", Path::new("")).unwrap();
     assert!(sheet.rows.iter().all(|row| row.format == Format::Bam && row.files.len() == 1));
@@ -100,6 +120,17 @@ fn each_mistake_is_refused_with_its_line_and_column() {
         ("p,S,1,a_?,a*", "line 2, column 5 (fastq_2): a_1 is listed twice"),
         ("p,S,1,z*,", "line 2, column 4 (fastq_1): no file matches"),
         ("p,S,1,*_1,*_2", "line 2, column 5 (fastq_2): 2 files for the 3 of fastq_1: b_1 has no"),
+        (
+            "p,S,1,[ab]_1,[ac]_2",
+            "line 2, column 5 (fastq_2): 2 files for the 2 of fastq_1: b_1 has",
+        ),
+        (
+            "p,S,1,[bd]_1,[cd]_2",
+            "line 2, column 5 (fastq_2): 1 files for the 1 of fastq_1: b_1 has",
+        ),
+        ("p,S,1,**/a_1,", "line 2, column 4 (fastq_1): `**` does not search"),
+        ("p,S,a_1,a_2", "line 2: it has 4 cells for the 5 headings"),
+        ("p,S,\"1,a_1,\np,S,2,b_1,", "line 2, column 3: the cell runs on"),
         ("", "line 2: the sheet lists no files"),
     ];
     for (rows, expected) in cases {
@@ -153,7 +184,7 @@ fn a_long_sheet_names_its_missing_file() {
 
 #[test]
 fn one_row_is_enough_to_give_a_samples_sex() {
-    let text = "patient,sample,fastq_1,fastq_2,sex\np,A,a,,NA\nq,B,b,,XX\np,A,c,,XY\nr,C,d\n";
+    let text = "patient,sample,fastq_1,fastq_2,sex\np,A,a,,NA\nq,B,b,,XX\np,A,c,,XY\nr,C,d,,\n";
     let sheet = parse(&["a", "b", "c", "d"], text).unwrap();
     assert_eq!(sheet.sheet.sexes, [Sex::Male, Sex::Female, Sex::Unknown]);
 }

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, fs, io::Read, ops::Range, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
-use flate2::read::MultiGzDecoder;
 use logstep_align::Genome;
+use logstep_compressed::{Format, Reader};
 
 use super::Intervals;
 
@@ -78,9 +78,27 @@ impl Feature {
 
 fn read_text(path: &Path) -> Result<String> {
     let mut bytes = fs::read(path)?;
-    if bytes.starts_with(&[0x1f, 0x8b]) {
-        let packed = std::mem::take(&mut bytes);
-        MultiGzDecoder::new(&packed[..]).read_to_end(&mut bytes)?;
+    if Format::of(&bytes) != Format::Plain {
+        bytes.clear();
+        Reader::open(path)?.into_stream().read_to_end(&mut bytes)?;
     }
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
+    // Spreadsheets start a file with a byte order mark, and may end its lines with a bare CR.
+    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_byte_order_mark_and_any_line_ends_lose_no_line() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for end in ["\n", "\r\n", "\r"] {
+            fs::write(&file, format!("\u{feff}X\t1\t2\tname{end}Y\t3\t4{end}")).unwrap();
+            let features = read(file.path()).unwrap();
+            let features: Vec<_> = features.iter().map(|it| (&*it.contig, it.span.start)).collect();
+            assert_eq!(features, [("X", 1), ("Y", 3)], "{end:?}");
+        }
+    }
 }

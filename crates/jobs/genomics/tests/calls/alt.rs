@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use logstep_genomics::Caller::Builtin;
+use logstep_api::Job;
+use logstep_genomics::{Caller::Builtin, Campaign, Options};
 
 use crate::cohort::Cohort;
 
@@ -26,4 +27,20 @@ fn a_listed_alt_contig_costs_no_calls_even_if_listed_after_indexing() {
 
     fs::write(cohort.path("ref.fa.alt"), "").unwrap();
     assert_eq!(cohort.genotypes(Builtin), [""; 0]);
+}
+
+#[test]
+fn only_the_planner_reads_the_list_and_a_broken_link_to_it_is_an_error() {
+    let cohort = Cohort::new(&[6000, 8000], &[]);
+    let [reference, list, sheet] = ["ref.fa", "ref.fa.alt", "sheet.csv"].map(|it| cohort.path(it));
+    fs::write(&sheet, "patient,sample,fastq_1,fastq_2\np,s,a,b\n").unwrap();
+    let campaign = Campaign::new(reference, sheet, Options::default());
+    let without = campaign.plan().unwrap();
+    fs::write(&list, "c1\n").unwrap();
+    // No node has to look for the file.
+    assert_eq!(campaign.plan().unwrap().shared, without.shared);
+
+    fs::remove_file(&list).unwrap();
+    std::os::unix::fs::symlink("unmounted/ref.fa.alt", &list).unwrap();
+    assert!(format!("{:#}", campaign.plan().unwrap_err()).contains("ref.fa.alt"));
 }

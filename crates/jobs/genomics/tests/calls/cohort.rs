@@ -97,7 +97,7 @@ impl Cohort {
             fs::write(self.path(&name), text).unwrap();
             write!(self.rows, ",{name}").unwrap();
         }
-        self.rows.push('\n');
+        self.rows += if files.len() == 1 { ",\n" } else { "\n" };
     }
 
     /// Runs the campaign serially into `out`, and gives the records' fields.

@@ -1,0 +1,14 @@
+# Slips in a sheet or a BED file dropped rows in silence
+
+**Showed.** A quote that was not closed took all later rows into its cell. A row without its `lane` had its R2 called alone. A BED
+file with CR line ends gave one interval, and a byte order mark hid the first line of `--par`.
+
+**Cause.** The CSV reader ends a cell at the end of the file, short rows were allowed, and BED files were split at LF alone.
+
+**Fix.** A cell with a line break is refused, and so is a short row that would be read as single reads. Any other short row either
+is right or names a file that is not there. BED files lose their mark, are split at CR too, and are inflated as the reads are,
+which notices a BGZF file without its end. `**` is refused, and a file that is listed twice by way of a link gets a warning.
+
+**Test.** `each_mistake_is_refused_with_its_line_and_column` and `a_byte_order_mark_and_any_line_ends_lose_no_line`.
+
+**Cost.** A row of single reads needs its trailing commas, and a note may not run over two lines.

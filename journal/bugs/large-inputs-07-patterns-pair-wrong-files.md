@@ -1,0 +1,13 @@
+# Patterns paired the wrong files if an R1 and an R2 were both missing
+
+**Showed.** With lane 03's R2 and lane 09's R1 missing, six R1 files were paired with the next lane's R2, and the job exited 0.
+
+**Cause.** Two sorted lists were zipped, and their names were looked at only if their lengths differed.
+
+**Fix.** Files are paired by the text that the wildcards match (`sheet/mates.rs`). Where the wildcards take in the mate's mark
+too, as in `forward/*` and `reverse/*`, all pairs must differ in the same way.
+
+**Test.** `mates_are_paired_by_name_however_they_sort_and_wherever_their_mark_is`, and two cases of
+`each_mistake_is_refused_with_its_line_and_column`.
+
+**Cost.** Mates whose names have nothing in common need a row each.

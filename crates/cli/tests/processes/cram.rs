@@ -141,3 +141,20 @@ fn split_reads_have_supplementary_records_as_from_bwa() {
     let _turn = machine::take_turn(1);
     bash(&Job::new(), SPLIT_READS);
 }
+
+#[test]
+fn a_row_that_is_taken_out_costs_only_its_own_samples_work() {
+    let call = "logstep call --reference ref.fa --samples sheet.csv --cram --keep-going";
+    let job = Job::new().args(call.split(' '));
+    job.sh(r#"logstep simulate --output . --patients 2 --genome-size 50k --depth 12 --task-pairs 500
+        logstep index ref.fa && echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
+        for p in P0001 P0002; do for n in 0 1 2; do
+            echo $p,$p,L$n,reads/$p/0000${n}_R1.fq.gz,reads/$p/0000${n}_R2.fq.gz; done; done >>sheet.csv
+        truncate -s -40 reads/P0002/00002_R2.fq.gz"#);
+    job.run("--nodes 1").assert_refused(&["00002_R2.fq.gz"]);
+    job.sh("sed -i '$d' sheet.csv");
+    let run = job.run("--nodes 1 --overwrite");
+    run.assert_success();
+    assert!(run.stderr.contains("discards 2 of the 5 tasks"), "{}", run.stderr);
+    job.sh(&format!("{call} --serial --output serial && diff -r serial/samples out/samples"));
+}

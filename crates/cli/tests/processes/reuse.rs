@@ -134,3 +134,69 @@ fn evidence_that_reaches_past_the_genome_is_refused() {
     assert!(!exit.stderr.contains("panicked"), "{}", exit.stderr);
     exit.assert_refused(&["P0001", "past the genome's end"]);
 }
+
+/// A job whose one sample has the files in `s`. `deliver N...` puts some lanes there.
+fn sample_that_comes_in_parts() -> Job {
+    let job = cohort();
+    job.write("deliver", "mkdir -p s; for n; do cp -p sim/reads/P0001/0000${n}_* s; done");
+    job.write("sim/sheet.csv", &format!("{HEADER}p,s,all,../s/*_R1.fq.gz,../s/*_R2.fq.gz\n"));
+    job
+}
+
+const HEADER: &str = "patient,sample,lane,fastq_1,fastq_2\n";
+
+fn keep_output_as(job: &Job, name: &str, options: &str) {
+    job.sh(&format!("{CALL} --samples sim/sheet.csv --serial --output {name} {options}"));
+}
+
+#[test]
+fn no_file_that_is_there_is_ignored_whatever_else_is_gone() {
+    let job = sample_that_comes_in_parts();
+    job.sh("sh deliver 0 1");
+    keep_output_as(&job, "old", "");
+    let neither = "neither is the whole sample";
+    for (change, refusal) in [
+        ("rm s/*; sh deliver 2", neither),
+        ("sh deliver 2 3; rm s/00003_R2*", "00003_R1.fq.gz has no mate"),
+        ("rm s/00000_R1*; cp sim/reads/P0002/00001_* s", neither),
+        ("rm s/*; ln -s 00000_R1.fq.gz s/00000_R1.fq.gz", "symbolic links"),
+    ] {
+        job.sh(&format!("rm -r s; sh deliver 0 1; {change}"));
+        job.run("--serial --reuse old").assert_refused(&[refusal]);
+    }
+    job.sh("rm -r s; sh deliver 0 1; rm s/00000_R1* s/00001_R2*");
+    job.run("--serial --reuse old").assert_success();
+    job.sh("diff -r old out");
+}
+
+#[test]
+fn of_two_outputs_the_one_with_all_of_the_sample_is_taken_or_else_neither() {
+    let job = sample_that_comes_in_parts();
+    for (name, lanes) in [("first", "0"), ("topped", "0 1"), ("other", "2")] {
+        job.sh(&format!("sh deliver {lanes}"));
+        keep_output_as(&job, name, "");
+        job.sh("rm -r s");
+    }
+    job.run("--serial --reuse first --reuse other").assert_refused(&["first", "other"]);
+    let run = job.run("--serial --reuse first --reuse topped");
+    run.assert_success();
+    assert!(run.stderr.contains("taken from") && run.stderr.contains("first"), "{}", run.stderr);
+    job.sh("diff -r topped out");
+}
+
+#[test]
+fn a_cram_is_not_copied_once_its_lanes_have_swapped_names() {
+    let job = sample_that_comes_in_parts();
+    let name_lanes = |names: [&str; 2]| {
+        let row = |n: usize| format!("p,s,{},../s/*{n}_R1*,../s/*{n}_R2*\n", names[n]);
+        job.write("sim/sheet.csv", &format!("{HEADER}{}{}", row(0), row(1)));
+    };
+    job.sh("sh deliver 0 1");
+    name_lanes(["A", "B"]);
+    keep_output_as(&job, "old", "--cram");
+    name_lanes(["B", "A"]);
+    keep_output_as(&job, "scratch", "--cram");
+    keep_output_as(&job, "new", "--cram --reuse old");
+    job.sh("diff -r scratch new && rm s/00000*");
+    job.run("--serial --cram --reuse old").assert_refused(&["has no CRAM file", "are gone"]);
+}

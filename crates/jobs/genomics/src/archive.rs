@@ -4,6 +4,7 @@
 //! were made from.
 
 mod catalogue;
+mod choice;
 mod chunk;
 mod manifest;
 mod pack;
@@ -11,7 +12,8 @@ mod pack;
 mod tests;
 
 pub use self::{
-    catalogue::{Archived, Catalogue},
+    catalogue::{Archived, Candidate, Catalogue},
+    choice::{Choice, choose},
     chunk::Chunk,
     manifest::Manifest,
     pack::{Packer, Receipt, Section, read},

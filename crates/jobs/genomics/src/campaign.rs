@@ -33,11 +33,10 @@ use crate::{
     crew::Crew,
     digests,
     fastq::{Reader, Reads},
-    grid::{ReadKey, Regions},
+    grid::Regions,
     index::Dictionary,
     pileup,
-    qc::Tally,
-    sheet::{self, Folders, Format, Lane, Stamps},
+    sheet::{self, Folders, Format, Lane},
     sieve::RegionReads,
     slice::Slice,
     study::Study,
@@ -122,8 +121,7 @@ impl Campaign {
 
     fn align(&self, lane: &Lane, slice: Slice, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         if slice.index == 0 {
-            let tally = Tally { files: Stamps::of(lane), ..Tally::default() };
-            out.emit(&ReadKey::Tally { sample: lane.sample }.encode(), &tally.encode()?)?;
+            relay::name_files(lane, out)?;
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut align = |reads: &mut dyn Reads, paired| {

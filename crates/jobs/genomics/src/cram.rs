@@ -27,9 +27,8 @@ use std::io::Write;
 use anyhow::{Context as _, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Setting, Values};
+use logstep_api::{Context, Emit, Values};
 use logstep_cram::Frame;
-use xxhash_rust::xxh3::Xxh3;
 
 pub use self::{
     bin::Bin,
@@ -55,9 +54,8 @@ pub struct Cram<'a> {
     cx: &'a Context,
 }
 
-/// Gives each sample its read groups, and returns the setting that changes when any file's does.
-pub fn plan(sheet: &Sheet, study: &mut Study) -> Result<Setting> {
-    let mut digest = Xxh3::new();
+/// Gives each sample its read groups.
+pub fn name_read_groups(sheet: &Sheet, study: &mut Study) -> Result<()> {
     for row in &sheet.rows {
         let sample = &mut study.samples[row.sample as usize];
         ensure!(
@@ -69,9 +67,8 @@ pub fn plan(sheet: &Sheet, study: &mut Study) -> Result<Setting> {
         if let Err(place) = sample.lanes.binary_search(&row.lane) {
             sample.lanes.insert(place, row.lane.clone());
         }
-        digest.update(&postcard::to_stdvec(&row.lane)?);
     }
-    Ok(Setting::new("the sheet's lane names", format!("{:016x}", digest.digest())))
+    Ok(())
 }
 
 impl<'a> Cram<'a> {

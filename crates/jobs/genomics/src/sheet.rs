@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::{file_columns::FileColumns, headings::Headings, pattern::Glob, phenotype::Phenotypes};
 pub use self::{
     lane::{Format, Lane},
-    origin::{Paths, Stamps},
+    origin::{Digest, Inventory, Paths},
     pattern::Folders,
     phenotype::Sex,
     row_set::RowSet,

@@ -67,7 +67,7 @@ impl Study {
             paths,
             lanes: Vec::new(),
         };
-        let samples = sheet.paths().into_iter().enumerate().map(sample).collect();
+        let samples = sheet.paths()?.into_iter().enumerate().map(sample).collect();
         Ok((Self { samples, karyotype, targets, ..Self::default() }, warnings))
     }
 

@@ -1,25 +1,25 @@
 //! `--reuse`: finding a sample among the evidence of earlier outputs.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{FOLDER, Manifest, Receipt, manifest::Entry};
+use super::{FOLDER, Manifest, Receipt, manifest::Entry, pack};
 use crate::{
     cram::Checksums,
-    sheet::{Paths, Stamps},
+    sheet::{Inventory, Paths},
     study::{Provenance, Sample},
 };
 
-/// The samples of some earlier outputs. Where two have the same one, the first counts.
+/// The samples of some earlier outputs.
 pub struct Catalogue<'a> {
     entries: Vec<(&'a Path, Entry)>,
-    by_paths: HashMap<u64, usize>,
-    by_name: HashMap<String, usize>,
+    by_paths: HashMap<u64, Vec<usize>>,
+    by_name: HashMap<String, Vec<usize>>,
 }
 
 /// A sample's evidence in an earlier output.
@@ -29,16 +29,24 @@ pub struct Archived {
     pub receipt: Receipt,
     /// Those of its CRAM file, if that is to be copied.
     pub cram: Option<Checksums>,
-    likeness: Likeness,
+}
+
+/// Evidence that may be a sample's. Whether it is depends on the sample's files.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Candidate {
+    pub archived: Archived,
+    /// Whether it cannot do, since a CRAM file is wanted, and it has none with the sample's names.
+    pub lacks_cram: bool,
+    pub(super) likeness: Likeness,
 }
 
 /// What a sample has in common with one of an earlier sheet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Likeness {
-    /// Its rows name the same files.
-    Paths,
-    /// Its name and its rows' text, in a sheet that lies elsewhere.
-    Rows,
+pub(super) enum Likeness {
+    /// Its rows name the same files, or it has the same name and rows in a sheet that lies elsewhere.
+    Rows {
+        has_same_lanes: bool,
+    },
     Name,
 }
 
@@ -53,45 +61,45 @@ impl<'a> Catalogue<'a> {
                 .with_context(|| format!("--reuse {}", output.display()))?;
             entries.extend(manifest.samples.into_iter().map(|entry| (output.as_path(), entry)));
         }
-        let numbered = || entries.iter().enumerate().rev();
-        let by_paths =
-            numbered().map(|(index, (_, entry))| (entry.paths.absolute, index)).collect();
-        let by_name = numbered().map(|(index, (_, entry))| (entry.sample.clone(), index)).collect();
+        let (mut by_paths, mut by_name) =
+            (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+        for (index, (_, entry)) in entries.iter().enumerate() {
+            by_paths.entry(entry.paths.absolute.files).or_default().push(index);
+            by_name.entry(entry.sample.clone()).or_default().push(index);
+        }
         Ok(Self { entries, by_paths, by_name })
     }
 
-    /// What may be the evidence of `sample`. With `needs_cram`, its CRAM file must be there too,
-    /// with the same names inside.
-    pub fn find(&self, sample: &Sample, needs_cram: bool) -> Option<Archived> {
-        let index = self.by_paths.get(&sample.paths.absolute).or(self.by_name.get(&sample.name))?;
-        let (output, Entry { sample: name, paths, cram, receipt }) = &self.entries[*index];
-        let likeness = match sample.paths {
-            Paths { absolute, .. } if absolute == paths.absolute => Likeness::Paths,
-            Paths { as_written, .. } if as_written == paths.as_written => Likeness::Rows,
-            _ => Likeness::Name,
+    /// All that may be the evidence of `sample`, in the order of the outputs.
+    pub fn find(&self, sample: &Sample, needs_cram: bool) -> Vec<Candidate> {
+        let Paths { absolute, as_written } = sample.paths;
+        let found = [self.by_paths.get(&absolute.files), self.by_name.get(&sample.name)];
+        let indexes: BTreeSet<usize> = found.into_iter().flatten().flatten().copied().collect();
+        let candidate = |index: usize| {
+            let (output, Entry { sample: name, paths, cram, receipt }) = &self.entries[index];
+            let rows = [(absolute, paths.absolute), (as_written, paths.as_written)];
+            let likeness = match rows.into_iter().find(|(now, then)| now.files == then.files) {
+                Some((now, then)) => Likeness::Rows { has_same_lanes: now == then },
+                None => Likeness::Name,
+            };
+            let cram = cram
+                .as_ref()
+                .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes);
+            let (output, receipt) = (output.into(), receipt.clone());
+            let archived = Archived { output, receipt, cram: cram.map(|it| it.checksums) };
+            Candidate { archived, lacks_cram: needs_cram && cram.is_none(), likeness }
         };
-        let cram =
-            cram.as_ref().filter(|it| *name == sample.name && it.read_groups == sample.lanes);
-        let cram = if needs_cram { Some(cram?.checksums) } else { None };
-        Some(Archived { output: output.into(), receipt: receipt.clone(), cram, likeness })
+        indexes.into_iter().map(candidate).collect()
     }
 }
 
 impl Archived {
-    /// Whether it stands for the reads that the sheet names, given the files that were `found`.
-    ///
-    /// If they are all there they must be unchanged, wherever they lie. If they are gone, the sheet's
-    /// word has to do.
-    pub fn stands_for(&self, found: Stamps) -> bool {
-        found == self.receipt.reads
-            || match self.likeness {
-                Likeness::Paths => found.lanes < self.receipt.reads.lanes,
-                Likeness::Rows => found.lanes == 0,
-                Likeness::Name => false,
-            }
-    }
-
     pub fn path(&self) -> PathBuf {
         self.output.join(FOLDER).join(&self.receipt.file)
+    }
+
+    /// The files that it was made from.
+    pub fn inventory(&self) -> Result<Inventory> {
+        pack::read_inventory(&self.path(), &self.receipt)
     }
 }

@@ -2,21 +2,26 @@
 //!
 //! A file is a magic line, and then a section for each of its samples. A section is frames, each a
 //! 32-bit length and that many bytes: the chunks in the genome's order, an empty frame, and the
-//! sample's tally. The manifest has each section's place and checksum.
+//! sample's tally. After it comes the inventory of the sample's files, which can be read alone. The
+//! manifest has the place and the checksum of both.
 
 use std::{
     fs::File,
     io::{BufReader, Read, Seek, SeekFrom, Write},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, OutputFile};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::FOLDER;
-use crate::{qc::Tally, sheet::Stamps};
+use crate::{
+    qc::Tally,
+    sheet::{Digest, Inventory},
+};
 
 /// Where a sample's section is, and what it must be to count as the one that was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +32,9 @@ pub struct Receipt {
     pub bytes: u64,
     xxh128: String,
     /// The files of reads that it was made from.
-    pub reads: Stamps,
+    pub reads: Digest,
+    inventory_bytes: u64,
+    inventory_xxh64: u64,
 }
 
 /// Writes the samples of one reducer.
@@ -86,12 +93,23 @@ impl Section<'_> {
         Ok(())
     }
 
-    pub fn finish(mut self, tally: &Tally) -> Result<Receipt> {
+    pub fn finish(mut self, tally: &Tally, files: &Inventory) -> Result<Receipt> {
         self.push(&[])?;
         self.push(&tally.encode()?)?;
         let Self { pack, offset, checksum } = self;
         let (file, xxh128) = (pack.name.clone(), format!("{:032x}", checksum.digest128()));
-        Ok(Receipt { file, offset, bytes: pack.bytes - offset, xxh128, reads: tally.files })
+        let receipt = Receipt {
+            file,
+            offset,
+            bytes: pack.bytes - offset,
+            xxh128,
+            reads: tally.files,
+            inventory_bytes: files.bytes().len() as u64,
+            inventory_xxh64: xxh3_64(files.bytes()),
+        };
+        pack.bytes += receipt.inventory_bytes;
+        pack.out.write_all(files.bytes())?;
+        Ok(receipt)
     }
 }
 
@@ -105,10 +123,7 @@ pub fn read(
     mut take: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<Tally> {
     let unreadable = || format!("cannot read {}", path.display());
-    let damaged = |how: &str| {
-        let remedy = "restore it, or call its samples from their reads";
-        format!("{} is damaged ({how}): {remedy}", path.display())
-    };
+    let damaged = |how| damaged(path, how);
     let mut file = File::open(path).with_context(unreadable)?;
     let size = file.metadata().with_context(unreadable)?.len();
     ensure!(size.saturating_sub(receipt.offset) >= receipt.bytes, damaged("it is truncated"));
@@ -138,4 +153,25 @@ pub fn read(
     let is_sound = format!("{:032x}", checksum.digest128()) == receipt.xxh128;
     ensure!(is_sound, damaged("a checksum is wrong"));
     Ok(postcard::from_bytes(&frame)?)
+}
+
+/// The files that a section of the file at `path` was made from.
+pub fn read_inventory(path: &Path, receipt: &Receipt) -> Result<Inventory> {
+    let unreadable = || format!("cannot read {}", path.display());
+    let file = File::open(path).with_context(unreadable)?;
+    let size = file.metadata().with_context(unreadable)?.len();
+    let start = receipt.offset.saturating_add(receipt.bytes);
+    ensure!(
+        size.saturating_sub(start) >= receipt.inventory_bytes,
+        damaged(path, "it is truncated")
+    );
+    let mut bytes = vec![0; receipt.inventory_bytes as usize];
+    file.read_exact_at(&mut bytes, start).with_context(unreadable)?;
+    ensure!(xxh3_64(&bytes) == receipt.inventory_xxh64, damaged(path, "a checksum is wrong"));
+    Ok(Inventory::from_bytes(&bytes))
+}
+
+fn damaged(path: &Path, how: &str) -> String {
+    let remedy = "restore it, or call its samples from their reads";
+    format!("{} is damaged ({how}): {remedy}", path.display())
 }

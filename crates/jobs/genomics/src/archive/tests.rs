@@ -10,7 +10,9 @@ use logstep_api::{Context, FileSink, NamedOutputs, NodeContext};
 use serde_json::{Value, json};
 
 use super::{Chunk, Manifest, Packer, manifest::FORMAT};
-use crate::qc::Tally;
+use crate::{qc::Tally, sheet::Inventory};
+
+const INVENTORY: &[u8] = b"its nameits time";
 
 const ADVICE: &str = "the encoding of evidence has changed: raise the format's version, FORMAT in \
                       archive/manifest.rs, and then bring this test up to date";
@@ -35,19 +37,24 @@ impl FileSink for Sink {
 
 #[test]
 fn the_layout_changes_only_with_the_formats_version() {
-    assert_eq!(FORMAT, 1, "the format has a new version, so bring this test up to date");
+    assert_eq!(FORMAT, 2, "the format has a new version, so bring this test up to date");
     let pinned = json!({
-        "format": 1,
+        "format": 2,
         "made_with": { "name": "value" },
         "samples": [{
             "sample": "a",
-            "paths": { "absolute": 1, "as_written": 2 },
+            "paths": {
+                "absolute": { "files": 1, "read_groups": 2 },
+                "as_written": { "files": 3, "read_groups": 4 },
+            },
             "cram": { "read_groups": ["lane"], "checksums": [3, 4], "digest": "d" },
             "file": "00001.evidence",
             "offset": 5,
             "bytes": 6,
             "xxh128": "x",
-            "reads": { "lanes": 7, "digest": 8 },
+            "reads": { "files": 7, "read_groups": 8 },
+            "inventory_bytes": 9,
+            "inventory_xxh64": 10,
         }],
     });
     let manifest: Manifest = serde_json::from_value(pinned.clone()).expect(ADVICE);
@@ -61,6 +68,7 @@ fn the_layout_changes_only_with_the_formats_version() {
         b"\0\0\0\0",
         &(tally.len() as u32).to_le_bytes(),
         &tally,
+        INVENTORY,
     ];
     assert_eq!(file_of_one_window(300, b"data").unwrap(), pinned.concat(), "{ADVICE}");
 }
@@ -74,7 +82,7 @@ fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
     chunk.push(window, evidence)?;
     let mut section = packer.start(0, &cx)?;
     section.push(chunk.bytes())?;
-    section.finish(&Tally::default())?;
+    section.finish(&Tally::default(), &Inventory::from_bytes(INVENTORY))?;
     packer.finish()?;
     Ok(fs::read(file.path())?)
 }

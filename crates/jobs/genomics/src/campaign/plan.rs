@@ -27,9 +27,8 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
     }
-    let mut settings = study.settings()?;
     if options.cram {
-        settings.push(cram::plan(&sheet, &mut study)?);
+        cram::name_read_groups(&sheet, &mut study)?;
     }
 
     (study.index_kind, study.alt_contigs) = (manifest.kind(), index::read_alt_contigs(reference)?);
@@ -38,16 +37,20 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
     let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
     inputs.push(Input::of_all_tasks("the sheet's list of samples", roster));
+    let sources = sources(&sheet, &study, options)?;
+    if options.cram {
+        inputs.extend(lane_names(&study, &sources)?);
+    }
 
     Ok(Plan {
         stages: 2,
         inputs,
         shared: index::files(reference, manifest.kind()),
         checksums: manifest.checksums(reference),
-        settings,
+        settings: study.settings()?,
         layout: Layout::Joined(Campaign::VCF.into()),
         data: postcard::to_stdvec(&study)?,
-        ..Plan::of_sources(sources(&sheet, &study, options)?)
+        ..Plan::of_sources(sources)
     })
 }
 
@@ -88,9 +91,11 @@ fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source
     let mut unused: Vec<_> = options.reuse.iter().collect();
     for (number, sample) in (0..).zip(&study.samples) {
         let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();
-        let archived = catalogue.find(sample, options.cram);
-        unused.retain(|&output| archived.as_ref().is_none_or(|found| found.output != *output));
-        sources.extend(Rows::sources(&sample.name, sets, archived)?);
+        let candidates = catalogue.find(sample, options.cram);
+        for candidate in candidates.iter().filter(|it| !it.lacks_cram) {
+            unused.retain(|&output| *output != candidate.archived.output);
+        }
+        sources.extend(Rows::sources(&sample.name, sets, candidates)?);
     }
     for output in unused {
         let cram = if options.cram { " with its CRAM file" } else { "" };
@@ -100,4 +105,18 @@ fn sources(sheet: &Sheet, study: &Study, options: &Options) -> Result<Vec<Source
         ));
     }
     Ok(sources)
+}
+
+/// Under `--cram`, each of a sample's tasks depends on the names of all its lanes.
+fn lane_names(study: &Study, sources: &[Source]) -> Result<Vec<Input>> {
+    let (mut inputs, mut end) = (Vec::new(), 0);
+    for (sample, own) in study.samples.iter().zip(sources.chunk_by(|a, b| a.group == b.group)) {
+        let tasks = end..end + own.len() as u64 * Source::MAX_TASKS;
+        end = tasks.end;
+        let digest = xxh3_64(&postcard::to_stdvec(&sample.lanes)?);
+        let name = format!("the list of the lanes of {}", sample.name);
+        let version = format!("{} names ({digest:016x})", sample.lanes.len());
+        inputs.push(Input { name, version, bytes: 0, tasks });
+    }
+    Ok(inputs)
 }

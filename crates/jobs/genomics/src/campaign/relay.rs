@@ -15,6 +15,7 @@ use crate::{
     evidence::Evidence,
     grid::{Blocks, EvidenceKey, FileKey, FileKind, ReadKey, window_start},
     qc::{Profile, Tally},
+    sheet::{Digest, Inventory, Lane},
     study::Study,
     vcf::Gvcf,
 };
@@ -37,6 +38,21 @@ const PROFILE: u64 = 1 << 32;
 /// The order of the path of an earlier output whose CRAM file is to be copied.
 const CRAM: u64 = PROFILE + 1;
 
+/// The order of a piece of the inventory of a sample's files, among its tallies and among its chunks.
+const INVENTORY: u64 = CRAM + 1;
+
+/// Says that the sample's evidence is made from the files of `lane`, among others.
+pub fn name_files(lane: &Lane, out: &mut dyn Emit) -> Result<()> {
+    let tally = Tally { files: Digest::of(lane), ..Tally::default() };
+    emit_tally(lane.sample, &tally, &Inventory::of(&lane.files), out)
+}
+
+fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit) -> Result<()> {
+    let key = ReadKey::Tally { sample }.encode();
+    out.emit(&key, &tally.encode()?)?;
+    files.pieces().try_for_each(|piece| out.emit_ordered(&key, INVENTORY, piece))
+}
+
 /// The map task of a sample that is reused.
 pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context) -> Result<()> {
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
@@ -50,7 +66,7 @@ pub fn reload(sample: u32, archived: &Archived, out: &mut dyn Emit, cx: &Context
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
         out.emit(&ReadKey::ArchivedCram { sample }.encode(), &postcard::to_stdvec(&cram)?)?;
     }
-    out.emit(&ReadKey::Tally { sample }.encode(), &tally.encode()?)
+    emit_tally(sample, &tally, &archived.inventory()?, out)
 }
 
 impl<'a> Sender<'a> {
@@ -101,6 +117,18 @@ impl<'a> Sender<'a> {
         paths.next_value()?.map_or(Ok(()), |path| out.emit_ordered(&self.file_key, CRAM, path))
     }
 
+    /// Adds up the sample's tallies, and passes on the inventory that comes with them.
+    pub fn sum_tallies(&self, values: &mut Values, out: &mut dyn Emit) -> Result<Tally> {
+        let mut sum = Tally::default();
+        while let Some(pair) = values.next_pair()? {
+            match pair.order {
+                INVENTORY => out.emit_ordered(&self.file_key, INVENTORY, pair.value)?,
+                _ => sum += postcard::from_bytes(pair.value)?,
+            }
+        }
+        Ok(sum)
+    }
+
     /// However the sample's keys were cut into ranges, their profiles add up the same.
     pub fn finish(mut self, tally: Tally, out: &mut dyn Emit) -> Result<()> {
         self.flush(out)?;
@@ -123,10 +151,11 @@ pub fn receive(
     mut gvcf: Option<Gvcf>,
     cx: &Context,
 ) -> Result<(Profile, Receipt, Option<Checksums>)> {
-    let (mut profile, mut copied) = (Profile::default(), None);
+    let (mut profile, mut copied, mut inventory) = (Profile::default(), None, Vec::new());
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             PROFILE => profile.merge(postcard::from_bytes(pair.value)?),
+            INVENTORY => inventory.extend_from_slice(pair.value),
             CRAM => {
                 let cram: ArchivedCram = postcard::from_bytes(pair.value)?;
                 cram.copy(name, cx)?;
@@ -143,6 +172,6 @@ pub fn receive(
         }
     }
     gvcf.map_or(Ok(()), Gvcf::finish)?;
-    let receipt = section.finish(&profile.tally)?;
+    let receipt = section.finish(&profile.tally, &Inventory::from_bytes(&inventory))?;
     Ok((profile, receipt, copied))
 }

@@ -11,7 +11,6 @@ use crate::{
     evidence::Findings,
     grid::{self, ReadKey, WINDOW},
     pileup::Pileup,
-    qc::Tally,
     sieve::{RegionReads, Sieve},
     study::Study,
 };
@@ -53,7 +52,9 @@ impl<'a> Weigher<'a> {
             }
             ReadKey::Archived { .. } => sender.send_archived(values, out),
             ReadKey::ArchivedCram { .. } => sender.send_archived_cram(values, out),
-            ReadKey::Tally { .. } => Tally::sum(values).map(|tally| self.sieve.tally += tally),
+            ReadKey::Tally { .. } => {
+                sender.sum_tallies(values, out).map(|sum| self.sieve.tally += sum)
+            }
         }
     }
 

@@ -7,8 +7,8 @@ use logstep_api::{Context, Item, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    archive::Archived,
-    sheet::{Folders, Lane, RowSet, Stamps},
+    archive::{self, Archived, Candidate, Choice},
+    sheet::{Folders, Lane, RowSet},
     slice::Slice,
 };
 
@@ -17,7 +17,7 @@ use crate::{
 pub struct Rows {
     /// Some of one sample's rows, or all of them if it may be reused.
     sets: Vec<RowSet>,
-    archived: Option<Archived>,
+    candidates: Vec<Candidate>,
 }
 
 /// What one task reads.
@@ -35,11 +35,13 @@ impl Rows {
     pub fn sources(
         name: &str,
         sets: Vec<RowSet>,
-        archived: Option<Archived>,
+        candidates: Vec<Candidate>,
     ) -> Result<Vec<Source>> {
-        let all = match archived {
-            Some(_) => vec![Self { sets, archived }],
-            None => sets.into_iter().map(|set| Self { sets: vec![set], archived: None }).collect(),
+        let all = match candidates.is_empty() {
+            false => vec![Self { sets, candidates }],
+            true => {
+                sets.into_iter().map(|set| Self { sets: vec![set], candidates: vec![] }).collect()
+            }
         };
         let source = |rows: Self| {
             let first = rows.sets.first().context("a sample has no rows")?;
@@ -52,31 +54,23 @@ impl Rows {
 
     /// Finds the files. An item for the evidence takes their place, if it can.
     pub fn list(self, folders: &Folders, task_size: Option<NonZeroU64>) -> Result<Vec<Item>> {
-        let lanes = self.sets.iter().map(|set| set.lanes(folders)).collect::<Result<Vec<_>>>();
-        let lanes = lanes.map(|lanes| lanes.concat());
-        if let (Some(archived), Some(first)) = (self.archived, self.sets.first()) {
-            let mut found = Stamps::default();
-            lanes.iter().flatten().for_each(|lane| found += Stamps::of(lane));
-            if archived.stands_for(found) {
-                let data = postcard::to_stdvec(&(first.sample(), &archived, ARCHIVED))?;
+        let lanes = match archive::choose(&self.candidates, &self.sets, folders)? {
+            Choice::Reads(lanes) => lanes,
+            Choice::Evidence(archived) => {
+                let sample = self.sets.first().context("a sample has no rows")?.sample();
+                let data = postcard::to_stdvec(&(sample, &archived, ARCHIVED))?;
                 let mut item = Item { data, ..Item::file(archived.path())? };
                 // The task reads only its own sample's section of the file.
                 item.files[0].1.bytes = archived.receipt.bytes;
                 return Ok(vec![item]);
             }
-            logstep_api::print_line(&format!(
-                "logstep: warning: the sample with {} is not taken from {}: its files are not the \
-                 same, or have changed",
-                first.name().display(),
-                archived.output.display()
-            ));
-        }
+        };
         let item = |lane: Lane| {
             let mut item = lane.into_item(task_size)?;
             item.data.push(LANE);
             Ok(item)
         };
-        lanes?.into_iter().map(item).collect()
+        lanes.into_iter().map(item).collect()
     }
 }
 

@@ -3,11 +3,10 @@
 use std::ops::AddAssign;
 
 use anyhow::Result;
-use logstep_api::Values;
 use serde::{Deserialize, Serialize};
 
 use super::pairs::PairCounts;
-use crate::sheet::Stamps;
+use crate::sheet::Digest;
 
 /// Counts of some of one sample's reads. They ride through both shuffles, so each read counts once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,21 +21,12 @@ pub struct Tally {
     /// Those on the targets, less duplicates, and before thinning.
     pub aligned_bases: u64,
     /// The files that they came from.
-    pub files: Stamps,
+    pub files: Digest,
 }
 
 impl Tally {
     pub fn encode(&self) -> Result<Vec<u8>> {
         Ok(postcard::to_stdvec(self)?)
-    }
-
-    /// Adds up a key's values.
-    pub fn sum(values: &mut Values) -> Result<Self> {
-        let mut sum = Self::default();
-        while let Some(value) = values.next_value()? {
-            sum += postcard::from_bytes(value)?;
-        }
-        Ok(sum)
     }
 }
 

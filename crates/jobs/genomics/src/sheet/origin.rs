@@ -3,70 +3,126 @@
 use std::{
     ops::AddAssign,
     os::unix::ffi::OsStrExt,
-    path::{self, Component, Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
+use anyhow::{Context, Result};
+use logstep_api::FileStamp;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Lane, Sheet};
 
-/// Digests of the paths and patterns of a sample's rows, whatever their order.
+/// Digests of a sample's rows, whatever their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Paths {
-    /// From the root of the file system.
-    pub absolute: u64,
-    /// As the sheet has them, which stays the same when its folder is moved.
-    pub as_written: u64,
+    /// Of their paths and patterns from the root of the file system.
+    pub absolute: Digest,
+    /// Of those as the sheet has them, which stays the same when its folder is moved.
+    pub as_written: Digest,
 }
 
-/// A digest of some lanes' files as they are now: their names, sizes and times. Digests add up.
+/// A digest of some lanes. Digests add up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamps {
-    /// How many lanes there are.
-    pub lanes: u64,
-    digest: u64,
+pub struct Digest {
+    /// Of their files alone.
+    pub files: u64,
+    /// Of which files have which `lane` in the sheet, which only a CRAM file shows.
+    pub read_groups: u64,
 }
+
+/// Some of a sample's files as they were at one time, each by its name, size and time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory(Vec<Mark>);
+
+/// A hash of a file's name, and one of its stamp.
+type Mark = [[u8; 8]; 2];
 
 impl Sheet {
     /// The paths of each sample.
-    pub fn paths(&self) -> Vec<Paths> {
+    pub fn paths(&self) -> Result<Vec<Paths>> {
         let folder = self.folder.join(".");
-        let folder = folder.canonicalize().or_else(|_| path::absolute(&folder)).unwrap_or(folder);
+        let folder =
+            folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))?;
         let mut all = vec![Paths::default(); self.samples.len()];
         for row in &self.rows {
             let digest = |start: &Path| {
                 let paths = row.files.iter().map(|cell| tidy(&start.join(&cell.text)));
-                digest(paths.map(|path| [path.as_os_str().as_bytes(), b"\0"].concat()))
+                Digest::new(&row.lane, paths.map(|it| [it.as_os_str().as_bytes(), b"\0"].concat()))
             };
             let Paths { absolute, as_written } = &mut all[row.sample as usize];
-            *absolute = absolute.wrapping_add(digest(&folder));
-            *as_written = as_written.wrapping_add(digest(Path::new("")));
+            *absolute += digest(&folder);
+            *as_written += digest(Path::new(""));
         }
-        all
+        Ok(all)
     }
 }
 
-impl Stamps {
-    /// Those of one lane.
+impl Digest {
+    /// That of the names, sizes and times of a lane's files.
     pub fn of(lane: &Lane) -> Self {
-        let files = lane.files.iter().map(|(path, stamp)| {
-            let name = path.file_name().unwrap_or_default().display();
-            format!("{name}\0{} {}\0", stamp.bytes, stamp.modified_ns).into_bytes()
-        });
-        Self { lanes: 1, digest: digest(files) }
+        Self::new(&lane.name, lane.files.iter().map(|file| mark(file).concat()))
+    }
+
+    fn new(lane: &str, files: impl Iterator<Item = Vec<u8>>) -> Self {
+        let files = xxh3_64(&files.flatten().collect::<Vec<_>>());
+        Self { files, read_groups: xxh3_64_with_seed(lane.as_bytes(), files) }
     }
 }
 
-impl AddAssign for Stamps {
+impl AddAssign for Digest {
     fn add_assign(&mut self, other: Self) {
-        self.lanes += other.lanes;
-        self.digest = self.digest.wrapping_add(other.digest);
+        self.files = self.files.wrapping_add(other.files);
+        self.read_groups = self.read_groups.wrapping_add(other.read_groups);
     }
 }
 
-fn digest(parts: impl Iterator<Item = Vec<u8>>) -> u64 {
-    xxh3_64(&parts.flatten().collect::<Vec<_>>())
+impl Inventory {
+    pub fn of<'f>(files: impl IntoIterator<Item = &'f (PathBuf, FileStamp)>) -> Self {
+        Self::sorted(files.into_iter().map(mark).collect())
+    }
+
+    /// That of any number of inventories' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self::sorted(bytes.as_chunks().0.as_chunks().0.to_vec())
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.0.as_flattened().as_flattened()
+    }
+
+    /// Its bytes, in pieces that are small enough for a pair.
+    pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes().chunks(256 * size_of::<Mark>())
+    }
+
+    /// How many files it has.
+    pub fn files(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether it has each file of `other`, unchanged.
+    pub fn includes(&self, other: &Self) -> bool {
+        let mut ours = self.0.iter();
+        other.0.iter().all(|theirs| ours.any(|mark| mark == theirs))
+    }
+
+    /// Whether it has each file of `other`, changed or not.
+    pub fn includes_names_of(&self, other: &Self) -> bool {
+        let mut ours = self.0.iter();
+        other.0.iter().all(|[theirs, _]| ours.any(|[name, _]| name == theirs))
+    }
+
+    fn sorted(mut marks: Vec<Mark>) -> Self {
+        marks.sort_unstable();
+        Self(marks)
+    }
+}
+
+fn mark((path, stamp): &(PathBuf, FileStamp)) -> Mark {
+    let name = xxh3_64(path.file_name().unwrap_or_default().as_bytes());
+    let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
+    [name, stamp].map(u64::to_le_bytes)
 }
 
 /// Takes out `.` and `..` without asking the file system.

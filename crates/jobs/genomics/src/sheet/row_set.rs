@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::FileStamp;
+use logstep_api::{FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -89,6 +89,11 @@ impl RowSet {
         Ok(found.into_iter().map(lane).collect())
     }
 
+    /// Stamps those of its files that are there, with or without their mates.
+    pub fn files_left(&self, folders: &Folders) -> Result<Vec<(PathBuf, FileStamp)>> {
+        stamps::of_those_left(&self.with_places(&self.matches(folders)?), folders.root())
+    }
+
     fn cells(&self) -> impl Iterator<Item = &Cell> {
         self.rows.iter().flat_map(|row| &row.files)
     }
@@ -146,9 +151,9 @@ fn warn_of_aliases(files: &[(&Path, &Place)], stamps: &[FileStamp], root: &Path)
         };
         if identity(path)? == identity(other)? {
             let (path, other) = (path.display(), other.display());
-            eprintln!(
+            print_line(&format!(
                 "logstep: warning: {place}: {path} is the file {other}, so its reads come twice"
-            );
+            ));
             break;
         }
     }

@@ -4,12 +4,17 @@
 //! its names, or fetch them ahead. That works only for a thread that asks in the listing's order,
 //! while the listing is open.
 
-use std::{collections::HashMap, ffi::OsStr, fs, path::Path};
+use std::{
+    collections::HashMap,
+    ffi::OsStr,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use logstep_api::{FileStamp, parallel};
 
-use super::Place;
+use super::{Place, pattern::is_absence};
 
 /// In a sheet with so few files each is opened, which gets past any cache of attributes.
 pub const FEW_FILES: usize = 1000;
@@ -39,6 +44,16 @@ pub fn of_all(files: &[(&Path, &Place)], root: &Path, few: usize) -> Result<Vec<
         stamps[index] = Some(stamp);
     }
     Ok(stamps.into_iter().flatten().collect())
+}
+
+/// Each file that is not gone, with its stamp.
+pub fn of_those_left(files: &[(&Path, &Place)], root: &Path) -> Result<Vec<(PathBuf, FileStamp)>> {
+    let stamps =
+        in_parallel(files, |&(path, place)| match FileStamp::at_a_glance(&root.join(path)) {
+            Err(error) if error.downcast_ref().is_some_and(is_absence) => Ok(None),
+            stamp => Ok(Some((path.to_owned(), stamp.with_context(|| place.to_string())?))),
+        });
+    Ok(stamps?.into_iter().flatten().collect())
 }
 
 /// The stamps that the folders' listings vouch for.

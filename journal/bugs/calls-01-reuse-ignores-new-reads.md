@@ -1,0 +1,15 @@
+# `--reuse` ignored new and changed reads
+
+**Showed.** A sample's lanes were called and deleted, and new ones arrived under the same pattern. The job exited 0 with the old
+evidence. So it did if a new lane lacked its mate, or one file was gone and another had changed.
+
+**Cause.** Any error of listing was read as "no lanes", and fewer lanes than before as "some were deleted". The evidence had only
+a sum over the lanes, so the files that were left could not be checked.
+
+**Fix.** The evidence keeps an inventory, with a mark for each file. It is reused only if it has every file that is there, and
+only "not found" counts as gone. If some files are new and others gone, the job refuses (`archive/choice.rs`).
+
+**Test.** `no_file_that_is_there_is_ignored_whatever_else_is_gone`.
+
+**Cost.** 16 bytes a file in the evidence, which are read only if the sum differs. The evidence's format goes from 1 to 2, so
+older outputs are refused by `--reuse`.

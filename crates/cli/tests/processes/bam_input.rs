@@ -33,6 +33,10 @@ fn campaign() -> Job {
     job.args(["logstep", "call", "--reference", "ref.fa", "--samples", "sheet.csv", "--cram"])
 }
 
+/// A few whole pairs, and nothing else.
+const PAIRS: &str =
+    "head -n 40 1.fq >a.fq; head -n 40 2.fq >b.fq; samtools import -1 a.fq -2 b.fq -O bam";
+
 const SHUFFLED: &str = "{ samtools view -H all.bam; samtools view all.bam | shuf; }";
 
 #[test]
@@ -90,6 +94,7 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
             "another reference",
         ),
         ("samtools cat all.bam all.bam | samtools sort >in".to_owned(), "two primary records"),
+        (format!("{PAIRS} >some.bam; samtools cat some.bam some.bam >in"), "two primary records"),
     ] {
         job.sh(&make);
         job.run("--serial").assert_refused(&["in", why]);

@@ -158,3 +158,23 @@ fn a_row_that_is_taken_out_costs_only_its_own_samples_work() {
     assert!(run.stderr.contains("discards 2 of the 5 tasks"), "{}", run.stderr);
     job.sh(&format!("{call} --serial --output serial && diff -r serial/samples out/samples"));
 }
+
+#[test]
+fn a_read_that_spans_a_great_stretch_comes_back_with_all_others() {
+    let script = r#"
+python3 - <<'END'
+import random
+random.seed(1)
+ref = "".join(random.choices("ACGT", k=300000))
+open("ref.fa", "w").write(f">c\n{ref}\n")
+spliced = "".join(ref[start : start + 3000] for start in range(47000, 227000, 18000))
+reads = [spliced] + [ref[start : start + 150] for start in range(0, 60000, 1000)]
+open("r.fq", "w").writelines(f"@r{n}\n{read}\n+\n{'I' * len(read)}\n" for n, read in enumerate(reads))
+END
+logstep index ref.fa
+printf '%s\n' patient,sample,lane,fastq_1,fastq_2 p,a,L1,r.fq, >sheet.csv
+logstep call --reference ref.fa --samples sheet.csv --serial --output out --cram
+cmp <(paste - - - - <r.fq | sort) <(samtools fastq --reference ref.fa out/samples/a.cram | paste - - - - | sort)
+"#;
+    bash(&Job::new(), script);
+}

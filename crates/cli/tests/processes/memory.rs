@@ -279,3 +279,21 @@ impl Drop for Cgroups {
         let _ = fs::remove_dir(&self.dir);
     }
 }
+
+#[test]
+fn the_headers_and_indexes_of_a_reference_of_very_many_contigs() {
+    let call = "logstep call --reference ref.fa --samples sheet.csv --cram --gvcf";
+    let job = Job::new()
+        .args(call.split(' '))
+        .answered_by("samtools view -H samples/s.cram | grep -c ^@SQ");
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let contig = |number| {
+        let bases: String = (0..20).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])).collect();
+        format!(">scaffold{number}\n{bases}\n")
+    };
+    job.write("ref.fa", (0..150_000).map(contig).collect::<String>());
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,none.fq,\n");
+    job.sh("logstep index --no-minibwa ref.fa && touch none.fq && echo 150000 >expected");
+    assert_fits(&job, "--nodes 1 --threads 2");
+    job.sh("tabix out/samples/s.g.vcf.gz scaffold149999:5-6 | grep END=20");
+}

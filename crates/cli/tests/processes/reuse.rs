@@ -139,7 +139,7 @@ fn evidence_that_reaches_past_the_genome_is_refused() {
 fn sample_that_comes_in_parts() -> Job {
     let job = cohort();
     job.write("deliver", "mkdir -p s; for n; do cp -p sim/reads/P0001/0000${n}_* s; done");
-    job.write("sim/sheet.csv", &format!("{HEADER}p,s,all,../s/*_R1.fq.gz,../s/*_R2.fq.gz\n"));
+    job.write("sim/sheet.csv", format!("{HEADER}p,s,all,../s/*_R1.fq.gz,../s/*_R2.fq.gz\n"));
     job
 }
 
@@ -189,7 +189,7 @@ fn a_cram_is_not_copied_once_its_lanes_have_swapped_names() {
     let job = sample_that_comes_in_parts();
     let name_lanes = |names: [&str; 2]| {
         let row = |n: usize| format!("p,s,{},../s/*{n}_R1*,../s/*{n}_R2*\n", names[n]);
-        job.write("sim/sheet.csv", &format!("{HEADER}{}{}", row(0), row(1)));
+        job.write("sim/sheet.csv", format!("{HEADER}{}{}", row(0), row(1)));
     };
     job.sh("sh deliver 0 1");
     name_lanes(["A", "B"]);

@@ -74,6 +74,11 @@ pub enum Operation {
     Deletion(u32),
 }
 
+impl Hit<'_> {
+    /// No alignment covers more positions. A read that would, as a spliced one can, is unmapped.
+    pub const LONGEST_SPAN: u64 = 1 << 15;
+}
+
 impl Alignments {
     /// Where read number `read` lies, if anywhere.
     #[inline]

@@ -380,3 +380,47 @@ fn an_index_that_has_lost_a_file_is_not_taken_for_another_kind() {
         assert!(open(&folder, IndexKind::Fast).is_err());
     }
 }
+
+#[test]
+fn a_reference_that_starts_with_its_longest_run_does_not_hang_the_aligner() {
+    let (done, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for (seed, letter) in (0..8).zip(b"TA".iter().cycle()) {
+            let rest = random(&mut Rng::with_seed(seed), 6400 - 17);
+            let folder = build(&[&[&[*letter; 16][..], b"C", &rest].concat()], IndexKind::Compact);
+            let index = open(&folder, IndexKind::Compact).unwrap();
+            align(
+                Aligner::new(&index, Simd::detect()),
+                [vec![b'T'; 300], vec![b'A'; 300]].iter(),
+                None,
+            );
+        }
+        done.send(()).unwrap();
+    });
+    ended.recv_timeout(std::time::Duration::from_secs(120)).expect("the aligner hangs");
+}
+
+#[test]
+fn chimeric_mates_on_two_contigs_are_no_proper_pair() {
+    let rng = &mut Rng::with_seed(1);
+    let contigs = [random(rng, 20_000), random(rng, 20_000)];
+    let folder = build(&[&contigs[0], &contigs[1]], IndexKind::Compact);
+    let index = open(&folder, IndexKind::Compact).unwrap();
+    let mut reads = Vec::new();
+    for _ in 0..300 {
+        let mut piece =
+            |contig: usize| contigs[contig][rng.usize(..19_000)..][..rng.usize(150..260)].to_vec();
+        let molecule = [piece(0), piece(1)].concat();
+        reads.extend([molecule[..280].to_vec(), reverse_complement(&molecule)[..280].to_vec()]);
+    }
+    let hits = align(
+        Aligner::new(&index, Simd::detect()),
+        reads.iter(),
+        Some(InsertSize { least: 1, ..INSERT }),
+    );
+    for pair in 0..300 {
+        let [first, second] = [0, 1].map(|mate| hits.get(2 * pair + mate).unwrap());
+        let is_apart = (first.start < 20_000) != (second.start < 20_000);
+        assert!(!(is_apart && (first.proper || second.proper)), "{first:?} {second:?}");
+    }
+}

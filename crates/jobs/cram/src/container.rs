@@ -81,6 +81,7 @@ mod tests {
         let file = Writer::new("@HD\tVN:1.6\n").unwrap().finish().unwrap();
         let header = Head::read(&file[FILE_DEFINITION_BYTES..]).unwrap();
         let marker = &file[FILE_DEFINITION_BYTES + header.bytes()..];
+        assert_eq!(marker, crate::END_MARKER);
         let head = Head::read(marker).unwrap();
         // The specification's marker lies at a position that spells "EOF".
         assert_eq!((head.bytes(), head.contig, head.start), (marker.len(), -1, 0x45_4f46));

@@ -14,6 +14,6 @@ mod record;
 
 pub use encoder::Encoder;
 pub use htslib::READS_PER_CONTAINER;
-pub use layout::{Frame, IndexEntry};
+pub use layout::{END_MARKER, IndexEntry, write_start};
 pub use reader::{Bookmark, Limits, Reader, Reference, StoredRead};
 pub use record::{Position, Record, flags};

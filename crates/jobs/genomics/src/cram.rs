@@ -28,7 +28,6 @@ use anyhow::{Context as _, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, Values};
-use logstep_cram::Frame;
 
 pub use self::{
     bin::Bin,
@@ -104,14 +103,16 @@ impl<'a> Cram<'a> {
     ) -> Result<()> {
         let mut section = self.section();
         match bin {
-            Bin::Header => section.push(&Frame::new(&self.header.text())?.start)?,
+            Bin::Header => {
+                logstep_cram::write_start(|| self.header.lines(), |it| section.push(it))?
+            }
             Bin::Region(region) => {
                 let mut tee = Tee::new(self, crew, region, values, &mut section);
                 weigh(region, &mut tee)?;
                 tee.finish()?;
             }
             Bin::Unmapped(_) => Tee::new(self, crew, 0, values, &mut section).finish()?,
-            Bin::End => section.push(&Frame::new(&self.header.without_contigs())?.end)?,
+            Bin::End => section.push(logstep_cram::END_MARKER)?,
         }
         section.finish(self.key, bin, out)
     }

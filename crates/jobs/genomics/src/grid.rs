@@ -11,8 +11,8 @@ use anyhow::{Context, Result, bail};
 /// The positions in a window.
 pub const WINDOW: usize = 1024;
 
-/// No alignment may cover more positions.
-pub const LONGEST_SPAN: u64 = 1 << 15;
+/// No alignment covers more positions.
+pub const LONGEST_SPAN: u64 = logstep_align::Hit::LONGEST_SPAN;
 
 /// Cuts the genome into regions.
 #[derive(Clone, Copy, Debug)]

@@ -208,7 +208,7 @@ impl Manifest {
 
 const MANIFEST: &str = ".logstep";
 /// The version of the aligner's files. A test fails if their bytes change and this does not.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 fn write_files(
     reference: &Path,

@@ -88,6 +88,7 @@ impl Blocks {
     fn finish(mut self) -> io::Result<[u64; 4]> {
         self.write_first(self.waiting.len())?;
         self.out.write_all(self.counts.map(u64::to_le_bytes).as_flattened())?;
+        self.out.write_all(&[0; 32])?;
         self.out.flush()?;
         Ok(self.counts)
     }

@@ -27,7 +27,8 @@ fn assert_same_as_minibwa(bases: &[u8]) {
     let [mut theirs, ours] = read(files::FM_INDEX);
     assert_eq!(theirs[8..48], ours[16..56]);
     let last_block = 48 + (2 * bases.len() - 1) / 128 * 64;
-    theirs.drain(last_block + 96..last_block + 104);
+    // Where theirs has the number of samples, ours pads the totals to a block.
+    theirs.splice(last_block + 96..last_block + 104, [0; 32]);
     if (2 * bases.len() - 1) % 128 < 64 {
         // It does not count the first half of a block that has no second.
         (7..32)

@@ -45,10 +45,18 @@ impl<'a> Aligner<'a> {
                 self.pair([first, second], [its, others], size);
             }
         }
-        let mut cigar = Vec::new();
-        for (number, (read, hits)) in reads.iter().zip(&all).enumerate() {
-            if let Some(hit) = hits.primary(read.bases.len(), self.index.genome(), &mut cigar) {
-                found(number, hit);
+        let (genome, [mut first_cigar, mut second_cigar]) = (self.index.genome(), [vec![], vec![]]);
+        for first in (0..reads.len()).step_by(mates) {
+            let primary = |number: usize, cigar| {
+                let hits = all.get(number).filter(|_| number < first + mates)?;
+                hits.primary(reads[number].bases.len(), genome, cigar)
+            };
+            let both = [primary(first, &mut first_cigar), primary(first + 1, &mut second_cigar)];
+            // minibwa may have paired other parts of a chimera than those that it makes primary.
+            let [one, two] = both.map(|hit| hit.map(|hit| genome.contig_at(hit.start).number));
+            for (number, hit) in (first..).zip(both) {
+                hit.into_iter()
+                    .for_each(|it| found(number, Hit { proper: it.proper && one == two, ..it }));
             }
         }
     }

@@ -136,7 +136,7 @@ impl Drop for FmIndex {
 impl Header {
     /// One cache line, so that each block is another.
     pub const BYTES: u64 = 64;
-    const MAGIC: u64 = u64::from_le_bytes(*b"LOGSBWT2");
+    const MAGIC: u64 = u64::from_le_bytes(*b"LOGSBWT3");
 
     pub fn encode(self) -> Vec<u8> {
         let [a, c, g, t] = self.cumulative;
@@ -145,9 +145,12 @@ impl Header {
             .concat()
     }
 
-    /// Where the blocks end. Each has four counts and 128 symbols, and the totals follow the last.
+    /// Where the blocks end. Each has four counts and 128 symbols, and a last has the totals.
+    ///
+    /// Its symbols are zeros, since minibwa reads the first of them if the primary row is the last
+    /// row and the other blocks are full. A T there would take it to a row that it never leaves.
     pub fn samples_offset(self) -> u64 {
-        Self::BYTES + self.symbols().div_ceil(128) * 64 + 32
+        Self::BYTES + (self.symbols().div_ceil(128) + 1) * 64
     }
 
     pub fn file_bytes(self) -> u64 {

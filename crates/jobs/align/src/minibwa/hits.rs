@@ -48,6 +48,9 @@ impl Hits {
         cigar: &'a mut Vec<Operation>,
     ) -> Option<Hit<'a>> {
         let hit = self.as_slice().iter().find(|hit| hit.sam_pri() != 0 && !hit.p.is_null())?;
+        if (hit.te - hit.ts) as u64 > Hit::LONGEST_SPAN {
+            return None;
+        }
         // SAFETY: `p` is not null, and ends in `n_cigar` words.
         let words = unsafe {
             slice::from_raw_parts(

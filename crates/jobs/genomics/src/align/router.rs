@@ -8,7 +8,7 @@ use super::Splits;
 use crate::{
     Caller, cram,
     fastq::Batch,
-    grid::{LONGEST_SPAN, ReadKey, Regions},
+    grid::{ReadKey, Regions},
     qc::Tally,
     read::{Aligned, Fragment, Recipe, Written, packed::Packer, plain},
 };
@@ -135,7 +135,7 @@ impl<'a> Router<'a> {
         let read = batch.get(index);
         self.tally.reads += 1;
         self.tally.bases += read.bases.len() as u64;
-        let hit = hits.get(index).filter(|hit| hit.end - hit.start <= LONGEST_SPAN)?;
+        let hit = hits.get(index)?;
         self.tally.mapped += 1;
         let mate = if self.paired { hits.get(index ^ 1) } else { None };
         Some(Aligned { read, hit, mate, number: self.paired.then_some(index % 2) })

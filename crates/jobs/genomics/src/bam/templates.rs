@@ -2,7 +2,7 @@
 
 use std::{mem, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use logstep_cram::{StoredRead, flags};
 use memchr::memchr;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -106,7 +106,11 @@ impl<'a> Templates<'a> {
             self.seen[kind as usize] = true;
             if kind == Kind::Pair {
                 self.take(1)?;
-                if Entry::decode(&self.current[0])?.number == 2 {
+                let mate = Entry::decode(&self.current[1])?;
+                if let Some(number @ 1..) = self.number_of_next(&mate) {
+                    return Err(self.twice(&mate, number));
+                }
+                if mate.number == 1 {
                     self.current.swap(0, 1);
                 }
             }
@@ -127,20 +131,25 @@ impl<'a> Templates<'a> {
 
     fn classify(&self) -> Result<Kind> {
         let read = Entry::decode(&self.current[0])?;
-        let next = Entry::decode(&self.next).ok().filter(|next| next.key == read.key);
-        match (read.number, next.map_or(0, |next| next.number)) {
+        match (read.number, self.number_of_next(&read).unwrap_or(0)) {
             (0, _) => Ok(Kind::Single),
             (_, 0) => Ok(Kind::Stray),
-            (number, its_number) => {
-                ensure!(
-                    number != its_number,
-                    "{} has two primary records for mate {number} of `{}`, so its reads cannot be paired",
-                    self.path.display(),
-                    read.title[1..].escape_ascii()
-                );
-                Ok(Kind::Pair)
-            }
+            (number, its_number) if number == its_number => Err(self.twice(&read, number)),
+            _ => Ok(Kind::Pair),
         }
+    }
+
+    /// The next entry's number in its pair, if it has the name of `read`.
+    fn number_of_next(&self, read: &Entry) -> Option<u8> {
+        Entry::decode(&self.next).ok().filter(|next| next.key == read.key).map(|next| next.number)
+    }
+
+    fn twice(&self, read: &Entry, number: u8) -> anyhow::Error {
+        anyhow!(
+            "{} has two primary records for mate {number} of `{}`, so its reads cannot be paired",
+            self.path.display(),
+            read.title[1..].escape_ascii()
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{Genome, Hit, Simd};
 use logstep_cram::{Encoder, Position, Record, flags};
 use smallvec::SmallVec;
@@ -12,13 +12,7 @@ use super::{
     header::Header,
     whole::Whole,
 };
-use crate::{
-    fastq::{self, LONGEST_READ},
-    read,
-};
-
-/// No read covers more of the reference, deletions included.
-const LONGEST_SPAN: u64 = 4 * LONGEST_READ as u64;
+use crate::{fastq, grid::LONGEST_SPAN, read};
 
 /// Encodes the reads of one batch, which come in the order of their positions.
 pub struct RecordWriter<'a> {
@@ -75,6 +69,10 @@ impl<'a> RecordWriter<'a> {
         mate.iter().try_for_each(|hit| cigar::write(hit, mate_cigar))?;
 
         let under = hit.and(located).and_then(|(_, offset)| self.letters.get(offset..));
+        // htslib would take zeros for the rest, and write a container that nobody can read.
+        let is_lent =
+            hit.is_none_or(|hit| under.is_some_and(|it| hit.end - hit.start <= it.len() as u64));
+        ensure!(is_lent, "the read {:?} reaches past the reference that was lent", read.name);
         let read_group = self.read_groups.get(whole.read_group as usize);
         let read_group = read_group.context("a read names no read group of its sample")?;
         let tags = [(*b"RG", read_group.as_bytes()), (*b"MC", mate_cigar), (*b"SA", splits)];

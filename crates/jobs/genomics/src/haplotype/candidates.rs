@@ -45,8 +45,11 @@ pub struct Excerpt {
 /// One version of the window.
 pub struct Haplotype {
     pub bases: Vec<u8>,
-    /// In order, each with the odds against it in decibels.
+    /// In order.
     pub events: Vec<Event>,
+    /// The same, [as a VCF has them](Event::as_records).
+    pub records: Vec<Event>,
+    /// The odds against each, in decibels.
     pub priors: SmallVec<[f64; 4]>,
     /// For each read, the decibels of the errors that it must have if it is a copy of this.
     pub misfits: Vec<u16>,
@@ -120,6 +123,7 @@ impl<'a> Candidates<'a> {
         let priors = events.iter().map(|event| event.prior(self.reference)).collect();
         self.haplotypes.push(Haplotype {
             bases,
+            records: Event::as_records(&events, self.reference),
             events,
             priors,
             misfits,

@@ -12,7 +12,7 @@ use crate::{
     prior,
 };
 
-/// A SNP, or a left-aligned indel by its anchor.
+/// A SNP, or an indel by its anchor, as far left as the haplotype's other events let it go.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Event {
     pub position: i32,
@@ -65,6 +65,36 @@ impl Event {
         }
         bases.extend_from_slice(reference.get(done..span.end));
         Some(bases)
+    }
+
+    /// The events of one haplotype as a VCF has them. There each indel is left-aligned against the
+    /// reference alone, past any other event, so that every sample has one record for it.
+    pub fn as_records(events: &[Self], reference: &Reference) -> Vec<Self> {
+        let mut records: Vec<Self> = Vec::with_capacity(events.len());
+        for event in events {
+            let mut moved = event.clone().left_aligned(reference).unwrap_or_else(|| event.clone());
+            // A haplotype has one allele at a site. An insertion can make way for a deletion, by
+            // following the deleted bases. Otherwise the second to get there stays behind.
+            if let Some(rival) = records.iter_mut().find(|it| it.site() == moved.site()) {
+                let after = Self { position: moved.replaced().end - 1, ..rival.clone() };
+                let can_follow = |it: &Self| rival.change() > 0 && it.position > moved.position;
+                match after.left_aligned(reference).filter(can_follow) {
+                    Some(after) => *rival = after,
+                    None => moved = event.clone(),
+                }
+            }
+            records.push(moved);
+        }
+        records
+    }
+
+    /// The same change, as far left as it can go, if a VCF can have it there.
+    pub fn left_aligned(mut self, reference: &Reference) -> Option<Self> {
+        let start = reference.span().start;
+        let anchor =
+            self.allele.left_align(reference.from(start), (self.position - start) as usize)?;
+        self.position = start + anchor as i32;
+        self.can_be_written(reference).then_some(self)
     }
 
     /// The site whose allele it is.

@@ -24,13 +24,13 @@ pub fn sites(
     slippage: &Slippage,
 ) -> Vec<(i32, Site)> {
     let posteriors = diplotypes.posteriors(&candidates.haplotypes);
-    let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.events);
+    let events = candidates.haplotypes.iter().flat_map(|haplotype| &haplotype.records);
     let mut places: Vec<_> = events.map(|event| event.site()).collect();
     places.sort_unstable();
     places.dedup();
     let order = duplication::likeliest_first(&candidates.haplotypes, &posteriors);
     let best = posteriors.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map_or([0, 0], |it| it.0);
-    let best = best.map(|index| &candidates.haplotypes[index].events);
+    let best = best.map(|index| &candidates.haplotypes[index].records);
     let divergent = best.into_iter().filter(|events| events.len() > ORDINARY).flatten();
     let weigh = |(position, kind)| {
         let locus = Locus::new(candidates, &order, position, kind, slippage);
@@ -75,7 +75,7 @@ impl<'a> Locus<'a> {
         let Candidates { haplotypes, reference, .. } = candidates;
         let mut alleles = vec![(&Allele::Reference, 0.0)];
         let mut index = |haplotype: &'a Haplotype| {
-            let mut events = haplotype.events.iter().zip(&haplotype.priors);
+            let mut events = haplotype.records.iter().zip(&haplotype.priors);
             let (event, &prior) = events.find(|(event, _)| event.site() == (position, kind))?;
             let is_same = |known: &Allele| {
                 *known == event.allele

@@ -93,7 +93,7 @@ fn an_index_has_the_bytes_of_its_format() {
     let letters: String = (0..20_000).map(|at| letter(at % 15_000)).collect();
     let (_folder, path) = reference(&format!("{FASTA}>three\n{letters}\n"));
     let digest = build(&path).unwrap().digest_of_files();
-    assert_eq!((FORMAT, &*digest), (3, "a5678bcc53bbcb73"), "the files have changed: raise FORMAT");
+    assert_eq!((FORMAT, &*digest), (4, "98584ba85de63315"), "the files have changed: raise FORMAT");
 }
 
 #[test]

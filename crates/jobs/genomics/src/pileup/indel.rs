@@ -88,12 +88,9 @@ fn resemblance(matches: impl Fn(i32) -> bool) -> i32 {
 }
 
 fn left_aligned(reference: &Reference, position: i32, gap: Gap) -> Option<Event> {
-    let mut allele = match gap.deleted {
+    let allele = match gap.deleted {
         0 => Allele::Insertion(gap.inserted.iter().map(|&call| Call(call).base()).collect()),
         deleted => Allele::Deletion(deleted.into()),
     };
-    let start = reference.span().start;
-    let anchor = allele.left_align(reference.from(start), (position - 1 - start) as usize)?;
-    let event = Event { position: start + anchor as i32, allele };
-    (event.change() != 0 && event.can_be_written(reference)).then_some(event)
+    Event { position: position - 1, allele }.left_aligned(reference).filter(|it| it.change() != 0)
 }

@@ -78,6 +78,7 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
+    /// That of these files.
     pub fn of<'f>(files: impl IntoIterator<Item = &'f (PathBuf, FileStamp)>) -> Self {
         Self::sorted(files.into_iter().map(mark).collect())
     }
@@ -87,6 +88,7 @@ impl Inventory {
         Self::sorted(bytes.as_chunks().0.as_chunks().0.to_vec())
     }
 
+    /// As it is stored.
     pub fn bytes(&self) -> &[u8] {
         self.0.as_flattened().as_flattened()
     }

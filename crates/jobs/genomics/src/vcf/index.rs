@@ -1,28 +1,24 @@
 //! A VCF's index, put together from a few entries for each part and never from the records.
+//!
+//! A gVCF has records on every contig, and a reference may have a million. So the entries are kept
+//! packed, and the index is written a contig at a time.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, io::Write, iter, ops::Range};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use logstep_align::Genome;
-use noodles_core::Position;
-use noodles_csi::{
-    BinningIndex,
-    binning_index::{
-        Index, Indexer, ReferenceSequence as _,
-        index::{
-            ReferenceSequence, header,
-            reference_sequence::{self, Metadata, bin::Chunk},
-        },
-    },
-};
 use serde::{Deserialize, Serialize};
 
 /// Where some records lie, in order.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Tiles(Vec<Tile>);
+pub struct Tiles {
+    /// All but the last, one after another.
+    packed: Vec<u8>,
+    last: Option<Tile>,
+}
 
 /// A run of records that all start in one window of the index and end in one.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Tile {
     contig: usize,
     windows: [u32; 2],
@@ -45,7 +41,7 @@ impl Tiles {
 
     /// Adds the tiles of the part that starts at byte `offset` of the file.
     pub fn append(&mut self, part: Self, offset: u64) {
-        for tile in part.0 {
+        for tile in part.iter() {
             let offsets = tile.offsets.start + (offset << 16)..tile.offsets.end + (offset << 16);
             self.push(Tile { offsets, ..tile });
         }
@@ -58,72 +54,103 @@ impl Tiles {
         let windows = lengths.max().unwrap_or(0) >> WINDOW_BITS;
         let levels = windows.checked_ilog(8).map_or(0, |log| log as u8 + 1);
         let name = |contig| genome.contig(contig).name;
-        if levels <= TBI_LEVELS {
-            let mut out = noodles_tabix::io::Writer::new(Vec::new());
-            out.write_index(&self.build(TBI_LEVELS, name, Clone::clone)?)?;
-            Ok((format!("{vcf}.tbi"), out.into_inner().finish()?))
+        let suffix = if levels <= TBI_LEVELS { "tbi" } else { "csi" };
+        Ok((format!("{vcf}.{suffix}"), self.write(levels.max(TBI_LEVELS), name)?))
+    }
+
+    /// Writes TBI if it has so many `levels`, and otherwise CSI.
+    fn write<'n>(&self, levels: u8, name: impl Fn(usize) -> &'n [u8]) -> Result<Vec<u8>> {
+        let names = || self.contigs().map(|tiles| name(tiles[0].contig));
+        let contigs = names().count() as u32;
+        let name_bytes = u32::try_from(names().map(|name| name.len() + 1).sum::<usize>())?;
+        // It is a VCF, with its columns of contig, start and end, its comments, and no lines to skip.
+        let columns = [2, 1, 2, 0, b'#'.into(), 0, name_bytes].map(u32::to_le_bytes).concat();
+
+        let mut out = noodles_bgzf::io::Writer::new(Vec::new());
+        if levels == TBI_LEVELS {
+            out.write_all(&[*b"TBI\x01", contigs.to_le_bytes()].concat())?;
         } else {
-            Ok((format!("{vcf}.csi"), self.csi(levels, name)?))
+            let shape = [WINDOW_BITS.into(), levels.into(), columns.len() as u32 + name_bytes];
+            out.write_all(&[b"CSI\x01", shape.map(u32::to_le_bytes).as_flattened()].concat())?;
         }
+        out.write_all(&columns)?;
+        names().try_for_each(|name| out.write_all(&[name, b"\0"].concat()))?;
+        if levels != TBI_LEVELS {
+            out.write_all(&contigs.to_le_bytes())?;
+        }
+        self.contigs().try_for_each(|tiles| out.write_all(&index_of_contig(&tiles, levels)))?;
+        // The records that have no position.
+        out.write_all(&0u64.to_le_bytes())?;
+        Ok(out.finish()?)
     }
 
-    fn csi<'n>(&self, levels: u8, name: impl Fn(usize) -> &'n [u8]) -> Result<Vec<u8>> {
-        // noodles gives a bin the offset of the first record that starts in it. Readers skip what
-        // lies before that, and would miss a deletion that reaches into the bin. So none is given.
-        let index = self.build(levels, name, |_| Default::default())?;
-        let mut out = noodles_csi::io::Writer::new(Vec::new());
-        out.write_index(&index)?;
-        Ok(out.into_inner().finish()?)
-    }
-
-    /// `offsets` may amend the lowest offsets that the indexer has found for a contig's windows.
-    fn build<'n, I: reference_sequence::Index + Default>(
-        &self,
-        levels: u8,
-        name: impl Fn(usize) -> &'n [u8],
-        offsets: impl Fn(&I) -> I,
-    ) -> Result<Index<I>> {
-        let contigs: Vec<_> = self.0.chunk_by(|a, b| a.contig == b.contig).collect();
-        let mut indexer = Indexer::<I>::new(WINDOW_BITS, levels).context("a contig is too long")?;
-        for (number, tiles) in contigs.iter().enumerate() {
-            for tile in *tiles {
-                let [start, end] = tile.windows.map(|window| (window as usize) << WINDOW_BITS);
-                let [start, end] =
-                    [start, end].map(|at| Position::new(at + 1).unwrap_or(Position::MAX));
-                let chunk = Chunk::new(tile.offsets.start.into(), tile.offsets.end.into());
-                indexer.add_record(Some((number, start, end, true)), chunk)?;
-            }
-        }
-        // The indexer has counted tiles, where readers expect the number of records.
-        let recount = |(contig, tiles): (&ReferenceSequence<I>, &&[Tile])| {
-            let records = tiles.iter().map(|tile| tile.records).sum();
-            let extent = |old: &Metadata| {
-                Metadata::new(old.start_position(), old.end_position(), records, 0)
-            };
-            let metadata = contig.metadata().map(extent);
-            ReferenceSequence::new(contig.bins().clone(), offsets(contig.index()), metadata)
+    fn iter(&self) -> impl Iterator<Item = Tile> {
+        let mut rest = &self.packed[..];
+        let unpack = move || {
+            let tile;
+            (tile, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(tile)
         };
-        let index = indexer.build(contigs.len());
-        let names = contigs.iter().map(|tiles| name(tiles[0].contig).into()).collect();
-        Ok(Index::builder()
-            .set_min_shift(index.min_shift())
-            .set_depth(index.depth())
-            .set_header(header::Builder::vcf().set_reference_sequence_names(names).build())
-            .set_reference_sequences(
-                index.reference_sequences().iter().zip(&contigs).map(recount).collect(),
-            )
-            .build())
+        iter::from_fn(unpack).chain(self.last.clone())
+    }
+
+    /// The tiles of each contig that has any.
+    fn contigs(&self) -> impl Iterator<Item = Vec<Tile>> {
+        let mut tiles = self.iter().peekable();
+        iter::from_fn(move || {
+            let contig = tiles.peek()?.contig;
+            Some(iter::from_fn(|| tiles.next_if(|tile| tile.contig == contig)).collect())
+        })
     }
 
     fn push(&mut self, tile: Tile) {
-        match self.0.last_mut() {
+        match &mut self.last {
             Some(last) if (last.contig, last.windows) == (tile.contig, tile.windows) => {
                 last.offsets.end = tile.offsets.end;
                 last.records += tile.records;
             }
-            _ => self.0.push(tile),
+            last => {
+                let Some(complete) = last.replace(tile) else { return };
+                let packed = postcard::to_extend(&complete, std::mem::take(&mut self.packed));
+                self.packed = packed.expect("a vector has room for any tile");
+            }
         }
     }
+}
+
+/// The bins of one contig, and for TBI the first offset of each of its windows.
+fn index_of_contig(tiles: &[Tile], levels: u8) -> Vec<u8> {
+    let first_bin = |level: u8| (((1u64 << (3 * level)) - 1) / 7) as u32;
+    let (mut bins, mut windows) = (BTreeMap::<u32, Vec<[u64; 2]>>::new(), Vec::new());
+    for &Tile { windows: [first, last], ref offsets, .. } in tiles {
+        let height = (0..levels).find(|up| first >> (3 * up) == last >> (3 * up)).unwrap_or(levels);
+        let chunks = bins.entry(first_bin(levels - height) + (first >> (3 * height))).or_default();
+        match chunks.last_mut() {
+            Some([_, end]) if *end == offsets.start => *end = offsets.end,
+            _ => chunks.push([offsets.start, offsets.end]),
+        }
+        windows.resize(windows.len().max(last as usize + 1), offsets.start);
+    }
+    // One more bin says where the contig's records lie, and how many they are.
+    let extent = [tiles[0].offsets.start, tiles[tiles.len() - 1].offsets.end];
+    let records = tiles.iter().map(|tile| tile.records).sum();
+    bins.insert(first_bin(levels + 1) + 1, vec![extent, [records, 0]]);
+
+    let mut bytes = (bins.len() as u32).to_le_bytes().to_vec();
+    for (bin, chunks) in bins {
+        bytes.extend(bin.to_le_bytes());
+        if levels != TBI_LEVELS {
+            // A reader skips what lies before this offset.
+            bytes.extend(0u64.to_le_bytes());
+        }
+        bytes.extend((chunks.len() as u32).to_le_bytes());
+        bytes.extend(chunks.as_flattened().iter().flat_map(|offset| offset.to_le_bytes()));
+    }
+    if levels == TBI_LEVELS {
+        bytes.extend((windows.len() as u32).to_le_bytes());
+        bytes.extend(windows.iter().flat_map(|offset| offset.to_le_bytes()));
+    }
+    bytes
 }
 
 #[cfg(test)]
@@ -148,7 +175,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let vcf = folder.path().join("long.vcf.gz");
         fs::write(&vcf, out.finish().unwrap()).unwrap();
-        fs::write(vcf.with_added_extension("csi"), tiles.csi(6, |_| b"c").unwrap()).unwrap();
+        fs::write(vcf.with_added_extension("csi"), tiles.write(6, |_| b"c").unwrap()).unwrap();
 
         let region = format!("c:{}-{}", BORDER + 2, BORDER + 99);
         let query = ["query", "-f", "%POS ", "-r", &region];

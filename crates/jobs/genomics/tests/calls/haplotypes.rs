@@ -224,3 +224,25 @@ fn a_tandem_duplication_is_homozygous_or_heterozygous_as_surely_as_the_reads_can
         assert!(wrong.iter().all(|call| call[3].parse::<u8>().unwrap() < 20), "{wrong:?}");
     }
 }
+
+#[test]
+fn a_repeat_that_has_grown_beside_a_deletion_is_left_aligned() {
+    let rng = &mut Rng::with_seed(6);
+    let mut repeat =
+        |step: usize| (600 * step, random_bases(1 + step % 2, rng).repeat(rng.usize(3..12)));
+    let repeats: Vec<_> = (1..100).map(&mut repeat).collect();
+    let planted: Vec<_> = repeats.iter().map(|(at, bases)| (*at, bases.as_str())).collect();
+    let mut cohort = Cohort::new(&[61_000], &planted);
+    let edit = |&(at, bases): &(usize, &str)| {
+        let lost = rng.usize(1..30);
+        (at - lost, lost, bases[..2].repeat(rng.usize(1..8)))
+    };
+    let edits: Vec<_> = planted.iter().map(edit).collect();
+    let edits: Vec<Edit> = edits.iter().map(|(at, lost, added)| (*at, *lost, &**added)).collect();
+    cohort.tile("a", 0..61_000, &edits);
+    let records = cohort.call(Builtin, "");
+    assert!(records.len() > 100);
+    for record in records.iter().filter(|record| record[3].len() != record[4].len()) {
+        assert_ne!(record[3].bytes().last(), record[4].bytes().last(), "{record:?}");
+    }
+}

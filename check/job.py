@@ -116,9 +116,10 @@ class Job:
         rng = self.rng
         count = max(least, rng.choice(self.host_counts))
         common = [*self.workload.arguments, "--output", self.output]
-        if common[0] == "stream" and self.is_done():
-            # That option would run a finished job of commands again.
-            common = [word for word in common if word != "--overwrite"]
+        if common[0] != "call" and "--overwrite" in common and self.is_done():
+            # That option would run a finished job of the user's code again. A script's has a value.
+            at = common.index("--overwrite")
+            del common[at : at + (1 if common[0] == "stream" else 2)]
         common += ["--state", self.state] * self.is_apart
         common += ["--hosts", ",".join(self.site.addresses[:count])]
         common += ["--port", self.port + beside * PORTS_A_LAUNCH]

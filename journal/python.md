@@ -75,9 +75,12 @@ A pickle cannot serve as a digest. It names an imported function without its cod
 gives each class of the script a random id. `_fingerprint.py` walks those things itself, and makes a digest for each variable, so
 that a refusal can name it. An object that it cannot describe is refused. It used to count by its type, which let one HDF5 file pass for another.
 
-Looking for paths deep inside tasks finds their outputs too, and `(source, target)` would then never resume. So the state folder remembers
-which files were there at first, and when the script last ended (`_inputs.py`). After a kill that time is unknown, and a new file in
-an input folder gets only a warning. A result counts by a sum of its records' digests, which does not depend on the cluster.
+That walk follows names, and code has other ways to reach a step. Mending them one by one failed twice. So two coarse rules now stand
+behind it: `overwrite=True` runs a finished job again (`_runs.py`), and a resume compares all of the user's source that has run (`_outline.py`).
+
+Looking for paths deep inside tasks finds their outputs too, and `(source, target)` would then never resume. So the state folder has a ledger of
+those files, and each change is judged once, by the workers' notes or else by the job's last sign of life (`_inputs.py`, `_life.py`).
+A result counts by a sum of its records' digests, which does not depend on the cluster.
 Each record also has a checksum, since an independent check once damaged a finished step unnoticed.
 
 ## A sample of everyday scripts

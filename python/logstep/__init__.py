@@ -17,9 +17,12 @@ from . import _salt
 
 _salt.fix()
 
+from . import _outline
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key
 from ._result import Result, read
+
+_outline.read_sources()
 
 __all__ = ["Job", "JobFailed", "Key", "Result", "read"]

@@ -13,7 +13,7 @@ import sysconfig
 import time
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Iterable, NamedTuple
 
 from . import _stops
 from ._errors import JobFailed
@@ -53,11 +53,16 @@ class Series:
         """
         return self._has_begun or not is_saved
 
-    def run_step(self, arguments: list[str]) -> None:
+    def run_step(self, arguments: list[str], inputs: Any) -> None:
         """Raises SystemExit if the step is stopped, and JobFailed if it fails."""
-        _run_engine([*arguments, *flags(self._options)])
-        self._has_begun = True
-        self._options.setdefault("start_wait", _LATER_START_WAIT)
+        with open(os.memfd_create("logstep-inputs"), "w") as file:
+            json.dump(inputs, file)
+            file.flush()
+            table = f"--inputs=/proc/{os.getpid()}/fd/{file.fileno()}"
+            arguments = [*arguments, table, *flags(self._options)]
+            self._has_begun = True
+            self._options.setdefault("start_wait", _LATER_START_WAIT)
+            _run_engine(arguments)
 
     def close(self) -> None:
         os.close(self._file)
@@ -69,14 +74,44 @@ class Place(NamedTuple):
     is_first: bool
     is_alone: bool
     name: str
+    # The same for all of them, and seldom for other scripts. None for one that was started alone.
+    launch: str | None
+    rank: int
+    start_wait: float
 
 
 def place(options: dict[str, Any]) -> Place:
-    command = [_program(), "python-host", *flags(options)]
-    answer = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=False)
+    return Place(**json.loads(_ask("python-host", *flags(options))))
+
+
+def verify(folder: Path) -> None:
+    """Raises JobFailed unless all its files are as its list of checksums says."""
+    _ask("verify", folder)
+
+
+def claim(folder: Path, output: str | Path) -> None:
+    """Makes a private folder apart from the output, or refuses one that is not the user's own."""
+    _ask("python-folder", "claim", folder, output)
+
+
+def copy_access(source: Path, target: Path) -> None:
+    """The mode, group and ACL of a folder."""
+    _ask("python-folder", "copy-access", source, target)
+
+
+def remove(folder: Path, names: Iterable[str]) -> None:
+    """Those that are plain files. It follows no link."""
+    _ask("python-folder", "remove", folder, lines=names)
+
+
+def _ask(*arguments: str | Path, lines: Iterable[str] = ()) -> bytes:
+    command, text = [_program(), *arguments], "\n".join(lines).encode()
+    answer = subprocess.run(command, input=text, capture_output=True, check=False)
+    said = answer.stderr.decode(errors="replace")
     if answer.returncode != 0:
-        raise JobFailed(answer.stderr.decode(errors="replace").strip())
-    return Place(**json.loads(answer.stdout))
+        raise JobFailed(said.strip() or f"`logstep {arguments[0]}` gave {answer.returncode}")
+    sys.stderr.write(said)
+    return answer.stdout
 
 
 def flags(options: dict[str, Any]) -> list[str]:

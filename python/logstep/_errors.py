@@ -1,6 +1,8 @@
 """What a job raises, and what it warns of."""
 
 import sys
+from contextlib import contextmanager
+from typing import Iterator
 
 
 class JobFailed(RuntimeError):
@@ -8,6 +10,14 @@ class JobFailed(RuntimeError):
 
     If a function raised an exception, the message has the traceback and the task.
     """
+
+
+@contextmanager
+def reporting_storage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise JobFailed(f"{error}: check this host's mounts, and run the script again") from error
 
 
 def warn(message: str) -> None:

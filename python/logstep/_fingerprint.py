@@ -10,6 +10,7 @@ import hashlib
 import marshal
 import os
 import random
+import re
 import sys
 from argparse import Namespace
 from collections import Counter, defaultdict, deque
@@ -18,9 +19,8 @@ from functools import partial
 from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, Callable, Iterable
 
-from . import _classes, _common
+from . import _classes, _common, _salt
 from ._errors import JobFailed
-from ._inputs import digest
 from ._objects import LOCKS, NotUnderstood, essence
 from ._own_code import (
     Uses,
@@ -32,6 +32,7 @@ from ._own_code import (
     uses_of,
 )
 from ._result import Result
+from ._storage import digest
 
 _ATOMS = frozenset({int, float, complex, str, bytes, bool, type(None), type(...)})
 # What every class has, what tells only where it was written, and what is derived from the rest.
@@ -41,7 +42,7 @@ _CLASS_TRIVIA = (
 )
 _CODE = "code consts names varnames freevars argcount kwonlyargcount flags exceptiontable".split()
 # Code that uses one of these may read any variable of a module.
-_REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval"}
+_REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval", "exec", "attrgetter"}
 _IMPORTS_BY_STRING = {"import_module", "__import__"}
 # The name under which the salt of Python's hashes counts, for code that may go through a set.
 SALT = "the order of sets"
@@ -129,7 +130,8 @@ class Fingerprint:
 
     def _queue_module_variables(self) -> None:
         """Any name in the code may be that of an attribute of any module that was met."""
-        takes_all = not self.names.isdisjoint(_REFLECTION)
+        # The code that gets a module as a task, or in `shared`, is in another fingerprint.
+        takes_all = self._name in ("tasks", "shared") or not self.names.isdisjoint(_REFLECTION)
         for module in self.modules:
             for name, value in sorted(vars(module).items()):
                 if name in self.names or takes_all and not name.startswith("__"):
@@ -151,7 +153,9 @@ class Fingerprint:
     def meet_function(self, function: FunctionType) -> None:
         """Queues the variables that one of the user's own functions uses."""
         uses, scope = uses_of(function.__code__), function.__globals__
-        self.names |= uses.names
+        self.names |= uses.names | (
+            _words(uses) if uses.names & {"format", "format_map"} else set()
+        )
         self.texts |= uses.texts
         self.installed.update(module for module, _, _ in uses.imports)
         self.modules.update(dict.fromkeys(imported_by(function)))
@@ -243,7 +247,7 @@ class _Walk:
         kind, found = type(thing), self._found
         if kind in (dict, defaultdict, Counter):
             keys = list(thing)
-            if len(keys) > 1 and set(map(type, keys)) == {str}:
+            if len(keys) > 1 and set(map(type, keys)) == {str} and not _salt.is_fixed():
                 # If it was made from a set, its order differs from launch to launch.
                 self.key_orders.append(digest(keys))
                 keys.sort()
@@ -333,6 +337,14 @@ class _Walk:
         return parts
 
 
+def texts_in(task: Any) -> set[Any]:
+    """The strings and paths anywhere within a task."""
+    items = task if type(task) in (tuple, list) else (task,)
+    if _ATOMS.issuperset(map(type, items)):
+        return {it for it in items if type(it) in (str, bytes)}
+    return Fingerprint("tasks", task).task_texts
+
+
 def _keeps_its_files(kind: type) -> bool:
     """An installed package's reader of an indexed file seeks in it, in code that we do not read."""
     package = str(kind.__module__).partition(".")[0]
@@ -368,12 +380,16 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     """Also those that it may look up by a string, as `globals()["k"]` and pandas' `"x > @k"` do."""
     names = set(uses.variables)
     # `sys.modules[__name__]` is another way to say `globals()`.
-    if uses.names & {"globals", "eval"} or {"sys", "modules"} <= uses.names:
-        names.update(uses.texts)
+    if uses.names & {"globals", "eval", "exec"} or {"sys", "modules"} <= uses.names:
+        names.update(_words(uses))
         names.update(name for name in scope if not name.startswith("_") and _is_plain(scope[name]))
     if uses.names & {"query", "eval"}:
         names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))
     return sorted(names & scope.keys())
+
+
+def _words(uses: Uses) -> set[str]:
+    return {word for text in uses.texts for word in re.findall(r"\w+", text)}
 
 
 def _is_namespace(value: Any) -> bool:

@@ -2,9 +2,6 @@
 
 from __future__ import annotations
 
-import os
-import re
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,17 +9,31 @@ from . import _salt
 from ._common import Watch, is_generator
 from ._errors import warn
 from ._fingerprint import ADDRESSES, SALT, Fingerprint
-from ._inputs import Inputs, digest, existing, remember, stamp
+from ._inputs import Inputs, existing
+from ._life import Lives
 from ._opened import Opened
+from ._outline import Outline
+from ._result import Result
+from ._storage import digest, make_folder, remember, stamp
 
 # Files that only variables name are looked at for a warning, which must not cost much.
 _HINT_TEXTS = 10_000
 _HINT_FILES = 100
 _HINT_CONTENT_BYTES = 1 << 20
 
+RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
+_IN_WORDS = {
+    RUN: "the job has been started afresh",
+    EARLIER: "an earlier step has changed",
+    SCRIPT: "the script has changed above it",
+}
+
 
 class Identity:
     """Of one step, whose `parts` are the arguments of `Job.run`. Warns of what it cannot vouch for.
+
+    Args:
+        context: Further settings, for what comes before the step.
 
     Attributes:
         settings: Digests by name, such as `map` or `map: K`. The engine keeps them with saved work.
@@ -35,10 +46,9 @@ class Identity:
         self,
         parts: dict[str, Any],
         number: int,
-        state: str,
-        output: str,
-        ended: Path,
-        chunksize: int | None,
+        context: dict[str, str],
+        outline: Outline,
+        lives: Lives,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
         self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
@@ -47,25 +57,30 @@ class Identity:
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
         self.locks = [pair for it in prints for pair in it.locks]
         self.settings = {name: value for it in prints for name, value in it.digests.items()}
-        if chunksize:
-            self.settings["tasks: chunksize"] = str(chunksize)
+        modules = outline.digests()
+        self.settings.update({**context, SCRIPT: modules.pop("__main__", "")})
 
-        notes = Path(state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
+        notes = Path(lives.state, "inputs", f"step-{number}-{tasks.digests['tasks']}")
+        make_folder(notes.parent)
+        make_folder(notes)
         texts = set().union(*(it.texts for it in prints))
-        paths = sorted(existing(texts))[:_HINT_FILES] if len(texts) <= _HINT_TEXTS else []
-        self.inputs = Inputs(
-            _with_folders(tasks.task_texts, paths), notes, ended, own=(state, output)
+        named = existing(texts if len(texts) <= _HINT_TEXTS else ())
+        paths = sorted({path for _, path in named})[:_HINT_FILES]
+        self.inputs = Inputs(tasks.task_texts, paths, notes, lives)
+
+        # A new `reduce` keeps the map's work, and so must keep the notes of what that has used.
+        mapping = digest(
+            sorted(it for it in self.settings.items() if not it[0].startswith("reduce"))
         )
-        self.settings.update(self.inputs.settings)
-        # A new `reduce` keeps the map's work, and so must keep the notes of what that has read.
-        mapping = sorted(it for it in self.settings.items() if not it[0].startswith("reduce"))
-        self.opened = Opened(
-            notes / f"opened-{digest(mapping)}", self.inputs.paths(), own=(state, output)
-        )
+        # Hosts need not have loaded the same modules, so only one that has changed is a setting.
+        first = remember(notes / f"modules-{mapping}", modules) if modules else {}
+        for name in sorted(modules.keys() & first.keys()):
+            if modules[name] != first[name]:
+                self.settings[f"map: the module {name}"] = modules[name]
+        self.opened = Opened(notes / f"opened-{mapping}", self.inputs.paths(), lives)
         self.settings.update(self.opened.changes())
 
-        built = _built_from(tasks.task_texts, texts, paths) if len(texts) <= _HINT_TEXTS else []
-        if hints := self._hints(paths + built):
+        if hints := self._hints(paths):
             first = remember(notes / f"hints-{digest(sorted(self.settings.items()))}", hints)
             for name in sorted(hints.keys() & first.keys()):
                 if hints[name] != first[name]:
@@ -82,19 +97,27 @@ class Identity:
     def uses_sets(self) -> bool:
         return any(name.endswith((SALT, ADDRESSES)) for name in self.settings)
 
-    def changes_from(self, saved: dict[str, str], *, but_for_sets: bool = False) -> str:
+    def changes_from(self, saved: Result, *, but_for_sets: bool = False) -> str:
         """In words, or empty if there are none."""
         changed: dict[str, list[str]] = {}
-        for name in sorted(self.settings.keys() | saved.keys()):
-            part, _, variable = name.partition(": ")
-            if but_for_sets and (variable == ADDRESSES or variable == SALT and not _salt.is_fixed()):
-                continue
-            if part in self._prints and self.settings.get(name) != saved.get(name):
+        differing = [
+            name
+            for name in sorted(self.settings.keys() | saved._settings.keys())
+            if self.settings.get(name) != saved._settings.get(name)
+        ]
+        if RUN in differing:
+            return _IN_WORDS[RUN]
+        for part, _, variable in (name.partition(": ") for name in differing):
+            is_order = variable == ADDRESSES or variable == SALT and not _salt.is_fixed()
+            if part in self._prints and not (but_for_sets and is_order):
                 changed.setdefault(part, []).extend([variable] if variable else [])
-        return " and ".join(
+        if saved._inputs != self.inputs.digest():
+            changed.setdefault("tasks", []).extend(self.inputs.changed_files())
+        named = " and ".join(
             f"its `{part}` changed" + (f" ({', '.join(variables)})" if variables else "")
             for part, variables in changed.items()
         )
+        return named or " and ".join(_IN_WORDS[name] for name in differing if name in _IN_WORDS)
 
     def watch(self) -> Watch:
         """Over what several tasks can reach."""
@@ -127,40 +150,3 @@ class Identity:
             if version := stamp(path, _HINT_CONTENT_BYTES):
                 hints[f"the file {path}"] = version
         return hints
-
-
-def _built_from(names: set[Any], texts: set[Any], paths: list[str]) -> list[str]:
-    """Files whose paths the code may put together, as `f"bams/{sample}.bam"` or `f"chr{n}.h5"` does.
-
-    Workers do not see what another program or a library in C opens, so this is a guess at it.
-    """
-    pieces = {text for text in texts if type(text) is str and "\0" not in text}
-    endings = tuple(text for text in pieces if re.fullmatch(r"[\w.-]*\.[A-Za-z]\w*", text))
-    starts: dict[str, set[str]] = {folder: {""} for folder in ["", *paths]}
-    for folder, start in map(os.path.split, pieces):
-        starts.setdefault(folder, {""}).add(start)
-    found = set()
-    for folder in sorted(starts)[:_HINT_FILES] if endings else ():
-        with suppress(OSError):
-            for name in os.listdir(folder or "."):
-                if not name.endswith(endings):
-                    continue
-                stems = [name[: -len(it)] for it in endings if name.endswith(it)]
-                middles = [
-                    stem[cut:]
-                    for stem in stems
-                    for cut in range(len(stem))
-                    if stem[:cut] in starts[folder]
-                ]
-                if any(it in names or it.isdigit() for it in middles):
-                    found.add(os.path.join(folder, name))
-    return sorted(found)[:_HINT_FILES]
-
-
-def _with_folders(names: set[Any], paths: list[str]) -> set[Any]:
-    """A task may hold a file's bare name, and a variable its folder."""
-    joined = set()
-    for path in paths if names else ():
-        with suppress(OSError):
-            joined.update(os.path.join(path, name) for name in os.listdir(path) if name in names)
-    return names | joined

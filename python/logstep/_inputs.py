@@ -1,17 +1,13 @@
-"""The files that a step's tasks name, anywhere within them.
+"""The files and folders that a step's tasks name, anywhere within them.
 
-A task may name its output as well as its input, and a resume must not take the one for the other.
-So the inputs are the files that were there when the step first began, and those that were added
-while the script was not running. The state folder remembers which they are.
+A task may name its output as well as its input, and a resume must not take the one for the other. So
+the state folder has a ledger of the files. Those that are there when the step first begins are inputs.
+Each later change is judged once: if it is not the job's own doing, the file has a new version.
 """
 
 from __future__ import annotations
 
-import hashlib
-import json
-import marshal
 import os
-import secrets
 import stat
 import sys
 import tempfile
@@ -19,179 +15,380 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Iterable, Iterator, NamedTuple
 
-from ._errors import warn
+from ._errors import JobFailed, warn
+from ._life import SCRIPT_BEGAN, Life, Lives
+from ._storage import (
+    CONTENT_BYTES,
+    Notes,
+    digest,
+    exists,
+    names_in,
+    recall,
+    remember,
+    stamp,
+    status_of,
+)
 
-# Inputs count by their content while there is this little of it, and otherwise by size and date.
-# Every host reads them, and a script that writes its own inputs changes their dates.
-_CONTENT_BYTES = 16 << 20
+# Inputs count by their content while there are this few of them, and `CONTENT_BYTES` in all. Every
+# host reads them, and a script that writes its own inputs changes their dates.
 _CONTENT_FILES = 1000
 _FILES_NAMED = 5
+# What a worker has seen a function do to a file. One that it updates is an input too.
+READ, UPDATED, WRITTEN = "read", "updated", "written"
 
 
-def digest(plain: Any) -> str:
-    """Of numbers and strings, and of lists and tuples of those."""
-    return hashlib.sha256(marshal.dumps(plain, 2)).hexdigest()[:16]
-
-
-def stamp(path: str, content_bytes: int = _CONTENT_BYTES) -> str | None:
-    """Tells one version of a file from another. None if there is no such file."""
-    try:
-        status = os.stat(path)
-        if not stat.S_ISREG(status.st_mode):
-            return None
-        if status.st_size <= content_bytes and os.access(path, os.R_OK):
-            return hashlib.sha256(Path(path).read_bytes()).hexdigest()[:16]
-        return f"{status.st_size} bytes of {status.st_mtime_ns}"
-    except (OSError, ValueError):
-        return None
-
-
-def existing(texts: Iterable[Any]) -> Iterator[str]:
-    """Those that are paths. Most are mere words or lines, which a look at this folder rules out."""
-    here = {"", ".", ".."}
-    with suppress(OSError):
-        here.update(os.listdir())
+def existing(texts: Iterable[Any]) -> Iterator[tuple[Any, str]]:
+    """Those that are paths, each with its path. Most are mere words, which one listing rules out."""
+    here = {"", ".", "..", *names_in(".")}
     for text in texts:
         if len(text) < 4096:
-            text = text if type(text) is str else os.fsdecode(text)
-            for path in {text, os.path.expanduser(text)} if text[:1] == "~" else (text,):
-                if path.partition("/")[0] in here and path.strip("./") and os.path.exists(path):
-                    yield path
+            name = text if type(text) is str else os.fsdecode(text)
+            for path in {name, os.path.expanduser(name)} if name[:1] == "~" else (name,):
+                if path.partition("/")[0] in here and path.strip("./") and status_of(path):
+                    yield text, path
 
 
-def remember(path: Path, value: Any) -> Any:
-    """Returns what the first host or launch to get here has stored."""
-    if not path.exists():
-        path.parent.mkdir(parents=True, exist_ok=True)
-        draft = path.with_name(f"draft-{secrets.token_hex(8)}")
-        with open(draft, "w") as file:
-            json.dump(value, file)
-            file.flush()
-            os.fsync(file.fileno())
-        with suppress(FileExistsError):
-            os.link(draft, path)
-        draft.unlink()
-    return json.loads(path.read_text())
-
-
-def written_by(event: str, arguments: tuple[Any, ...]) -> str:
-    """The absolute path of the file that one of Python's audit events writes. Empty for none."""
-    if event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC):
-        target = arguments[0]
+def accesses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
+    """The absolute paths that one of Python's audit events concerns, and what it does to each."""
+    if event == "open":
+        flags = arguments[2]
+        is_written = flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL)
+        how = WRITTEN if is_written else UPDATED if flags & os.O_RDWR else READ
+        paths = arguments[:1]
+    elif event in ("os.remove", "os.rmdir", "os.truncate", "os.mkdir"):
+        how, paths = UPDATED if event == "os.mkdir" else WRITTEN, arguments[:1]
     elif event == "os.rename":
-        target = arguments[1]
+        how, paths = WRITTEN, arguments[:2]
     else:
-        return ""
-    return "" if isinstance(target, int) else os.path.abspath(os.fsdecode(target))
+        return []
+    # The function may have removed the folder that it is in.
+    with suppress(FileNotFoundError):
+        return [(os.path.abspath(os.fsdecode(it)), how) for it in paths if not isinstance(it, int)]
+    return []
 
 
-class Inputs:
-    """One step's input files.
+class _Entry(NamedTuple):
+    """Of the ledger."""
 
-    Args:
-        texts: The strings in its tasks.
-        folder: Where this step's inputs are remembered.
-        ended: A file from when the script last ended. It is absent while it runs, and after a kill.
-        own: The job's output and state, which are not inputs even if they lie among them.
-
-    Attributes:
-        settings: A digest of all the files, and one for each of the first few that have changed.
-    """
-
-    def __init__(self, texts: set[Any], folder: Path, ended: Path, own: tuple[str, ...]) -> None:
-        self._folder = folder
-        self._first: dict[str, str | None] = {}
-        self.settings: dict[str, str] = {}
-        if not texts:
-            return
-        found = {file.path: file for path in existing(texts) for file in _files(path, own)}
-        total = sum(file.size for file in found.values())
-        limit = _CONTENT_BYTES if len(found) <= _CONTENT_FILES and total <= _CONTENT_BYTES else 0
-        now = {} if (folder / "first").exists() else {path: stamp(path, limit) for path in found}
-        first_limit, self._first = remember(folder / "first", (limit, now))
-        if first_limit != limit:
-            now = {}
-
-        written = self._noted("written")
-        inputs = self._first.keys() | self._noted("added")
-        inputs |= self._added([found[it] for it in sorted(found.keys() - inputs - written)], ended)
-        folders = set(map(os.path.dirname, self._first))
-        for path in sorted(found.keys() - inputs - written - texts):
-            if os.path.dirname(path) in folders:
-                warn(f"{path} appeared while the job ran, so it does not count as an input")
-                break
-
-        stamps = {path: now.get(path) or stamp(path, first_limit) for path in inputs - written}
-        stamps.update((path, self._first[path]) for path in written & self._first.keys())
-        changed = sorted(path for path in stamps if stamps[path] != self._first.get(path))
-        for path in changed[:_FILES_NAMED]:
-            self.settings[f"tasks: {path}"] = stamps[path] or "absent"
-        self.settings["tasks: their files"] = digest(sorted(it for it in stamps.items() if it[1]))
-
-    def paths(self) -> dict[str, str]:
-        """Each file's path as a task has it, by its absolute path."""
-        return {os.path.abspath(path): path for path in self._first}
-
-    def note_writes(self) -> None:
-        """In a worker. A file that a function writes is no input, though it was there before."""
-        watched = self.paths()
-
-        def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if path := watched.pop(written_by(event, arguments), None):
-                self._note("written", [path])
-
-        if watched:
-            sys.addaudithook(hook)
-
-    def _added(self, new: list[_File], ended: Path) -> set[str]:
-        """Those that came after the script had ended. Each is judged once, since dates move on."""
-        try:
-            since = ended.stat().st_mtime_ns
-        except FileNotFoundError:
-            return set()
-        outputs = self._noted("appeared")
-        new = [file for file in new if file.path not in outputs]
-        self._note("appeared", [file.path for file in new if file.arrived <= since])
-        added = [file.path for file in new if file.arrived > since]
-        self._note("added", added)
-        return set(added)
-
-    def _note(self, kind: str, paths: list[str]) -> None:
-        if paths:
-            remember(self._folder / f"{kind}-{digest(paths)}", paths)
-
-    def _noted(self, kind: str) -> set[str]:
-        notes = self._folder.glob(f"{kind}-*")
-        return {path for note in notes for path in json.loads(note.read_text())}
+    # As the file was last seen, or None if it was gone.
+    stamp: str | None
+    # What saved work depends on. None for a file that is no input.
+    version: str | None
 
 
 class _File(NamedTuple):
-    path: str
+    is_folder: bool
     size: int
-    # When it came to be at this path, at the latest.
+    # When it came to be as it is at this path, at the latest.
     arrived: int
 
 
-def _files(path: str, own: tuple[str, ...]) -> Iterator[_File]:
-    """Those at or below a path."""
-    if os.path.isdir(path):
-        whole = os.path.join(os.path.abspath(path), "")
-        if f"{os.getcwd()}/".startswith(whole) or whole == f"{tempfile.gettempdir()}/":
-            warn(f"a task names the folder {path}, which holds too much else to be checked")
-            return
-    stack, folders = [(path, 0)], set()
+_UNKNOWN = _Entry(None, None)
+
+
+class Inputs:
+    """One step's input files. A *root* is a file or folder that a task names.
+
+    Args:
+        texts: The strings in the tasks.
+        folders: Those that the step's code names.
+        notes: The folder for the ledger.
+    """
+
+    def __init__(self, texts: set[Any], folders: list[str], notes: Path, lives: Lives) -> None:
+        self._folder, self._lives = notes, lives
+        self._notes = Notes(notes.with_name(f"{notes.name}-uses"))
+        self._texts, self._folders = texts, folders
+        self._here = os.getcwd()
+        self._limit, self._pages = CONTENT_BYTES, 0
+        self._ledger: dict[str, dict[str, _Entry]] = {}
+        self._first: dict[str, str | None] = {}
+        # The roots that each string stands for, and that each task names.
+        self._roots_of: dict[Any, set[str]] = {}
+        self._named: dict[int, set[str]] = {}
+        self._namers: dict[str, list[int]] = {}
+        # In a worker: what the present call has done to the files in the roots.
+        self._in_call: dict[str, set[str]] = {}
+        self._noted: dict[str, set[str]] = {}
+        self._glances: dict[str, Any] = {}
+        self._update(has_just_run=False)
+
+    def digest(self) -> str | None:
+        """None if the tasks cannot name a file."""
+        return digest(sorted(self._versions().items())) if self._texts else None
+
+    def changed_files(self) -> list[str]:
+        """The first few that are not as they were when the step first began."""
+        now = self._versions()
+        changed = (
+            it for it in now.keys() | self._first.keys() if now.get(it) != self._first.get(it)
+        )
+        return sorted(changed)[:_FILES_NAMED]
+
+    def paths(self) -> set[str]:
+        """Of the roots and all that is in them, absolute."""
+        ledger = self._ledger.items()
+        return {os.path.abspath(path) for root, files in ledger for path in (root, *files)}
+
+    def table(self, texts_of_tasks: Iterable[set[Any]]) -> list[tuple[str, str, int, int]]:
+        """For the engine: each root that has inputs, its version, and a range of tasks that name it."""
+        versions = {}
+        for root, files in self._ledger.items():
+            if inputs := sorted((path, it.version) for path, it in files.items() if it.version):
+                versions[root] = (
+                    inputs[0][1] if inputs[0][0] == root == inputs[-1][0] else digest(inputs)
+                )
+        for task, texts in enumerate(texts_of_tasks if versions else ()):
+            roots = {root for text in texts for root in self._roots_of.get(text, ())}
+            self._named[task] = roots & versions.keys()
+            for root in self._named[task]:
+                self._namers.setdefault(root, []).append(task)
+        return [
+            (ascii(root)[1:-1] if not root.isprintable() else root, versions[root], start, end)
+            for root, tasks in self._namers.items()
+            for start, end in _ranges(tasks)
+        ]
+
+    def listen(self) -> None:
+        """Outside the script, since a hook cannot be removed. A write is noted before it is made."""
+        roots = {os.path.abspath(root): root for root in self._ledger}
+
+        def hook(event: str, arguments: tuple[Any, ...]) -> None:
+            for whole, how in accesses(event, arguments):
+                if whole.startswith(f"{self._lives.state}/"):
+                    continue
+                above = whole
+                while above:
+                    if above in roots:
+                        below = whole[len(above) + 1 :]
+                        path = os.path.join(roots[above], below) if below else roots[above]
+                        self._in_call.setdefault(path, set()).add(how)
+                        self._note([path] if how != READ else [], how)
+                    above = above.rpartition("/")[0]
+
+        if roots:
+            sys.addaudithook(hook)
+
+    def check_call(self, task: int | None) -> None:
+        """In a worker. Fails the call if an input that it has used is no longer the one of the plan."""
+        uses = {path: set(hows) for path, hows in self._in_call.items()}
+        named = set() if task is None else self._named.get(task, set())
+        read = [path for path, hows in uses.items() if READ in hows]
+        self._note([path for path in read if path not in self._ledger], READ)
+        for path in {*named, *read} & self._glances.keys():
+            if self._is_unchanged(path) or self._is_written(path):
+                continue
+            if path in read or len(self._namers[path]) > 1:
+                raise JobFailed(_changed_midway([path]))
+            # Only this task names it, and a program that it ran or a library in C has written it.
+            self._note([path], UPDATED)
+        self._in_call.clear()
+
+    def check_step(self, planned: str) -> None:
+        """In a new worker, just before the step's result is sealed."""
+        before = self._versions()
+        self._update(has_just_run=True)
+        if self.digest() != planned:
+            now = self._versions()
+            changed = [it for it in now.keys() | before.keys() if now.get(it) != before.get(it)]
+            raise JobFailed(_changed_midway(changed or ["a file that the tasks name"]))
+
+    def _note(self, paths: list[str], how: str) -> None:
+        new = [path for path in paths if how not in self._noted.get(path, ())]
+        for path in new:
+            self._noted.setdefault(path, set()).add(how)
+        self._notes.add([(path, how) for path in new])
+
+    def _is_unchanged(self, path: str) -> bool:
+        whole, (glance, expected) = os.path.join(self._here, path), self._glances[path]
+        if (now := _glance(whole)) != glance and stamp(whole, self._limit) != expected:
+            return False
+        self._glances[path] = now, expected
+        return True
+
+    def _is_written(self, path: str) -> bool:
+        if not self._noted.get(path, set()) - {READ}:
+            self._noted = self._notes.read()
+        return bool(self._noted.get(path, set()) - {READ})
+
+    def _versions(self) -> dict[str, str]:
+        entries = (pair for files in self._ledger.values() for pair in files.items())
+        return {path: entry.version for path, entry in entries if entry.version}
+
+    def _update(self, has_just_run: bool) -> None:
+        """Adds a page to the ledger for what has changed, unless another host is first."""
+        is_sure = has_just_run
+        while self._texts:
+            self._read_pages()
+            found = self._look()
+            if not self._pages:
+                sizes = [it.size for files in found.values() for it in files.values()]
+                is_small = len(sizes) <= _CONTENT_FILES and sum(sizes) <= CONTENT_BYTES
+                self._limit = CONTENT_BYTES if is_small else 0
+            page, doubts = self._judge(found, has_just_run)
+            if self._pages and not page:
+                return
+            is_changed = any(version and version == now for *_, now, version in page)
+            if self._pages and is_changed and not is_sure:
+                self._lives.await_next_sign()
+                is_sure = True
+                continue
+            ours = [self._limit, page]
+            if remember(self._folder / f"files-{self._pages}", ours) == ours:
+                for doubt in doubts[:_FILES_NAMED]:
+                    warn(f"{doubt} while the job ran, so it is taken for the job's own output")
+                return self._read_pages()
+
+    def _read_pages(self) -> None:
+        while exists(page := self._folder / f"files-{self._pages}"):
+            self._limit, entries = recall(page)
+            for root, path, *entry in entries:
+                self._ledger.setdefault(root, {})[path] = _Entry(*entry)
+            self._first = self._first if self._pages else self._versions()
+            self._pages += 1
+
+    def _look(self) -> dict[str, dict[str, _File]]:
+        """The files of each root, and of each that has gone."""
+        for text, root in existing(self._texts):
+            self._roots_of.setdefault(text, set()).add(root)
+        # A task may hold a file's bare name, and a variable its folder.
+        for folder in self._folders:
+            for name in self._texts.intersection(_listing(folder)):
+                self._roots_of.setdefault(name, set()).add(os.path.join(folder, name))
+        roots = set(self._ledger).union(*self._roots_of.values())
+        return {root: dict(_files(root, self._lives.own)) for root in sorted(roots)}
+
+    def _judge(
+        self, found: dict[str, dict[str, _File]], has_just_run: bool
+    ) -> tuple[list[list[Any]], list[str]]:
+        """New entries for the ledger, and those changes that only their dates show to be the job's."""
+        page, doubts, judge = [], [], None
+        for root, files in found.items():
+            known = self._ledger.get(root, {})
+            stamps = {path: self._stamp(path, files[path], known.get(path)) for path in files}
+            changed = [
+                path
+                for path in sorted(files.keys() | known.keys())
+                if stamps.get(path) != known.get(path, _UNKNOWN).stamp
+            ]
+            own: set[str] = set()
+            if changed and self._pages:
+                # The signs of life first, so that the notes are complete up to then.
+                judge = judge or _Judge(*self._lives.last(has_just_run), self._notes.read())
+                own = judge.own_changes(root, changed, files, known, doubts)
+            for path in changed:
+                version = known.get(path, _UNKNOWN).version if path in own else stamps.get(path)
+                page.append([root, path, stamps.get(path), version])
+        return page, doubts
+
+    def _stamp(self, path: str, file: _File, entry: _Entry | None) -> str | None:
+        if file.is_folder:
+            return "a folder"
+        glance, now = _glance(path), stamp(path, self._limit)
+        if not entry or entry.version:
+            self._glances[path] = glance, now
+        return now
+
+
+class _Judge(NamedTuple):
+    """Tells the job's changes from other people's, by the workers' notes and else by their dates."""
+
+    # Of this step, and of the script from this step on.
+    step: Life
+    script: Life
+    notes: dict[str, set[str]]
+
+    def own_changes(
+        self,
+        root: str,
+        changed: list[str],
+        files: dict[str, _File],
+        known: dict[str, _Entry],
+        doubts: list[str],
+    ) -> set[str]:
+        has_inputs = any(it.version not in (None, "a folder") for it in known.values())
+        own = {path for path in changed if self._is_own(root, path, files.get(path), known, False)}
+        unseen = [path for path in sorted(own & files.keys()) if not self._is_seen(path)]
+        # After a kill, the last second's files come after the last sign of life. That excuses them
+        # only where the job's other programs are known to write.
+        is_for_output = bool(unseen) or not has_inputs
+        for path in set(changed) - own:
+            is_likely = (
+                is_for_output or self._is_seen(path) or path in known and not known[path].version
+            )
+            if is_likely and self._is_own(root, path, files.get(path), known, True):
+                own.add(path)
+        if has_inputs:
+            doubts += [f"{it} appeared" for it in unseen if it not in known][:1]
+            doubts += [f"{it} changed" for it in unseen if known.get(it, _UNKNOWN).version][:1]
+        return own
+
+    def _is_seen(self, path: str) -> bool:
+        return bool(self.notes.get(path, set()) - {READ})
+
+    def _is_own(
+        self, root: str, path: str, file: _File | None, known: dict[str, _Entry], is_lenient: bool
+    ) -> bool:
+        uses, is_input = self.notes.get(path, set()), bool(known.get(path, _UNKNOWN).version)
+        if WRITTEN in uses or file is None:
+            return WRITTEN in uses or not is_input
+        if not is_input:
+            is_the_scripts = path in known and file.arrived >= SCRIPT_BEGAN
+            return is_the_scripts or self.script.covers(file.arrived, is_lenient)
+        may_be_written = UPDATED in uses or path != root and READ not in uses
+        return may_be_written and self.step.covers(file.arrived, is_lenient)
+
+
+def _changed_midway(paths: list[str]) -> str:
+    return (
+        f"{', '.join(sorted(paths)[:_FILES_NAMED])} changed while the step ran. If it is an input, "
+        "run the script again with overwrite=True. If other programs write it for the tasks, remove it "
+        "before the step"
+    )
+
+
+def _ranges(numbers: list[int]) -> Iterator[tuple[int, int]]:
+    start = numbers[0]
+    for number, following in zip(numbers, [*numbers[1:], -1]):
+        if following != number + 1:
+            yield start, number + 1
+            start = following
+
+
+def _glance(path: str) -> Any:
+    """Changes whenever the file does, and costs little."""
+    status = status_of(path)
+    return status and (status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def _listing(folder: str) -> list[str]:
+    with suppress(PermissionError, NotADirectoryError):
+        return names_in(folder)
+    return []
+
+
+def _files(root: str, own: tuple[str, ...]) -> Iterator[tuple[str, _File]]:
+    """The files and folders at or below a path."""
+    whole = os.path.join(os.path.abspath(root), "")
+    if f"{os.getcwd()}/".startswith(whole) or whole == f"{tempfile.gettempdir()}/":
+        warn(f"a task names the folder {root}, which holds too much else to be checked")
+        return
+    stack, folders = [(root, 0)], set()
     while stack:
         path, arrived = stack.pop()
-        with suppress(OSError):
-            status, arrived = os.stat(path), max(arrived, os.lstat(path).st_ctime_ns)
-            if stat.S_ISREG(status.st_mode) and not path.startswith(
-                ("/proc/", "/sys/", "/dev/std")
-            ):
-                yield _File(path, status.st_size, arrived)
-            elif stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in folders:
-                folders.add((status.st_dev, status.st_ino))
-                if os.path.abspath(path) not in own:
-                    # A folder that was moved here has a new date, but the files in it have not.
-                    is_moved = status.st_ctime_ns != status.st_mtime_ns
-                    names = sorted(os.listdir(path))
-                    stack += [(os.path.join(path, it), arrived if is_moved else 0) for it in names]
+        status = status_of(path)
+        if not status or path.startswith(("/proc/", "/sys/", "/dev/std")):
+            continue
+        with suppress(FileNotFoundError):
+            arrived = max(arrived, status.st_ctime_ns, os.lstat(path).st_ctime_ns)
+        if stat.S_ISREG(status.st_mode):
+            yield path, _File(False, status.st_size, arrived)
+        elif stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in folders:
+            folders.add((status.st_dev, status.st_ino))
+            if os.path.abspath(path) in own or ".logstep-" in os.path.basename(path):
+                continue
+            if path != root:
+                yield path, _File(True, 0, arrived)
+            # A folder that was moved here has a new date, but the files in it have not.
+            is_moved = status.st_ctime_ns != status.st_mtime_ns
+            stack += [(os.path.join(path, it), arrived if is_moved else 0) for it in _listing(path)]

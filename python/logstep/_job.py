@@ -5,20 +5,23 @@ from __future__ import annotations
 import atexit
 import os
 import sys
-from contextlib import suppress
 from functools import cached_property, partial
-from pathlib import Path
 from typing import Any, Callable, Iterable
 
 from . import _engine, _salt, _stops
 from ._calls import Step
 from ._dispatcher import workers
-from ._errors import JobFailed, warn
-from ._identity import Identity
+from ._errors import JobFailed, reporting_storage, warn
+from ._fingerprint import texts_in
+from ._identity import EARLIER, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
+from ._life import Lives
+from ._outline import Outline
 from ._output import Output
 from ._result import Result
+from ._runs import Runs
+from ._storage import digest, exists
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -32,8 +35,9 @@ class Job:
     so the same script goes on after the last step that finished.
 
     The other keywords are the command's cluster options, such as `nodes=4`, `memory="2GiB"` or
-    `save_every="5m"`. Under `srun` none are needed. With `overwrite=True`, a step that has changed is
-    done again instead of being refused, and so are the steps that its new result changes.
+    `save_every="5m"`. Under `srun` none are needed. With `overwrite=True`, a finished job is run again.
+    In an unfinished one, a step that has changed is done again instead of being refused, and so are
+    the steps after it.
     """
 
     def __init__(
@@ -49,9 +53,10 @@ class Job:
         self._overwrites = bool(cluster_options.get("overwrite"))
         self._results: list[Result] = []
         self._is_open = False
-        # Its date tells the files that steps have written from inputs that were added afterwards.
-        self._ended = Path(self._state, "ended")
+        self._outline = Outline()
         self._has_worked = False
+        # As the latest step that has been reused or launched sees them.
+        self._lives: Lives | None = None
         # A step that was reused though it may have gone through a set in another order.
         self._step_of_other_salt: int | None = None
 
@@ -64,25 +69,30 @@ class Job:
     def _place(self) -> _engine.Place:
         return _engine.place(self._options)
 
+    @reporting_storage()
     def __enter__(self) -> Job:
-        self._destination = Output(self._output, self._state)
-        if self._destination.exists() and not any(Path(self._state).glob("step-*")):
-            raise JobFailed(f"{self._output} exists and is not this job's output: remove it")
         _stops.heed()
+        self._runs = Runs(self._state, self._output)
+        self._destination = Output(self._output, self._state, self._runs, self._overwrites)
+        self._run = self._runs.choose(
+            self._place if self._overwrites else None, self._first_steps_run
+        )
+        self._was_finished = self._run <= self._runs.last_finished()
         self._is_open, self._script = True, os.getpid()
         self._series = _engine.Series(self._options)
         return self
 
+    @reporting_storage()
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         if os.getpid() != self._script:
             # A fork of the script is on its way out.
             return
         self._is_open = False
         self._series.close()
-        if self._has_worked:
-            self._mark_end()
+        if self._lives:
+            self._lives.mark("script")
             # The script may go on to write a summary beside its tasks' outputs.
-            atexit.register(self._mark_end)
+            atexit.register(self._lives.mark, "script")
         if isinstance(error, KeyboardInterrupt):
             _stops.stop()
         if isinstance(error, SystemExit) and not error.code and self._results:
@@ -92,8 +102,29 @@ class Job:
                 "made: leave the block first. Its steps are saved"
             ) from None
         if error is None and self._results:
-            self._destination.publish(self._results[-1], self._place if self._overwrites else None)
+            self._publish()
 
+    def _first_steps_run(self) -> int:
+        first = os.path.join(self._state, "step-1")
+        return int(Result(first)._settings[RUN]) if exists(first) else 0
+
+    def _publish(self) -> None:
+        self._runs.check_folder()
+        self._destination.publish(self._results[-1], self._run, self._place)
+        if self._overwrites:
+            self._runs.note_leaving(self._run, self._place)
+        if self._was_finished and not self._has_worked:
+            remedy = (
+                "This host seems to have come late to the launch that made it"
+                if self._overwrites
+                else "Pass overwrite=True to run the job again"
+            )
+            warn(
+                f"{self._output} is the output of an earlier run. Installed packages, the "
+                f"environment, and files that only other programs open were not compared. {remedy}"
+            )
+
+    @reporting_storage()
     def run(
         self,
         tasks: Iterable[Any],
@@ -133,13 +164,15 @@ class Job:
         folder = os.path.join(self._state, f"step-{number}")
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
-        identity = Identity(parts, number, self._state, self._output, self._ended, chunksize)
+        self._runs.check_folder()
+        lives = Lives(self._state, self._output, number, lambda: not self._place.launch)
+        identity = Identity(parts, number, self._context(chunksize), self._outline, lives)
 
-        is_saved = (
-            self._still_holds(folder, identity) if self._overwrites else os.path.exists(folder)
-        )
+        is_saved = exists(folder)
+        if self._overwrites:
+            is_saved = self._holds(folder, identity, explains=True)
         if self._series.must_run(is_saved):
-            self._launch(step, identity, folder, is_saved)
+            self._launch(step, identity, folder, lives, is_saved)
         try:
             result = Result(folder, identity.classes)
         except OSError as error:
@@ -148,30 +181,43 @@ class Job:
                 f"host's mount. If other hosts cannot read it either, remove {folder} and "
                 f"{folder}.state, and run the script again"
             ) from error
-        if changes := identity.changes_from(result._settings, but_for_sets=True):
+        if changes := identity.changes_from(result, but_for_sets=True):
             raise JobFailed(
                 f"step {number} is saved in {folder}, but since then {changes}: undo that, choose "
-                "another output, or pass overwrite=True to do the step again"
+                "another output, or pass overwrite=True to do the work again"
             )
-        if identity.changes_from(result._settings):
+        if identity.changes_from(result):
             self._step_of_other_salt = number
         if is_saved:
             print(f"logstep: step {number} is reused from {folder}", file=sys.stderr)
         self._results.append(result)
+        self._lives = lives
         return result
 
-    def _still_holds(self, folder: str, identity: Identity) -> bool:
+    def _context(self, chunksize: int | None) -> dict[str, str]:
+        """A step may use files that the one before wrote, so equal pairs do not show that it holds."""
+        context = {RUN: str(self._run)}
+        for last in self._results[-1:]:
+            context[EARLIER] = digest([sorted(last._settings.items()), last._inputs])
+        if chunksize:
+            context["tasks: chunksize"] = str(chunksize)
+        return context
+
+    def _holds(self, folder: str, identity: Identity, *, explains: bool = False) -> bool:
         """If not, the engine decides what to discard, together with the other hosts."""
         try:
             saved = Result(folder)
             saved._check_sizes()
-        except (OSError, ValueError, JobFailed):
+        except (FileNotFoundError, ValueError, JobFailed):
             return False
-        if changes := identity.changes_from(saved._settings):
+        changes = identity.changes_from(saved)
+        if changes and explains:
             warn(f"step {len(self._results) + 1} no longer holds, since {changes}")
         return not changes
 
-    def _launch(self, step: Step, identity: Identity, folder: str, is_saved: bool) -> None:
+    def _launch(
+        self, step: Step, identity: Identity, folder: str, lives: Lives, is_saved: bool
+    ) -> None:
         if self._step_of_other_salt and identity.uses_sets():
             raise JobFailed(
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
@@ -180,25 +226,30 @@ class Job:
         refuse_lost_pools(identity.packages)
         watch = identity.watch()
 
+        inputs, opened = identity.inputs, identity.opened
+        table = inputs.table(set().union(*map(texts_in, it)) for it in step.items_by_task())
+
         def prepare() -> None:
             watch.protect_arrays()
-            identity.inputs.note_writes()
-            identity.opened.listen()
+            inputs.listen()
+            opened.listen()
 
+        self._lives = lives
         if not is_saved:
             self._has_worked = True
-            self._ended.unlink(missing_ok=True)
             self._destination.note_unfinished()
-        with workers(prepare, partial(serve, step, watch, identity.opened), identity.locks) as address:
-            self._series.run_step(
-                [
-                    f"--output={folder}",
-                    f"--workers={address}",
-                    f"--tasks={step.task_count()}",
-                    *(f"--setting={name}={value}" for name, value in identity.settings.items()),
-                ]
-            )
-
-    def _mark_end(self) -> None:
-        with suppress(OSError):
-            self._ended.touch()
+        arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
+        arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
+        try:
+            with workers(
+                prepare, partial(serve, step, watch, inputs, opened), identity.locks
+            ) as at:
+                self._series.run_step(
+                    [*arguments, f"--workers={at}"], [inputs.digest() or "", table]
+                )
+        except JobFailed:
+            # This host's engine may have woken from a pause to find that the others have finished.
+            if not (self._place.launch and self._holds(folder, identity)):
+                raise
+        finally:
+            lives.mark("step")

@@ -19,7 +19,7 @@ from functools import cached_property
 from types import GetSetDescriptorType, MappingProxyType, MemberDescriptorType
 from typing import Any, Iterator
 
-from ._inputs import stamp
+from ._storage import stamp
 
 LOCKS = type(threading.Lock()), type(threading.RLock())
 # These hold nothing that an answer could depend on.

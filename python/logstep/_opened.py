@@ -1,15 +1,16 @@
-"""The files that a step's functions read, though no task names them: `open(f"chr{n}.txt")`.
+"""The files that a step's functions use, though no task names them: `open(f"chr{n}.txt")`.
 
-Only running the functions shows which they are. So workers note each file with the version that
-they saw, and a later launch compares.
+Only running the functions shows which they are. So workers note each with the version that they saw,
+and a later launch compares. They see what Python opens or lists, and the words of the commands that it
+runs. They do not see what those commands, or libraries in C, open by themselves.
 """
 
 from __future__ import annotations
 
 import importlib.util
-import json
 import os
-import secrets
+import re
+import stat
 import sys
 import time
 from contextlib import suppress
@@ -17,118 +18,187 @@ from pathlib import Path
 from typing import Any, Container
 
 from . import _result
-from ._inputs import digest, stamp, written_by
+from ._inputs import READ, UPDATED, WRITTEN, accesses
+from ._life import SCRIPT_BEGAN, Lives
 from ._own_code import is_own_file
+from ._storage import Notes, digest, names_in, stamp, status_of
 
 # Smaller files count by their content, and larger ones by size and date.
 _CONTENT_BYTES = 1 << 20
 _FILES_A_WORKER = 10_000
 _FILES_NAMED = 5
+_WORDS_A_COMMAND = 100
 # What lies here belongs to the host, and may differ on the next.
-_SYSTEM = "/etc/", "/lib/", "/opt/", "/run/", "/usr/", "/var/"
-_SCRIPT_BEGAN = time.time_ns()
-# Stands in place of a version for a file that the step writes, and that so is no input.
-_WRITTEN = "written"
+_SYSTEM = "/bin/", "/etc/", "/lib/", "/lib64/", "/opt/", "/run/", "/sbin/", "/usr/", "/var/"
+# And so does this, unless the job itself is on that file system.
+_LOCAL = "/dev/", "/proc/", "/sys/", "/tmp/"
+# For each audit event that hands paths to code which we cannot watch, the argument that has them.
+_HANDED_ON = {"subprocess.Popen": 1, "os.system": 0, "sqlite3.connect": 0, "ctypes.dlopen": 0}
+_LISTED, _ABSENT = "listed", "absent"
+_LISTING = "a listing "
 
 
 class Opened:
     """Of one step.
 
     Args:
-        folder: Where the notes are. Each host appends to a file of its own in each launch.
+        folder: Where the notes are.
         named: The absolute paths of the files that tasks name, which are checked already.
-        own: The job's state folder, and its output.
     """
 
-    def __init__(self, folder: Path, named: Container[str], own: tuple[str, ...]) -> None:
-        self._notes = folder / secrets.token_hex(8)
-        self._named, self._own = named, own
+    def __init__(self, folder: Path, named: Container[str], lives: Lives) -> None:
+        self._notes, self._named, self._lives = Notes(folder), named, lives
         self._here = os.path.join(os.getcwd(), "")
+        self._devices = os.stat(self._here).st_dev, os.stat(lives.state).st_dev
         self._step_began = time.time_ns()
-        self._versions: dict[str, set[str]] = {}
-        for notes in folder.glob("*"):
-            for line in notes.read_bytes().splitlines():
-                # A kill may have cut the last line short.
-                with suppress(ValueError):
-                    path, version = json.loads(line)
-                    self._versions.setdefault(path, set()).add(version)
+        self._versions = self._notes.read()
         self._room = _FILES_A_WORKER
-        # Whether the present call wrote each file that it opened.
-        self._in_call: dict[str, bool] = {}
+        # What the present call has done to each path.
+        self._in_call: dict[str, str] = {}
+        self._is_noting = self._is_in_child = False
 
     def changes(self) -> dict[str, str]:
-        """Settings for the files that are not as they were first read. One that is gone is none."""
+        """Settings for the files that are not as they were first seen. One that is gone is none."""
         changed = {}
         for path, versions in sorted(self._versions.items()):
-            now = None if _WRITTEN in versions else stamp(path, _CONTENT_BYTES)
-            if now and versions != {now}:
+            if WRITTEN not in versions and (now := self._change(path, versions)):
                 changed[path] = now
         settings = {f"map: {path}": changed[path] for path in list(changed)[:_FILES_NAMED]}
         if len(changed) > _FILES_NAMED:
             settings["map: other files that it read"] = digest(list(changed.items()))
         return settings
 
+    def _change(self, path: str, versions: set[str]) -> str | None:
+        """Its new version, if it has one."""
+        status = status_of(path)
+        now = status and self._version(os.path.abspath(path), status)
+        if not status or not now or versions == {now}:
+            return None
+        is_listing = now.startswith(_LISTING)
+        if status.st_mtime_ns >= SCRIPT_BEGAN and len(versions) == 1:
+            # The script has made it again, as in every launch, and only its date is new.
+            if min(versions).startswith(f"{status.st_size} bytes of "):
+                return None
+        if len(versions) == 1 and (is_listing or versions == {_ABSENT}):
+            # The job itself adds files. If it has not added this one, that must be remembered.
+            for is_sure in False, True:
+                if self._lives.last()[1].covers(status.st_ctime_ns, is_lenient=not is_listing):
+                    return None
+                if not is_sure:
+                    self._lives.await_next_sign()
+            self._notes.add([(path, now)])
+        return now
+
     def listen(self) -> None:
         """Outside the script, since a hook cannot be removed."""
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if event not in ("open", "os.rename") or len(self._in_call) >= self._room:
+            if self._is_noting or len(self._in_call) >= self._room:
                 return
-            if getattr(sys._getframe().f_back, "f_globals", None) is vars(_result):
-                # An earlier result counts by its pairs, however they are cut into parts.
+            if not (uses := _uses(event, arguments)):
                 return
-            # The function may have removed the folder that it is in.
-            with suppress(OSError):
-                if target := written_by(event, arguments):
-                    if os.path.exists(target):
-                        self._in_call[target] = True
-                elif event == "open" and not isinstance(arguments[0], int):
-                    self._in_call.setdefault(os.path.abspath(os.fsdecode(arguments[0])), False)
+            caller = getattr(sys._getframe().f_back, "f_globals", {})
+            # An earlier result counts by its pairs, and an import by the module that it finds.
+            if (
+                caller is vars(_result)
+                or uses[0][1] == _LISTED
+                and "importlib" in str(caller.get("__name__"))
+            ):
+                return
+            for path, how in uses:
+                if how == WRITTEN and not os.path.exists(path) and path not in self._in_call:
+                    # A new file is never taken for an input, by its date.
+                    continue
+                if how != READ and self._in_call.get(path) != WRITTEN or path not in self._in_call:
+                    self._in_call[path] = how
+            if self._is_in_child:
+                self.note()
 
         sys.addaudithook(hook)
 
+    def start(self) -> None:
+        """In a new worker. A fork of it, as in a `Pool`, has no call to wait for the end of."""
+
+        def in_child() -> None:
+            self._is_in_child = True
+            self._in_call.clear()
+
+        os.register_at_fork(after_in_child=in_child)
+
     def note(self) -> None:
         """After a call that has succeeded. A file that made one fail is free to be mended."""
-        lines = []
-        for path, is_written in list(self._in_call.items()):
-            path = path if is_written else _source_of(path)
-            # A project that is moved keeps its notes.
-            name = path[len(self._here) :] if path.startswith(self._here) else path
-            known = self._versions.get(name, set())
-            if _WRITTEN in known or known and not is_written or not self._is_data(path, name):
-                continue
-            if version := self._version(path, is_written):
-                self._versions.setdefault(name, set()).add(version)
-                lines.append(json.dumps([name, version]) + "\n")
-        if lines:
-            self._room -= len(lines)
-            self._notes.parent.mkdir(parents=True, exist_ok=True)
-            with open(self._notes, "ab", buffering=0) as notes:
-                notes.write("".join(lines).encode())
-        self._in_call.clear()
+        self._is_noting = True
+        try:
+            new = [pair for use in list(self._in_call.items()) if (pair := self._new_note(*use))]
+            self._room -= len(new)
+            self._notes.add(new)
+            self._in_call.clear()
+        finally:
+            self._is_noting = False
+
+    def _new_note(self, path: str, how: str) -> tuple[str, str] | None:
+        path = path if how == WRITTEN else _source_of(path)
+        # A project that is moved keeps its notes.
+        name = path[len(self._here) :] if path.startswith(self._here) else path
+        known = self._versions.get(name, set())
+        is_settled = WRITTEN in known or known and how not in (WRITTEN, UPDATED)
+        if is_settled or not self._is_data(path, name):
+            return None
+        status = status_of(path)
+        is_new = status is not None and status.st_ctime_ns >= self._step_began
+        if status is None:
+            version = _ABSENT if how == READ and not path.startswith(_LOCAL[:3]) else None
+        elif how == WRITTEN or how == UPDATED and is_new:
+            version = WRITTEN
+        elif is_new or known or stat.S_ISDIR(status.st_mode) != (how == _LISTED):
+            version = None
+        else:
+            version = self._version(path, status)
+        if version is None:
+            return None
+        self._versions.setdefault(name, set()).add(version)
+        return name, version
 
     def _is_data(self, path: str, name: str) -> bool:
         return not (
             path in self._named
             or name.startswith(_SYSTEM)
-            or "/." in f"/{name}"
-            or path.startswith(tuple(f"{folder}/" for folder in self._own))
+            or f"{path}/".startswith(tuple(f"{folder}/" for folder in self._lives.own))
+            # The working folder gets new logs in every launch.
+            or self._here.startswith(f"{path}/")
             or not is_own_file(path)
         )
 
-    def _version(self, path: str, is_written: bool) -> str | None:
-        """None for a file that another host or launch cannot be expected to find the same."""
-        try:
-            status = os.stat(path)
-            if status.st_dev not in (os.stat(self._here).st_dev, os.stat(self._own[0]).st_dev):
-                return None
-        except (OSError, ValueError):
+    def _version(self, path: str, status: os.stat_result) -> str | None:
+        """None for what another host or launch cannot be expected to find the same."""
+        is_elsewhere = status.st_dev not in self._devices
+        if is_elsewhere and path.startswith(_LOCAL):
             return None
-        if is_written:
-            return _WRITTEN
-        # What the script writes gets a new date in every launch, and what the step writes is output.
-        since = _SCRIPT_BEGAN if status.st_size > _CONTENT_BYTES else self._step_began
-        return stamp(path, _CONTENT_BYTES) if status.st_ctime_ns < since else None
+        if stat.S_ISDIR(status.st_mode):
+            return _LISTING + digest(names_in(path))
+        if is_elsewhere and status.st_size > _CONTENT_BYTES:
+            # It may be this host's own copy, with a date of its own.
+            return f"{status.st_size} bytes"
+        return stamp(path, _CONTENT_BYTES)
+
+
+def _uses(event: str, arguments: tuple[Any, ...]) -> list[tuple[str, str]]:
+    """Absolute paths, each with what an audit event does to it."""
+    if event in ("open", "os.rename"):
+        return accesses(event, arguments)
+    if event in ("os.listdir", "os.scandir"):
+        how, words = _LISTED, [] if isinstance(arguments[0], int) else [arguments[0] or "."]
+    elif event in _HANDED_ON:
+        given = arguments[_HANDED_ON[event]] or []
+        texts = [os.fsdecode(it) for it in (given if isinstance(given, (list, tuple)) else [given])]
+        # Not what follows `>`, which the command writes.
+        parts = re.findall(r">+\s*\S+|([^\s'\"<>|;&()=:?,]+)", " ".join(texts))
+        how, words = "handed on", [*texts, *filter(None, parts)][:_WORDS_A_COMMAND]
+    else:
+        return []
+    with suppress(FileNotFoundError):
+        return [(os.path.abspath(os.fsdecode(word)), how) for word in words]
+    return []
 
 
 def _source_of(path: str) -> str:

@@ -3,172 +3,235 @@
 from __future__ import annotations
 
 import errno
+import hashlib
 import os
 import secrets
 import shutil
-import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from itertools import count
 from pathlib import Path
+from typing import Iterator
 
-from ._engine import Place
+from . import _engine
 from ._errors import JobFailed, warn
-from ._result import Result, read_list, refresh_name
+from ._result import LIST, Result, read_list
+from ._runs import Runs, wait_for
+from ._storage import exists, make_folder, names_in, refresh_name, sync
 
 # As long as the engine waits for hosts to start.
 _VOTE_SECONDS = 30
+# Another host's turn at publishing is overdue after this, and the time to read it at this rate.
+_TURN_SECONDS = 5
+_TURN_BYTES_A_SECOND = 50e6
+# Snakemake leaves this in a folder that is a rule's output.
+_TIMESTAMP = ".snakemake_timestamp"
 
 
 class Output:
     """The output folder, as the script found it when the job began.
 
-    Only what was there then may be replaced. A script that was paused must not undo a later one.
+    Only what was there then may be replaced, and only if the state folder says that the job made it.
+    A script that was paused must not undo a later one.
     """
 
-    def __init__(self, path: str, state: str) -> None:
-        self._path, self._state = path, state
-        self._link = Path(state, "published")
-        # Whoever replaces the output renames it to this folder, which is never empty again. So the
-        # rename of a host that comes late fails, as in the engine's `output/replacement.rs`.
-        self._graves = Path(state, "replaced")
-        if not _is_on_one_file_system(os.path.dirname(path), state):
-            self._graves = Path(path).with_name(f".{Path(path).name}.replaced")
-        self._grave = self._graves / str(len(list(self._graves.glob("*/.done"))) + 1)
+    def __init__(self, path: str, state: str, runs: Runs, overwrites: bool) -> None:
+        self._path, self._state, self._runs = Path(path), Path(state), runs
+        self._overwrites = overwrites
+        self._link = self._state / "published"
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        # Whoever replaces an output renames it to a grave, which is named for it and keeps its list
+        # for good. So the rename of a host that comes late fails.
+        self._graves = self._state / "replaced"
+        if self._path.parent.stat().st_dev != self._state.stat().st_dev:
+            self._graves = self._path.with_name(f".{self._path.name}.logstep-{runs.id}")
         self._found = self._list()
-
-    def exists(self) -> bool:
-        """An empty folder, as a workflow manager makes, is none."""
-        refresh_name(self._path)
-        try:
-            return bool(os.listdir(self._path))
-        except FileNotFoundError:
-            return os.path.lexists(self._path)
-        except NotADirectoryError:
-            return True
+        if self._found and not runs.recognise(_digest(self._found)) or self._is_other_folder():
+            raise JobFailed(f"{path} exists and is not this job's output: remove it")
+        if overwrites and self._found:
+            self._check_has_only_its_own()
 
     def note_unfinished(self) -> None:
         """Tells `logstep status` that the script has more to do."""
         self._link.unlink(missing_ok=True)
 
-    def publish(self, last: Result, overwriter: Place | None) -> None:
+    def publish(self, last: Result, run: int, place: _engine.Place) -> None:
         """The first rename wins, and all then check what it put there."""
-        replaces = bool(overwriter and self._found) and self.exists() and not self._holds(last)
-        if replaces or not self.exists():
-            draft = f"{self._path}.{secrets.token_hex(8)}"
-            try:
-                shutil.copytree(last._folder, draft, copy_function=_link_or_copy)
-                _sync(draft)
-                if not _is_copy(draft, last):
-                    raise JobFailed(f"{last._folder} has been damaged or replaced: run this again")
-                if overwriter and replaces:
-                    self._make_room(last, overwriter)
-                os.rename(draft, self._path)
-            except OSError:
-                if (
-                    not self.exists()
-                    or replaces
-                    and self._list() == self._found
-                    and not self._holds(last)
-                ):
-                    raise
-            finally:
-                shutil.rmtree(draft, ignore_errors=True)
-        _sync(os.path.dirname(self._path))
-        published = Result(self._path)
+        launch = place.launch if self._overwrites else None
+        if self._is_due(last):
+            if self._found and self._overwrites:
+                self._await_second_host(last, place)
+            with self._turn(last, place):
+                if self._is_due(last):
+                    if self._runs.last_finished() > run:
+                        raise JobFailed(f"the job of {self._path} has been run again meanwhile")
+                    self._runs.note_output(run, _digest(last._list), launch)
+                    try:
+                        self._put_in_place(last)
+                    except (OSError, JobFailed):
+                        # Unless another host has been quicker.
+                        if self._is_due(last):
+                            raise
+        sync(self._path.parent)
+        published = Result(str(self._path))
         published._check_sizes()
-        if published._content != last._content:
+        if (
+            not self._runs.recognise(_digest(published._list))
+            or published._content != last._content
+        ):
             raise JobFailed(
                 f"{self._path} is from another run, with another result: remove it, or pass "
-                "overwrite=True, and run this script again. Its steps are saved"
+                "overwrite=True, and run this script again"
             )
-        for old in self._graves.glob("*"):
-            _empty(old)
+        self._runs.note_finished(run, launch)
+        self._empty_graves()
         # Another host has done it, or the state folder of a finished job is read-only.
         with suppress(OSError):
             self._link.symlink_to(self._path)
 
-    def _make_room(self, last: Result, place: Place) -> None:
-        self._await_second_host(last, place)
-        with suppress(FileNotFoundError):
-            names = {it for it in os.listdir(self._path) if not it.startswith(".")}
-            if self._list() != self._found:
-                return
-            if extra := names - read_list(self._found).keys() - {"checksums.tsv"}:
-                raise JobFailed(
-                    f"overwrite=True would replace {self._path}, but the job did not write "
-                    f"{min(extra)} in it: move that elsewhere"
-                )
-            self._graves.mkdir(exist_ok=True)
+    def _is_due(self, last: Result) -> bool:
+        """Whether the name is free, or has an output that is to be replaced."""
+        there = self._list()
+        return not there or self._overwrites and there == self._found != last._list
+
+    @contextmanager
+    def _turn(self, last: Result, place: _engine.Place) -> Iterator[None]:
+        """Saves each host from reading the whole output. No harm comes of two at once."""
+        patience = _TURN_SECONDS + sum(last._sizes.values()) / _TURN_BYTES_A_SECOND
+        turn = None
+        for number in () if place.is_alone else count():
+            path = self._state / f"publishing-{_digest(last._list)}-{number}"
+            with suppress(FileExistsError):
+                path.mkdir()
+                turn = path
+                break
+            if wait_for(lambda: not self._is_due(last) or not exists(path), patience):
+                if not self._is_due(last):
+                    break
+        try:
+            yield
+        finally:
+            if turn:
+                turn.rmdir()
+
+    def _put_in_place(self, last: Result) -> None:
+        # Nobody else can reach the draft, though it has the mode and ACL of any new folder here.
+        draft = self._path.with_name(f".{self._path.name}.logstep-{secrets.token_hex(8)}") / "draft"
+        draft.parent.mkdir(0o700)
+        files = [*last._sizes, LIST]
+        try:
+            draft.mkdir()
+            for name in files:
+                _link_or_copy(Path(last._folder, name), draft / name)
+            if (draft / LIST).read_bytes() != last._list:
+                raise JobFailed(f"another run has replaced {last._folder} while this script ran")
             try:
-                os.rename(self._path, self._grave)
+                _engine.verify(draft)
+            except JobFailed as error:
+                raise JobFailed(
+                    f"{error}\nIf {last._folder} has been damaged, remove it and "
+                    f"{last._folder}.state. Then run the script again"
+                ) from None
+            self._inherit_access(draft)
+            sync(draft)
+            if self._overwrites and self._found:
+                self._make_room()
+            os.rename(draft, self._path)
+        finally:
+            if exists(draft):
+                _engine.remove(draft, files)
+            for folder in draft, draft.parent:
+                with suppress(OSError):
+                    folder.rmdir()
+
+    def _inherit_access(self, draft: Path) -> None:
+        """From the folder that it replaces. A launch that was killed may have renamed that aside."""
+        graves = [self._graves / name for name in self._own_graves()]
+        unemptied = [grave for grave in graves if exists(grave / "index.json")]
+        for old in [self._path, *unemptied]:
+            if exists(old):
+                return _engine.copy_access(old, draft)
+
+    def _make_room(self) -> None:
+        _engine.claim(self._graves, self._path)
+        if self._list() != self._found:
+            return
+        self._check_has_only_its_own()
+        grave = self._graves / _digest(self._found)
+        if not exists(grave):
+            try:
+                os.rename(self._path, grave)
                 warn(f"overwrite=True discards the old {self._path}")
             except OSError as error:
-                if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                if error.errno not in (errno.ENOTEMPTY, errno.EEXIST, errno.ENOENT):
                     raise
-        (self._grave / ".done").mkdir(parents=True, exist_ok=True)
-        _sync(self._grave)
-        _sync(self._graves)
+            sync(self._graves)
 
-    def _await_second_host(self, last: Result, place: Place) -> None:
+    def _await_second_host(self, last: Result, place: _engine.Place) -> None:
         """One host may have a wrong mount, or the script of an earlier run."""
         if place.is_alone:
             return
-        votes = Path(self._state, f"votes-{self._grave.name}-{last._content}")
-        votes.mkdir(exist_ok=True)
+        votes = self._state / f"votes-{_digest(self._found + last._list)}"
+        make_folder(votes)
         (votes / place.name).touch()
-        deadline = time.monotonic() + _VOTE_SECONDS
-        while len(os.listdir(votes)) < 2:
-            if time.monotonic() > deadline:
-                (votes / place.name).unlink(missing_ok=True)
-                raise JobFailed(
-                    f"overwrite=True replaces {self._path} only once two hosts have the same result: "
-                    "run the script again. Its steps are saved"
-                )
-            time.sleep(0.1)
+        if not wait_for(lambda: len(names_in(votes)) > 1, _VOTE_SECONDS):
+            (votes / place.name).unlink(missing_ok=True)
+            raise JobFailed(
+                f"overwrite=True replaces {self._path} only once two hosts have the same result: "
+                "run the script again. Its steps are saved"
+            )
 
-    def _holds(self, last: Result) -> bool:
-        return _is_copy(self._path, last)
+    def _own_graves(self) -> list[str]:
+        if not exists(self._graves):
+            return []
+        _engine.claim(self._graves, self._path)
+        return names_in(self._graves)
+
+    def _empty_graves(self) -> None:
+        """Deletes the files that an old output's own list names, and names what else is there."""
+        for name in self._own_graves():
+            grave = self._graves / name
+            held = set(names_in(grave)) - {LIST}
+            if held and _digest(listed := _list_of(grave)) == name:
+                own = held & {*read_list(listed), _TIMESTAMP}
+                _engine.remove(grave, sorted(own))
+                for extra in sorted(held - own):
+                    warn(f"{grave / extra} is kept, since the job did not write it")
+
+    def _check_has_only_its_own(self) -> None:
+        extra = set(names_in(self._path)) - {*read_list(self._found), LIST, _TIMESTAMP}
+        if extra and self._list() == self._found:
+            raise JobFailed(
+                f"overwrite=True would replace {self._path}, but the job did not write "
+                f"{min(extra)} in it: move that elsewhere"
+            )
+
+    def _is_other_folder(self) -> bool:
+        """An empty folder, as a workflow manager makes, is as good as none."""
+        if self._path.is_symlink() or self._path.is_file():
+            return True
+        return not self._found and bool(names_in(self._path)) and not self._list()
 
     def _list(self) -> bytes:
         refresh_name(self._path)
-        try:
-            return Path(self._path, "checksums.tsv").read_bytes()
-        except OSError:
-            return b""
+        return _list_of(self._path)
 
 
-def _is_on_one_file_system(*paths: str) -> bool:
-    return len({os.stat(path).st_dev for path in paths if os.path.exists(path)}) < 2
-
-
-def _is_copy(folder: str, result: Result) -> bool:
+def _list_of(folder: Path) -> bytes:
+    """Empty if there is none."""
     try:
-        copy = Result(folder)
-        copy._check_sizes()
-    except (OSError, ValueError, JobFailed):
-        return False
-    return copy._content == result._content
+        return (folder / LIST).read_bytes()
+    except (FileNotFoundError, NotADirectoryError):
+        return b""
 
 
-def _empty(grave: Path) -> None:
-    """Deletes those files of an old output that its list names."""
-    with suppress(OSError):
-        # Whoever renamed it may not have lived to do this.
-        (grave / ".done").mkdir(exist_ok=True)
-        for name in [*read_list((grave / "checksums.tsv").read_bytes()), "checksums.tsv"]:
-            (grave / name).unlink(missing_ok=True)
+def _digest(checksums: bytes) -> str:
+    return hashlib.sha256(checksums).hexdigest()[:32]
 
 
-def _link_or_copy(source: str, target: str) -> None:
-    try:
-        os.link(source, target)
-    except OSError:
-        shutil.copyfile(source, target)
-        _sync(target)
-
-
-def _sync(path: str | Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def _link_or_copy(source: Path, target: Path) -> None:
+    # A link would keep the group of the state folder.
+    if source.stat().st_gid == target.parent.stat().st_gid:
+        with suppress(OSError):
+            return os.link(source, target)
+    shutil.copyfile(source, target)
+    sync(target)

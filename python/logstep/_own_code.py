@@ -92,7 +92,9 @@ def uses_of(outermost: CodeType) -> Uses:
                 if step.opname == "IMPORT_FROM" or before.argval == "random":
                     rewinds.add((step.argval, "random"))
                 # As opposed to reading a number, such as `options.seed`.
-                elif step.opname == "LOAD_METHOD" or "self" in step.argrepr or step.argval == "seek":
+                elif (
+                    step.opname == "LOAD_METHOD" or "self" in step.argrepr or step.argval == "seek"
+                ):
                     rewinds.add((step.argval, before.argval if before.opname in _LOADS else None))
     if names & {"parse_args", "parse_known_args"}:
         arguments.add(None)
@@ -104,7 +106,7 @@ def imported_by(function: FunctionType) -> Iterator[ModuleType]:
     for module, members, dots in uses_of(function.__code__).imports:
         # If the import fails and the function needs it, the worker will say so.
         with suppress(Exception):
-            if dots or _would_be_own(module.partition(".")[0]):
+            if dots or would_be_own(module):
                 yield __import__(module, function.__globals__, None, members, dots)
 
 
@@ -115,8 +117,11 @@ def _nested(code: CodeType) -> Iterator[CodeType]:
             yield from _nested(constant)
 
 
-def _would_be_own(package: str) -> bool:
-    spec = None if package == "logstep" else importlib.util.find_spec(package)
+def would_be_own(module: str) -> bool:
+    """Whether importing it would give one of the user's own modules."""
+    package, spec = module.partition(".")[0], None
+    with suppress(ImportError, ValueError):
+        spec = None if package == "logstep" else importlib.util.find_spec(package)
     if spec is None:
         return False
     places = [spec.origin] if spec.has_location else spec.submodule_search_locations or ()
@@ -125,6 +130,6 @@ def _would_be_own(package: str) -> bool:
 
 @lru_cache(maxsize=None)
 def is_own_file(path: str | None) -> bool:
-    if path is None or "-packages" in path:
+    if path is None or not {"site-packages", "dist-packages"}.isdisjoint(path.split("/")):
         return False
-    return not path.startswith(sysconfig.get_path("stdlib"))
+    return not path.startswith(f"{sysconfig.get_path('stdlib')}/")

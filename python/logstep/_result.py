@@ -12,13 +12,14 @@ import pickle
 import struct
 import zlib
 from bisect import bisect_right
-from contextlib import suppress
 from itertools import accumulate
 from typing import Any, Iterable, Iterator
 
-from ._errors import JobFailed
+from ._errors import JobFailed, reporting_storage
 from ._keys import Key
+from ._storage import exists, refresh_name
 
+LIST = "checksums.tsv"
 _HEAD = struct.Struct("<II")
 
 
@@ -32,11 +33,13 @@ class Result:
     def __init__(self, folder: str, classes: Iterable[type] = ()) -> None:
         self._folder = folder
         refresh_name(folder)
-        self._list = self._read("checksums.tsv")
+        self._list = self._read(LIST)
         index = json.loads(self._read("index.json"))
         self._sizes = read_list(self._list)
         part_bytes = [size for name, size in self._sizes.items() if name.startswith("part-")]
         self._settings: dict[str, str] = index["settings"]
+        # The digest of the files that its tasks named.
+        self._inputs: str | None = index.get("inputs")
         self._content: str = index["content"]
         # The user's own classes, of which its values may be.
         self._classes = list(classes)
@@ -57,7 +60,7 @@ class Result:
     def _check_sizes(self) -> None:
         for name, size in self._sizes.items():
             path = os.path.join(self._folder, name)
-            if not os.path.exists(path) or os.path.getsize(path) != size:
+            if not exists(path) or os.path.getsize(path) != size:
                 raise JobFailed(
                     f"{path} is missing or of the wrong size: remove {self._folder}, and run the "
                     "script again"
@@ -77,10 +80,11 @@ class Result:
 
     def _records(self, part: int, offset: int, size: int) -> Iterator[memoryview]:
         path = os.path.join(self._folder, f"part-{part:05}")
-        with open(path, "rb") as file:
+        with reporting_storage(), open(path, "rb") as file:
             file.seek(offset)
             data, end = memoryview(file.read(size)), 0
-        if self._read("checksums.tsv") != self._list:
+            is_replaced = self._read(LIST) != self._list
+        if is_replaced:
             raise JobFailed(f"another run has replaced {self._folder} while this script read it")
         while end + _HEAD.size <= len(data):
             length, checksum = _HEAD.unpack_from(data, end)
@@ -96,18 +100,17 @@ class Result:
             )
 
 
-def refresh_name(path: str) -> None:
-    """An NFS client remembers what a name led to, or that it was absent, until its folder is opened."""
-    with suppress(OSError):
-        os.close(os.open(os.path.dirname(path), os.O_RDONLY))
-
-
 def read_list(checksums: bytes) -> dict[str, int]:
     """The size of each file that a `checksums.tsv` names."""
     rows = [line.split("\t") for line in checksums.decode().splitlines() if line[:1] != "#"]
+    if any("/" in name or name in ("", ".", "..") for _, _, name in rows):
+        raise ValueError(f"its {LIST} is not that of a step's result")
     return {name: int(size) for _, size, name in rows}
 
 
 def read(output: str | os.PathLike[str]) -> Result:
-    """The pairs of a finished job's last step, from its output folder."""
+    """The pairs of a finished job's last step, from its output folder.
+
+    They are unpickled, which runs the code of whoever has written that folder.
+    """
     return Result(os.path.abspath(output))

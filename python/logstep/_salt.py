@@ -10,6 +10,7 @@ from __future__ import annotations
 import ast
 import os
 import sys
+from functools import lru_cache
 
 from ._own_code import is_own
 
@@ -40,6 +41,7 @@ def fix() -> None:
     os.execve(sys.executable, command, {**environment, b"PYTHONHASHSEED": b"0"})
 
 
+@lru_cache(maxsize=1)
 def is_fixed() -> bool:
     """Setting the variable in the script itself comes too late."""
     seed = _first_environment().get(b"PYTHONHASHSEED", b"")

@@ -5,6 +5,7 @@ a value. For each call, the node sends a letter and a number in eight bytes:
 
     m  Map this task.
     r  Reduce the frames that follow, up to an empty one.
+    c  Fail unless the step's input files still have this digest.
     i  Fail with an account of how the worker with this id has died.
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
@@ -28,6 +29,7 @@ from ._calls import Failure, Frames, Step
 from ._common import Watch
 from ._dispatcher import Death
 from ._errors import JobFailed
+from ._inputs import Inputs
 from ._opened import Opened
 from ._trail import Trail
 
@@ -74,6 +76,7 @@ class _Leaks:
 def serve(
     step: Step,
     watch: Watch,
+    inputs: Inputs,
     opened: Opened,
     node: socket.socket,
     trail: Trail,
@@ -84,6 +87,7 @@ def serve(
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
+    opened.start()
     worker = os.getpid()
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
@@ -96,12 +100,18 @@ def serve(
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
             trail.at("the reading of its input")
-            for key, value in (
-                step.reduce(_frames(requests), trail) if kind == b"r" else step.map(number, trail)
-            ):
-                out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
-            watch.check()
-            opened.note()
+            if kind == b"c":
+                inputs.check_step(f"{number:016x}")
+            else:
+                is_map = kind == b"m"
+                frames = (
+                    step.map(number, trail) if is_map else step.reduce(_frames(requests), trail)
+                )
+                for key, value in frames:
+                    out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+                watch.check()
+                inputs.check_call(number if is_map else None)
+                opened.note()
         except (Failure, JobFailed) as error:
             problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)
         except Exception as error:

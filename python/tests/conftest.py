@@ -7,6 +7,12 @@ from textwrap import dedent
 import pytest
 
 
+def warnings_in(said):
+    """Apart from the one that every rerun of a finished job gets."""
+    lines = [line for line in said.splitlines() if "warning" in line]
+    return [line for line in lines if "is the output of an earlier run" not in line]
+
+
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)

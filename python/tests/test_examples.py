@@ -54,7 +54,9 @@ def test_the_readmes_example():
     Path("job.py").write_text(readme.split("```python")[1].split("```")[0])
     Path("empty").touch()
     Path("short").write_text("@r\nACGT\n+\nAAAA\n")
-    said = subprocess.check_output([sys.executable, "job.py", "a", "empty", "short", "b"], text=True)
+    said = subprocess.check_output(
+        [sys.executable, "job.py", "a", "empty", "short", "b"], text=True
+    )
     kmers = [read[at : at + 21] for read in reads for at in range(40)]
     kmers = [kmer for kmer in kmers if "N" not in kmer]
     assert said == f"{len(set(kmers))} different 21-mers\n"

@@ -97,7 +97,9 @@ def test_a_change_is_refused_by_name_but_a_comment_is_no_change(run, old, new, n
     reused = [
         f"logstep: step {n} is reused from {os.getcwd()}/out.state/step-{n}\n" for n in (1, 2)
     ]
-    assert run("    # A comment.\n" + TWO_STEPS) == ANSWER + "".join(reused) and not ran()
+    said, _, last = run("    # A comment.\n" + TWO_STEPS).partition("logstep: warning: ")
+    assert said == ANSWER + "".join(reused) and not ran()
+    assert "is the output of an earlier run" in last and last.count("\n") == 1
     assert f"its {named}" in run(TWO_STEPS.replace(old, new), status=1)
 
 

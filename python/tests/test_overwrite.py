@@ -2,12 +2,12 @@
 
 import os
 import random
-import shutil
 import signal
 import subprocess
 import sys
 from itertools import count
 from pathlib import Path
+from textwrap import dedent
 
 import logstep
 from test_faults import await_true, ran
@@ -24,6 +24,7 @@ SCRIPT = """
         pairs = job.run([(0, 1)], map=step("first", lambda n: n + 1))
         pairs = job.run(pairs, map=step("second", lambda n: n * 10))
         pairs = job.run(pairs, map=step("third", lambda n: n + 3))
+        assert "FAIL" not in os.environ
         if os.environ.pop("PAUSE", None):
             open("paused", "w")
             os.kill(os.getpid(), 19)
@@ -46,45 +47,74 @@ def status():
     return os.popen("logstep status out --json").read()
 
 
-def test_an_edit_to_a_step_keeps_those_before_it_and_those_that_it_does_not_change(run):
-    run(SCRIPT)
-    assert "discards" not in run(SCRIPT) and ran_since() == ["first", "second", "third"]
-    assert "step 2 no longer holds, since its `map` changed" in run(EDITED)
-    assert (ran_since(), output()) == (["second", "third"], 43)
-    run(SCRIPT.replace("n * 10", "20 * n"))
-    assert (ran_since(), output()) == (["second"], 43)
-    run(SCRIPT)
-    assert (ran_since(), output()) == (["second", "third"], 23)
+def test_an_edit_to_an_unfinished_job_keeps_the_steps_before_it(run, monkeypatch):
+    monkeypatch.setenv("FAIL", "1")
+    run(SCRIPT, status=1)
+    assert "discards" not in run(SCRIPT, status=1) and ran_since() == ["first", "second", "third"]
+    assert "step 2 no longer holds, since its `map` changed" in run(EDITED, status=1)
+    assert ran_since() == ["second", "third"]
+    monkeypatch.delenv("FAIL")
+    run(EDITED)
+    assert (ran_since(), output()) == ([], 43)
 
+
+def test_a_finished_job_is_run_again_and_that_run_resumes(run, monkeypatch):
+    script = SCRIPT.replace("n + 1", "n + os.path.exists('more')")
+    run(script)
+    Path("more").touch()
+    assert (ran_since(), output()) == (["first", "second", "third"], 13)
+    said = run(script.replace("overwrite=True", "overwrite=False"))
+    assert "is the output of an earlier run" in said and not ran()
+    monkeypatch.setenv("FAIL", "1")
+    run(script, status=1)
+    assert (ran_since(), output()) == (["first", "second", "third"], 13)
+    monkeypatch.delenv("FAIL")
+    run(script)
+    assert (ran_since(), output()) == ([], 23)
+
+
+def test_an_output_that_has_lost_a_part_is_replaced_but_not_with_the_users_files(run):
+    run(SCRIPT)
+    ran_since()
     os.remove("out/part-00000")
     assert '"state":"failed"' in status()
-    Path("out/notes").touch()
-    assert "did not write notes" in run(SCRIPT, status=1)
-    os.remove("out/notes")
+    for name in "notes", ".notes":
+        Path("out", name).touch()
+        assert f"did not write {name}" in run(SCRIPT, status=1) and not ran()
+        Path("out", name).unlink()
     run(SCRIPT)
-    assert (ran_since(), output()) == ([], 23) and '"state":"complete"' in status()
+    assert output() == 23 and '"state":"complete"' in status()
     assert not list(Path("out.state/replaced").glob("*/part-*"))
 
 
-def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_the_new(run):
-    """The steps are the engine's, whose tests kill it likewise. So only the script changes here."""
+def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_the_new(
+    run, monkeypatch
+):
+    """The steps are the engine's, whose tests kill it likewise. So they are saved beforehand."""
     shorter = "\n".join(line for line in SCRIPT.splitlines() if "third" not in line)
     subprocess.run(["cc", "-shared", "-fPIC", "-o", "trip.so", TRIPWIRE], check=True)
+    run(SCRIPT)
+    os.chmod("out", 0o710)
+    with monkeypatch.context() as patch:
+        patch.setenv("FAIL", "1")
+        run(shorter, status=1)
+    subprocess.run("mkdir saved && cp -a out out.state saved", shell=True, check=True)
     seen = set()
+    ran_since()
     for step in count(1):
-        shutil.rmtree("out", ignore_errors=True)
-        shutil.rmtree("out.state/replaced", ignore_errors=True)
-        run(SCRIPT)
-        Path("job.py").write_text(Path("job.py").read_text().splitlines()[0] + "\nif 1:" + shorter)
+        subprocess.run("rm -r out out.state && cp -a saved/* .", shell=True, check=True)
+        Path("job.py").write_text("import logstep, os, sys, time\n" + dedent(shorter))
         trip = f"TRIP_FILE=changes{step} TRIP_SIGN=tripped TRIP_AT={step} TRIP_SIGNAL=9"
         command = ["env", "LD_PRELOAD=./trip.so", *trip.split(), sys.executable, "job.py"]
-        ended = subprocess.run(command, start_new_session=True).returncode
+        ended = subprocess.run(command, start_new_session=True, capture_output=True).returncode
         seen.add(output())
-        run(shorter)
-        assert output() == 20
+        # Once the new one is there, overwrite=True would run the job again.
+        run(shorter.replace("overwrite=True", f"overwrite={output() != 20}"))
+        assert output() == 20 and os.stat("out").st_mode & 0o777 == 0o710
+        assert not list(Path("out.state/replaced").glob("*/part-*"))
         if ended != -signal.SIGKILL:
             break
-    assert (ended, seen, ran()) == (0, {23, None, 20}, ["first", "second", "third"])
+    assert (ended, seen, ran()) == (0, {23, None, 20}, [])
 
 
 def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypatch):
@@ -109,3 +139,15 @@ def test_hosts_overwrite_together_and_never_alone(start):
     late = start(SCRIPT, *options, "host_index=1")
     assert "would discard" in late.communicate(timeout=120)[1]
     assert (ran(), output()) == ([], 43)
+
+
+def test_a_host_that_is_late_at_its_own_launch_does_not_start_the_work_again(start):
+    hosts = "hosts=" + ",".join(f"127.3.{os.getpid() % 255}.{n}" for n in (1, 2))
+    options = hosts, f"port={random.randrange(22000, 24000)}", "start_wait=1s"
+    for index in 0, 1:
+        script = start(SCRIPT, *options, f"host_index={index}")
+        said = script.communicate(timeout=120)[1]
+        assert script.returncode == 0, said
+    assert "come late" in said and ran_since() == ["first", "second", "third"]
+    both = [start(SCRIPT, *options[:2], f"host_index={index}") for index in (0, 1)]
+    assert [it.wait(120) for it in both] == [0, 0] and set(ran()) == {"first", "second", "third"}

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from conftest import warnings_in
 
 
 def write(path, text):
@@ -67,7 +68,7 @@ def test_what_tasks_write_is_not_taken_for_input(run):
     write("log", "started")
     run(script)
     for said in run(script), run(script):
-        assert "is reused" in said and "warning" not in said
+        assert "is reused" in said and not warnings_in(said)
 
 
 def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
@@ -82,11 +83,11 @@ def test_a_bad_file_can_be_mended_while_nothing_is_saved(run):
     assert "is reused" in run(script)
 
 
-# Another program reads the file, so that a change in it is not refused.
+# Another program finds the file by itself, so that a change in it is not refused.
 COPY = """
     import subprocess
     with logstep.Job("out", state=sys.argv[1], nodes=int(sys.argv[2]), threads=1) as job:
-        job.run(range(50), map=lambda n: [(n, subprocess.check_output(["cat", "data"]))])
+        job.run(range(50), map=lambda n: [(n, subprocess.check_output("cat dat[a]", shell=True), "data")[:2]])
 """
 
 
@@ -107,7 +108,7 @@ def test_an_old_output_does_not_pass_for_that_of_another_state_folder(run):
     assert "is not this job's output" in run(COPY, "second", "1", status=1)
     os.rename("out", "aside")
     run(COPY, "second", "1")
-    assert "with another result" in run(COPY, "first", "1", status=1)
+    assert "is not this job's output" in run(COPY, "first", "1", status=1)
 
 
 @pytest.mark.parametrize(
@@ -174,15 +175,16 @@ def test_a_changed_file_that_a_function_opened_is_refused_or_read_again(run, use
 def test_a_step_is_done_again_when_the_files_that_an_earlier_one_wrote_for_it_change(run):
     script = """
         def make(n):
-            with open(f"made{n}", "w") as file: file.write(sys.argv[1])
+            with open(f"made{n}", "w") as file: file.write(sys.argv[1] * 1_000_000)
             yield n, f"made{n}"
         with logstep.Job("out", threads=1, overwrite=True) as job:
             paths = job.run([1], map=make)
-            print(list(job.run(paths, map=lambda pair: [(0, open(pair[1]).read())])))
+            print(list(job.run(paths, map=lambda pair: [(0, open(pair[1]).read(3))])))
+            sys.exit(3)
     """
-    run(script, "old")
-    assert run(script, "new").startswith("[(0, 'new')]")
-    assert run(script, "new").count("is reused") == 2
+    run(script, "old", status=3)
+    assert run(script, "new", status=3).startswith("[(0, 'new')]")
+    assert run(script, "new", status=3).count("is reused") == 2
 
 
 def test_files_that_functions_read_and_then_write_or_remove_do_not_stop_a_rerun(run):
@@ -201,7 +203,7 @@ def test_files_that_functions_read_and_then_write_or_remove_do_not_stop_a_rerun(
 
 
 @pytest.mark.parametrize("task, path", [("'s'", "in/chrs.txt"), ("1", "in/chr1.txt")])
-def test_a_change_in_a_file_whose_path_is_built_for_a_program_gets_a_warning(run, task, path):
+def test_a_change_in_a_file_whose_path_is_built_for_a_program_is_refused(run, task, path):
     script = f"""
         import subprocess
         def read(it): yield 0, subprocess.check_output(["cat", f"in/chr{{it}}.txt"])
@@ -210,9 +212,9 @@ def test_a_change_in_a_file_whose_path_is_built_for_a_program_gets_a_warning(run
     write(path, "old")
     run(script)
     write("in/other.txt", "new")
-    assert "warning" not in run(script)
+    assert not warnings_in(run(script))
     write(path, "new")
-    assert f"warning: the file {path} is not as it was" in run(script)
+    assert f"its `map` changed ({path})" in run(script, status=1)
 
 
 def test_a_change_inside_a_ufunc_is_refused(run):

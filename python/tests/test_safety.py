@@ -1,8 +1,10 @@
 """A script reads, replaces and deletes only what is its own."""
 
 import os
+import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -30,3 +32,119 @@ def test_a_stranger_who_holds_the_workers_socket_is_not_taken_for_a_worker():
         said = subprocess.run(step.split(), stderr=subprocess.PIPE, text=True).stderr
         stranger.kill()
     assert "another user has taken their socket" in said and not Path("out").exists()
+
+
+SCRIPT = """
+    with logstep.Job(sys.argv[1], state=sys.argv[2], threads=1, overwrite=True) as job:
+        job.run(range(9), map=lambda n: [(n, "x" * 100)])
+        assert "FAIL" not in os.environ
+"""
+
+
+def mode_of(path):
+    return os.stat(path).st_mode & 0o7777
+
+
+@pytest.fixture
+def elsewhere():
+    """A folder on another file system."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+@pytest.mark.parametrize(
+    "spoil, refusal",
+    [
+        pytest.param(f"chown {STRANGER} state", "belongs to another account", marks=needs_root),
+        ("chmod g+w state", "can write in"),
+        ("mv state theirs && ln -s theirs state", "is a link"),
+        ("rm -r state/runs", "neither empty nor"),
+    ],
+)
+def test_no_step_is_taken_from_a_state_folder_that_is_not_the_users_own(run, spoil, refusal):
+    script = SCRIPT.replace("overwrite=True", "")
+    run(script, "out", "state")
+    subprocess.run(f"rm -r out && {spoil}", shell=True, check=True)
+    said = run(script, "out", "state", status=1)
+    assert refusal in said and "reused" not in said
+
+
+@pytest.mark.parametrize("paths", [("out", "out/state"), ("state/out", "state")])
+def test_the_output_and_the_state_folder_do_not_lie_within_each_other(run, paths):
+    assert "lies inside" in run(SCRIPT, *paths, status=1)
+
+
+def test_a_planted_grave_deletes_nothing(run, elsewhere):
+    Path("thesis").touch()
+    Path("state").mkdir()
+    for grave in elsewhere / ".out.replaced/1", Path("state/replaced/1"):
+        if "state" in grave.parts:
+            run(SCRIPT, "out", "state")
+        grave.mkdir(parents=True)
+        (grave / "checksums.tsv").write_text(f"0\t0\t{os.getcwd()}/thesis\n")
+    for _ in range(2):
+        run(SCRIPT, "out", "state")
+        run(SCRIPT, elsewhere / "out", "other")
+    assert Path("thesis").exists() and not list(elsewhere.glob(".*/*/part-*"))
+
+
+def test_the_output_of_another_job_and_a_copy_of_its_own_are_not_replaced(run):
+    run(SCRIPT, "theirs", "their-state")
+    run(SCRIPT, "out", "state")
+    shutil.copytree("out", "copy")
+    for other in "theirs", "copy":
+        assert "is not this job's output" in run(SCRIPT, other, "state", status=1)
+
+
+def test_saved_work_is_private_and_an_output_keeps_the_access_of_the_folder_before_it(run):
+    run("    os.umask(0o002)" + SCRIPT, "out", "state")
+    assert (mode_of("state"), mode_of("out")) == (0o700, 0o775)
+    os.mkdir("empty")
+    group = STRANGER if os.geteuid() == 0 else os.getegid()
+    for output, state in ("out", "state"), ("empty", "other"):
+        os.chown(output, -1, group)
+        os.chmod(output, 0o2750)
+        run(SCRIPT, output, state)
+        assert (mode_of(output), os.stat(output).st_gid) == (0o2750, group)
+
+
+def test_a_damaged_step_is_not_published(run, monkeypatch):
+    monkeypatch.setenv("FAIL", "1")
+    run(SCRIPT, "out", "state", status=1)
+    monkeypatch.delenv("FAIL")
+    part = Path("state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"x", b"y", 1))
+    assert "has been damaged" in run(SCRIPT, "out", "state", status=1)
+    assert sorted(os.listdir()) == ["job.py", "state"]
+    os.system("rm -r state/step-1 state/step-1.state")
+    run(SCRIPT, "out", "state")
+
+
+@pytest.mark.parametrize("call", ["os.stat", "os.listdir"])
+def test_an_error_of_storage_is_not_taken_for_a_missing_input(run, call, monkeypatch):
+    script = f"""
+        real = {call}
+        def failing(path=".", **options):
+            if str(path) == "in" and "BROKEN" in os.environ: raise OSError(5, "Input/output error")
+            return real(path, **options)
+        {call} = failing
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            job.run(["in"], map=lambda it: [(0, 0)])
+            sys.exit(3)
+    """
+    os.mkdir("in")
+    Path("in/data").touch()
+    run(script, status=3)
+    monkeypatch.setenv("BROKEN", "1")
+    said = run(script, status=1)
+    assert "Input/output error" in said and "discards" not in said
+
+
+def test_a_script_does_not_go_on_in_a_state_folder_that_has_been_replaced(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, 0)])
+            os.rename("out.state", "aside"), os.mkdir("out.state")
+            job.run([(0, 0)])
+    """
+    assert "no longer the state folder" in run(script, status=1) and not os.listdir("out.state")

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from conftest import warnings_in
 from test_faults import processes_in_this_folder, ran
 
 
@@ -99,7 +100,7 @@ NUMBERS_A_SET = """
 def test_a_set_has_the_same_order_in_every_run(run, monkeypatch):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     assert run(NUMBERS_A_SET, "out") == run(NUMBERS_A_SET, "other")
-    assert "warning" not in run(NUMBERS_A_SET, "out")
+    assert not warnings_in(run(NUMBERS_A_SET, "out"))
 
 
 @pytest.mark.parametrize("use, status", [("list(set(WORDS))", 1), ("'a' in {'a', 'b'}", 0)])
@@ -108,12 +109,10 @@ def test_a_script_that_imports_late_is_not_started_twice_nor_mixes_two_orders(
 ):
     def run(steps):
         script = "open('ran', 'a').write('script\\n')\nimport logstep, sys\nif 1:" + NUMBERS_A_SET
-        script = script.replace("print(list(", f"for _ in range({steps}): print(list(")
+        script = script.replace("print(list(", "for _ in sys.argv[2]: print(list(")
         Path("job.py").write_text(script.replace("list(set(WORDS))", use))
-        return (
-            os.system(f"{sys.executable} job.py out 2>said; status=$?; rm -r out; exit $status")
-            >> 8
-        )
+        command = f"{sys.executable} job.py out {'x' * steps} 2>said"
+        return os.system(f"{command}; status=$?; rm -r out; exit $status") >> 8
 
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     assert (run(steps=1), run(steps=1), ran()) == (0, 0, ["script"] * 2)

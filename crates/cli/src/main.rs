@@ -7,6 +7,7 @@ mod command {
     pub mod demo;
     pub mod index;
     pub mod logs;
+    pub mod python_folder;
     pub mod python_host;
     pub mod python_step;
     pub mod score;
@@ -44,6 +45,7 @@ enum Command {
     Index(command::index::Args),
     Score(command::score::Args),
     Bench(command::bench::Args),
+    PythonFolder(command::python_folder::Args),
     PythonHost(command::python_host::Args),
     PythonStep(command::python_step::Args),
     Completions(command::completions::Args),
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
         Command::Index(args) => args.run(),
         Command::Score(args) => args.run(),
         Command::Bench(args) => args.run(),
+        Command::PythonFolder(args) => args.run(),
         Command::PythonHost(args) => args.run(),
         Command::PythonStep(args) => args.run(),
         Command::Completions(args) => args.run(),

@@ -59,3 +59,5 @@ pub use logstep_api::{self as job, Job};
 pub use logstep_launcher::options::{self, ClusterOptions};
 pub use output::{Verification, check_sizes, verify};
 pub use run::run;
+#[doc(hidden)]
+pub use state::ownership;

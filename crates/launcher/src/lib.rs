@@ -111,6 +111,17 @@ pub fn was_absent(options: &ClusterOptions, missing: &str) -> Result<bool> {
     Ok(missing.contains(&names[index]) && !names.iter().all(|name| missing.contains(name)))
 }
 
+/// What all processes that were started with this one have in common, and its number among them.
+/// Launches with one `--hosts` cannot be told apart.
+pub fn launch_and_rank(options: &ClusterOptions) -> Result<Option<(u64, usize)>> {
+    let Some(hosts) = &options.hosts else {
+        return Ok(launched(options).map(|task| (task.job, task.rank as usize)));
+    };
+    let HostEntry { names, index, .. } =
+        roster::from_list(hosts, options.host_index, options.port)?;
+    Ok((names.len() > 1).then(|| (xxhash_rust::xxh3::xxh3_64(names.join(",").as_bytes()), index)))
+}
+
 /// The number of hosts in the Slurm allocation that this process runs in, if it does.
 pub fn allocated_hosts() -> Option<usize> {
     std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok()

@@ -15,10 +15,14 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
+        let (launch, rank) = logstep_launcher::launch_and_rank(&self.cluster)?.unzip();
         let place = serde_json::json!({
             "is_first": logstep_launcher::is_first(&self.cluster)?,
             "is_alone": logstep_launcher::host_number(&self.cluster).is_none(),
             "name": logstep_launcher::host_name(&self.cluster),
+            "launch": launch.map(|it| format!("{it:016x}")),
+            "rank": rank.unwrap_or_default(),
+            "start_wait": self.cluster.start_wait.as_secs_f64(),
         });
         println!("{place}");
         Ok(ExitCode::SUCCESS)

@@ -61,3 +61,8 @@ fn meaning() {
 fn safety() {
     pytest("test_safety.py");
 }
+
+#[test]
+fn resumes() {
+    pytest("test_resumes.py");
+}

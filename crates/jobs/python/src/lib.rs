@@ -8,13 +8,15 @@ mod borders;
 mod worker;
 
 use std::{
+    fs,
     io::Write,
     path::{Path, PathBuf},
     thread,
 };
 
+use anyhow::Context as _;
 use logstep_api::{
-    Context, Emit, Finish, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
+    Context, Emit, Finish, Input, Job, Pairs, Part, Plan, Result, Setting, TaskId, WrittenPart,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -54,6 +56,9 @@ pub struct Options {
     /// NAME=DIGEST of something that the work depends on. Names that start with `reduce` are the reducer's
     #[arg(long)]
     setting: Vec<String>,
+    /// A JSON file with the digest of the files that tasks name, and a row for each range of tasks
+    #[arg(long)]
+    inputs: Option<PathBuf>,
     /// The digest of the Python module
     #[arg(long)]
     module: String,
@@ -87,7 +92,16 @@ impl Job for Step {
     }
 
     fn plan(&self) -> Result<Plan> {
-        Ok(Plan::new(self.options.tasks))
+        let mut plan = Plan::new(self.options.tasks);
+        let Some(table) = &self.options.inputs else { return Ok(plan) };
+        let table = fs::read(table).context("cannot read the script's list of inputs")?;
+        let (digest, rows): (String, Vec<(String, String, u64, u64)>) =
+            serde_json::from_slice(&table)?;
+        let input =
+            |(name, version, start, end)| Input { name, version, bytes: 0, tasks: start..end };
+        plan.inputs = rows.into_iter().map(input).collect();
+        plan.data = digest.into_bytes();
+        Ok(plan)
     }
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
@@ -129,11 +143,18 @@ impl Job for Step {
         Ok(postcard::to_stdvec(&(borders.thinned(), content))?)
     }
 
-    fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
+    fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
+        // Each host has checked its tasks against its own view of the files, and not the plan's.
+        let inputs = str::from_utf8(cx.plan_data())?;
+        if !inputs.is_empty() {
+            let check = Request::Check { inputs: u64::from_str_radix(inputs, 16)? };
+            self.workers.call(check, cx, |_, replies| replies.each(|_, _| Ok(())))?;
+        }
         let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
+            "inputs": (!inputs.is_empty()).then_some(inputs),
             "content": format!("{content:032x}"),
             "task_starts": borders.task_starts(),
         });

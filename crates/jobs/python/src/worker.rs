@@ -46,6 +46,10 @@ pub enum Request {
         task: u64,
     },
     Reduce,
+    /// Fail unless the step's input files still have this digest.
+    Check {
+        inputs: u64,
+    },
     /// Fail with an account of how another worker has died.
     Inquest {
         pid: u32,
@@ -83,8 +87,12 @@ impl Workers {
         cx: &Context,
         converse: impl FnOnce(Requests, Replies) -> Result<()>,
     ) -> Result<()> {
-        let is_new =
-            |it: &Worker| !matches!(request, Request::Map { task } if it.mapped.contains(&task));
+        let is_new = |it: &Worker| match request {
+            Request::Map { task } => !it.mapped.contains(&task),
+            // A function may have left its worker in another folder.
+            Request::Check { .. } => false,
+            Request::Reduce | Request::Inquest { .. } => true,
+        };
         let idle = self.idle.lock().unwrap_or_else(PoisonError::into_inner).pop();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         match worker.call(request, cx, converse) {
@@ -131,6 +139,7 @@ impl Worker {
                 (b'm', task, None)
             }
             Request::Reduce => (b'r', 0, Some(CpuWatch::new(self.pid))),
+            Request::Check { inputs } => (b'c', inputs, Some(CpuWatch::new(self.pid))),
             Request::Inquest { pid } => (b'i', pid.into(), None),
         };
         let (mut stream, mut retires) = (&self.stream, false);

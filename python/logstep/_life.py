@@ -1,0 +1,66 @@
+"""Until when a job has been at work, by the file server's clock. What changed later, it did not change."""
+
+from __future__ import annotations
+
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Callable, Iterable, NamedTuple
+
+from ._storage import names_in, status_of
+
+SCRIPT_BEGAN = time.time_ns()
+# A leader changes its state folder every second. Workers may outlast the last change by this much.
+_SIGN_SECONDS = 2
+_UNSEEN_NS = 10 * 10**9
+
+
+class Life(NamedTuple):
+    """The last sign of it."""
+
+    date: float
+    # Nobody has marked its end, so it went on for a moment.
+    was_cut_short: bool
+
+    def covers(self, date: int, is_lenient: bool) -> bool:
+        return date <= self.date + _UNSEEN_NS * (is_lenient and self.was_cut_short)
+
+
+class Lives:
+    """As one step sees them. `own` are the job's state folder and its output."""
+
+    def __init__(self, state: str, output: str, step: int, is_alone: Callable[[], bool]) -> None:
+        self._is_alone = is_alone
+        self.state, self.own, self._step = state, (state, output), step
+
+    def mark(self, what: str) -> None:
+        """`step` when this step's workers have ended, and `script` if it was the script's latest."""
+        # Without it, the job seems to have been cut short.
+        with suppress(OSError):
+            Path(self.state, "inputs", f"{what}-{self._step}.ended").touch()
+
+    def last(self, has_just_run: bool = False) -> tuple[Life, Life]:
+        """Of this step, and of the script from this step on."""
+        if has_just_run:
+            return Life(float("inf"), False), Life(float("inf"), False)
+        later = [self._step]
+        while status_of(Path(self.state, f"step-{later[-1] + 1}.state")):
+            later.append(later[-1] + 1)
+        return self._of([self._step], ["step"]), self._of(later, ["step", "script"])
+
+    def await_next_sign(self) -> None:
+        """Other scripts may be at work, and have yet to show it."""
+        if self.last()[1].was_cut_short or not self._is_alone():
+            time.sleep(_SIGN_SECONDS)
+
+    def _of(self, steps: list[int], marks: list[str]) -> Life:
+        folders = [Path(self.state, f"step-{step}.state") for step in steps]
+        worked = _latest(folder / name for folder in folders for name in names_in(folder))
+        ended = _latest(
+            Path(self.state, "inputs", f"{what}-{step}.ended") for step in steps for what in marks
+        )
+        return Life(max(worked, ended), worked > ended)
+
+
+def _latest(paths: Iterable[Path]) -> int:
+    return max((it.st_mtime_ns for it in map(status_of, paths) if it), default=0)

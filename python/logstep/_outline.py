@@ -1,0 +1,182 @@
+"""A coarse comparison of the user's own source, for what no fingerprint can follow.
+
+Code may reach a step by ways that have no name in it: a setting in a package, a class that is
+unpickled or registered, a cache, a compiled module. So all that the script has run so far counts,
+and every module of the user's that it has loaded, apart from this:
+
+- comments, documentation and layout;
+- the options of a `Job`, and the functions that are given to `run`, which have fingerprints;
+- definitions of functions, constants and imports that nothing else mentions but those.
+
+So a later step can be mended, or a reducer changed, without the loss of earlier work.
+"""
+
+from __future__ import annotations
+
+import ast
+import hashlib
+import re
+import sys
+from pathlib import Path
+from typing import Any, Iterator, NamedTuple
+
+from ._own_code import is_own, would_be_own
+from ._storage import digest, stamp
+
+_FUNCTIONS = "map", "combine", "reduce"
+
+
+class _Piece(NamedTuple):
+    """A statement, or the head of a compound one."""
+
+    # It counts only if these are mentioned: what it defines, and the functions that it lies in.
+    needs: tuple[str, ...]
+    # The first line of the function that it lies in, or 0.
+    scope: int
+    line: int
+    text: str
+    mentions: frozenset[str]
+
+
+# By path. A file counts as it was when it was first seen, since it may be edited while the script runs.
+_SOURCES: dict[str, Any] = {}
+
+
+def read_sources() -> dict[str, str]:
+    """The path of each of the user's own modules that is loaded."""
+    paths = {}
+    for name, module in list(sys.modules.items()):
+        path = getattr(module, "__dict__", {}).get("__file__")
+        if isinstance(path, str) and is_own(name) and Path(path).is_file():
+            paths[name] = path
+            if path not in _SOURCES:
+                _SOURCES[path] = (
+                    Path(path).read_bytes()
+                    if path.endswith(".py") or name == "__main__"
+                    else stamp(path, 1 << 30)
+                )
+    return paths
+
+
+class Outline:
+    """Of one job's script, from step to step."""
+
+    def __init__(self) -> None:
+        # The furthest line at which each function has been seen.
+        self._reached: dict[tuple[str, int], int] = {}
+
+    def digests(self) -> dict[str, str]:
+        """For each module, as far as the caller has come."""
+        ends, running = self._ends()
+        modules = {
+            name: [it for it in _pieces(path) if it.line <= ends.get((path, it.scope), it.line)]
+            for name, path in read_sources().items()
+        }
+        mentioned, waiting = running, [piece for pieces in modules.values() for piece in pieces]
+        while counted := [it for it in waiting if mentioned.issuperset(it.needs)]:
+            waiting = [it for it in waiting if not mentioned.issuperset(it.needs)]
+            mentioned = mentioned.union(*(it.mentions for it in counted))
+        return {
+            name: digest([it.text for it in pieces if mentioned.issuperset(it.needs)])
+            for name, pieces in modules.items()
+        }
+
+    def _ends(self) -> tuple[dict[tuple[str, int], int], set[str]]:
+        """The line at which each scope is that is running for the first time, and all their names."""
+        ends, running, frame = {}, set(), sys._getframe()
+        while frame := frame.f_back:
+            is_module = frame.f_code.co_name == "<module>"
+            scope = frame.f_globals.get("__file__"), 0 if is_module else frame.f_code.co_firstlineno
+            is_first_time = is_module or frame.f_lineno > self._reached.get(scope, 0)
+            self._reached[scope] = frame.f_lineno if is_first_time else sys.maxsize
+            ends[scope] = max(ends.get(scope, 0), self._reached[scope])
+            running.add(frame.f_code.co_name)
+        return ends, running
+
+
+def _pieces(path: str) -> list[_Piece]:
+    if not isinstance(source := _SOURCES[path], list):
+        try:
+            _SOURCES[path] = list(
+                _split(ast.parse(source if type(source) is bytes else "?").body, (), 0)
+            )
+        except (SyntaxError, ValueError):
+            # It is compiled.
+            whole = hashlib.sha256(repr(source).encode()).hexdigest()
+            _SOURCES[path] = [_Piece((), 0, 0, whole, frozenset())]
+    return _SOURCES[path]
+
+
+def _split(statements: list[Any], needs: tuple[str, ...], scope: int) -> Iterator[_Piece]:
+    for node in statements:
+
+        def piece(parts: Any, *defined: str, mentions: tuple[str, ...] = ()) -> _Piece:
+            found = set(mentions)
+            text = digest([type(node).__name__, _plain(parts, found)])
+            return _Piece((*needs, *defined), scope, node.lineno, text, frozenset(found))
+
+        if isinstance(node, ast.FunctionDef) and not node.decorator_list and _is_inert(node.args):
+            yield piece([node.name, node.args], node.name)
+            yield from _split(node.body, (*needs, node.name), node.lineno)
+        elif isinstance(node, (ast.Import, ast.ImportFrom)):
+            for alias in node.names:
+                module = getattr(node, "module", None) or alias.name
+                if alias.name == "*" or getattr(node, "level", 0) or would_be_own(module):
+                    yield piece(module, mentions=())
+                name = alias.asname or alias.name.partition(".")[0]
+                yield piece([module, alias.name, name], name, mentions=(alias.name,))
+        elif isinstance(node, ast.Assign) and (names := _defined_by(node)):
+            yield from (piece(node, name) for name in names)
+        elif isinstance(node, (ast.If, ast.With)):
+            yield piece(node.test if isinstance(node, ast.If) else node.items)
+            for branch in node.body, getattr(node, "orelse", []):
+                for it in _split(branch, needs, scope):
+                    yield it._replace(text=digest([it.text, branch is node.body]))
+        elif not _is_documentation(node):
+            yield piece(node)
+
+
+def _defined_by(node: ast.Assign) -> list[str]:
+    """The variables to which it gives a value without calling anything."""
+    targets = [it for target in node.targets for it in getattr(target, "elts", [target])]
+    is_plain = all(isinstance(it, ast.Name) for it in targets) and _is_inert(node.value)
+    return [it.id for it in targets] if is_plain else []
+
+
+def _is_inert(node: ast.AST) -> bool:
+    if isinstance(node, ast.Lambda):
+        return _is_inert(node.args)
+    calls = isinstance(node, (ast.Call, ast.NamedExpr))
+    return not calls and all(map(_is_inert, ast.iter_child_nodes(node)))
+
+
+def _is_documentation(node: Any) -> bool:
+    return isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant)
+
+
+def _plain(node: Any, mentions: set[str]) -> list[str]:
+    """What counts of some code, in strings. Adds the names that it mentions, in strings too."""
+    words, stack = [], [node]
+    while stack:
+        node = stack.pop()
+        if isinstance(node, list):
+            kept = [it for it in node if not _is_documentation(it)]
+            words.append(str(len(kept)))
+            stack += kept
+        elif isinstance(node, ast.AST):
+            words.append(type(node).__name__)
+            fields = dict(ast.iter_fields(node))
+            callee = getattr(node, "func", None)
+            callee = getattr(callee, "attr", getattr(callee, "id", None))
+            if callee == "Job":
+                fields.update(args=[], keywords=[])
+            elif callee == "run":
+                fields["keywords"] = [it for it in node.keywords if it.arg not in _FUNCTIONS]
+            elif isinstance(node, (ast.Name, ast.Attribute)):
+                mentions.add(fields.get("id") or node.attr)
+            elif isinstance(node, ast.Constant) and isinstance(node.value, str):
+                mentions.update(re.findall(r"\w+", node.value))
+            stack += fields.values()
+        else:
+            words.append(repr(node))
+    return words

@@ -1,0 +1,104 @@
+"""A script's state folder, and which run of the job a launch belongs to.
+
+A *run* lasts from the first step to the output, over any number of launches. A function may depend
+on more than logstep can compare, so `overwrite=True` on a finished job begins a new one. Its number is
+a setting of every step, and so the engine does each again.
+
+    runs/id             Tells this state folder from a later one of the same name.
+    runs/N.begun        A script has set out to run the job again.
+    runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
+    runs/N.finished     The launch that has published it.
+    runs/N.left/RANK    This script of that launch has ended, so whoever has its rank is a new one.
+"""
+
+from __future__ import annotations
+
+import os
+import secrets
+import time
+from pathlib import Path
+from typing import Callable
+
+from . import _engine
+from ._errors import JobFailed
+from ._storage import exists, make_folder, names_in, recall, refresh_name, remember
+
+
+class Runs:
+    """Claims the state folder, before anything in it is read."""
+
+    def __init__(self, state: str, output: str) -> None:
+        self._folder = Path(state, "runs")
+        _engine.claim(Path(state), output)
+        self._output = os.path.relpath(os.path.realpath(output), os.path.realpath(state))
+        is_empty = all(name.startswith(".logstep-draft-") for name in names_in(state))
+        if not is_empty and not exists(self._folder):
+            raise JobFailed(f"{state} is neither empty nor a script's state folder: choose another")
+        self.id: str = remember(self._folder / "id", secrets.token_hex(8))
+
+    def check_folder(self) -> None:
+        if not exists(self._folder / "id") or recall(self._folder / "id") != self.id:
+            raise JobFailed(
+                f"{self._folder.parent} is no longer the state folder that this script began with: "
+                "check this host's mount, and run the script again"
+            )
+
+    def choose(self, overwriter: _engine.Place | None, run_of_first_step: Callable[[], int]) -> int:
+        """The number of the run that this script takes part in."""
+        last = self.last_finished()
+        sign = self._folder / f"{last + 1}.begun"
+
+        def has_begun() -> bool:
+            refresh_name(sign)
+            return exists(sign)
+
+        if not last:
+            return 1
+        if not overwriter:
+            # One host may have wished for a new run, and found no other to agree.
+            return max(last, run_of_first_step()) if has_begun() else last
+        # A host that is late cannot tell its own launch from the next. The others can.
+        if self._may_be_late(last, overwriter) and not wait_for(has_begun, overwriter.start_wait):
+            return last
+        remember(sign, None)
+        return last + 1
+
+    def last_finished(self) -> int:
+        names = (name.partition(".") for name in names_in(self._folder))
+        return max((int(number) for number, _, kind in names if kind == "finished"), default=0)
+
+    def note_output(self, run: int, list_digest: str, launch: str | None) -> None:
+        remember(self._folder / f"{run}.output-{list_digest}", [self._output, launch])
+
+    def recognise(self, list_digest: str) -> bool:
+        """Whether the job has put this output in place. Its run is then finished, if it was not yet."""
+        for name in names_in(self._folder):
+            if name.endswith(f".output-{list_digest}"):
+                output, launch = recall(self._folder / name)
+                if output == self._output:
+                    self.note_finished(int(name.partition(".")[0]), launch)
+                    return True
+        return False
+
+    def note_finished(self, run: int, launch: str | None) -> None:
+        remember(self._folder / f"{run}.finished", launch)
+
+    def note_leaving(self, run: int, overwriter: _engine.Place) -> None:
+        if overwriter.launch:
+            make_folder(self._folder / f"{run}.left")
+            (self._folder / f"{run}.left" / str(overwriter.rank)).touch()
+
+    def _may_be_late(self, run: int, place: _engine.Place) -> bool:
+        is_its_launch = place.launch and place.launch == recall(self._folder / f"{run}.finished")
+        return bool(is_its_launch) and not exists(self._folder / f"{run}.left" / str(place.rank))
+
+
+def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
+    """Thousands of hosts may do this, so each looks ever less often."""
+    began = time.monotonic()
+    while not condition():
+        waited = time.monotonic() - began
+        if waited > seconds:
+            return False
+        time.sleep(min(0.01 + waited / 4, 2))
+    return True

@@ -1,0 +1,226 @@
+"""An unchanged job resumes, a mended input costs its own tasks, and no resume mixes two versions."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from test_faults import await_true, processes_in_this_folder, ran
+from test_reruns import write
+
+# Task 0 is saved, and task 1 fails until it may go on.
+HALF = """
+def mapper(n):
+    assert n == 0 or os.path.exists("go")
+    yield n, f(n)
+with logstep.Job("out", threads=1, keep_going=True) as job:
+    print(list(job.run([0, 1], map=mapper)))
+"""
+
+
+def stop_edit_and_resume(run, definitions, edit, status=1):
+    run(definitions + HALF, status=1)
+    assert saved_tasks() == 1
+    edit()
+    Path("go").touch()
+    return run(definitions + HALF, status=status)
+
+
+def saved_tasks():
+    return json.loads(os.popen("logstep status out.state --json").read() or "{}").get("saved_tasks")
+
+
+def replace_in(path, old, new):
+    write(path, Path(path).read_text().replace(old, new))
+
+
+@pytest.mark.parametrize(
+    "module, use",
+    [
+        # Nothing names the class or the accessor. The value is in a cache, or in a package.
+        ("class M:\n def k(self): return 111\nP = pickle.dumps(M())", "pickle.loads(m.P).k()"),
+        ("def k(): return 111\nos.k = k", "os.k()"),
+        ("K = 111\nwarm = functools.lru_cache(lambda: os.k)\nos.k = K\nwarm()", "m.warm()"),
+        ("K = 111", "'{it.K}'.format(it=m)"),
+    ],
+)
+def test_an_edit_to_a_module_is_refused_however_the_step_reaches_it(run, module, use):
+    write("work-packages/m.py", f"import functools, os, pickle\n{module}")
+    script = f"sys.path.append('work-packages')\nimport m, pickle\nf = lambda n: {use}"
+    edit = lambda: replace_in("work-packages/m.py", "111", "2222")
+    assert "map: " in stop_edit_and_resume(run, script, edit).splitlines()[-2]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "K = '111'\nos.environ['K'] = K\nf = lambda n: os.path.expandvars('$K')",
+        "W = [111]\nf = lambda n: eval('W[0]')",
+        "D = dict.fromkeys(sorted(['111', '2']) + ['111', '2222'])\nf = lambda n: list(D)",
+    ],
+)
+def test_an_edit_to_the_script_is_refused_however_the_step_reaches_it(run, script):
+    run(script + HALF, status=1)
+    Path("go").touch()
+    assert "JobFailed" in run(script.replace("111", "2222", 1) + HALF, status=1)
+
+
+def test_a_module_that_is_passed_as_data_counts_by_its_variables(run):
+    write("config.py", "")
+    script = """
+        import config
+        config.K = sys.argv[1]
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n, it: [(n, it.K)], shared=config)
+    """
+    run(script, "1")
+    assert "its `shared` changed (config.K)" in run(script, "2", status=1)
+
+
+def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_work(run):
+    script = """
+        NODES = 1
+        def first(n):
+            open("ran", "a").write("first\\n")
+            yield n, n
+        def second(pair):
+            open("ran", "a").write("second\\n")
+            yield pair
+        def helper(values): return BAD
+        def main():
+            with logstep.Job("out", nodes=NODES, threads=1, save_every="1ms") as job:
+                pairs = job.run([0], map=first)
+                print(list(job.run(pairs, map=second, reduce=lambda _, it: helper(it))))
+                print(TYPO)
+        main()
+    """
+    run(script, status=1)
+    script = script.replace("BAD", "math.prod(values)").replace(
+        "NODES = 1", "import math; NODES = 2"
+    )
+    assert "[(0, 0)]" in run(script, status=1) and ran().count("first") == 1
+    before = ran()
+    assert run(script.replace("TYPO", "'done'")).count("is reused") == 2 and ran() == before
+
+
+@pytest.mark.parametrize(
+    "use, path",
+    [
+        ("open(f'.cache/{0}').read()", ".cache/0"),
+        ("multiprocessing.Pool(1).map(read, ['d/%d' % 0])", "d/0"),
+        ("os.popen('cat d/%d' % 0).read()", "d/0"),
+        ("os.listdir('d%s' % '')", "d/new"),
+        ("read('d/%s' % 'new')", "d/new"),
+    ],
+)
+def test_a_change_in_what_a_function_has_used_is_refused_though_nothing_names_it(run, use, path):
+    script = (
+        "import contextlib, multiprocessing\n"
+        "def read(it):\n with contextlib.suppress(OSError): return open(it).read()\n"
+        f"f = lambda n: {use}"
+    )
+    write(".cache/0", "old"), write("d/0", "old")
+    assert f"map: {path.replace('/new', '')}" in stop_edit_and_resume(
+        run, script, lambda: write(path, "new")
+    )
+    run(script + HALF, status=1)
+
+
+class Mixed(Exception):
+    """An output has pairs from two versions of something."""
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="only Python's own looks at files are seen")
+@pytest.mark.parametrize("use", ["os.popen('cat d/*').read()", "os.environ['K']"])
+def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run, use, monkeypatch):
+    def edit(text="new"):
+        write("d/0", text), monkeypatch.setenv("K", text)
+
+    edit("old")
+    if "[(0, 'old'), (1, 'new')]" in stop_edit_and_resume(run, f"f = lambda n: {use}", edit, 0):
+        raise Mixed
+
+
+TEN_FILES = """
+    def read(path):
+        os.system(f"echo {path} >>ran")
+        yield path, int(open(path).read())
+    with logstep.Job("out", threads=1, keep_going=True, overwrite=len(sys.argv) > 1) as job:
+        print(sum(n for _, n in job.run([f"f{n}" for n in range(10)], map=read)))
+"""
+
+
+def test_a_mended_input_costs_only_its_own_tasks(run):
+    for n in range(10):
+        write(f"f{n}", "1" if n < 9 else "bad")
+    run(TEN_FILES, status=1)
+    os.remove("ran")
+    write("f9", "1"), write("f3", "2")
+    assert "f3 was" in run(TEN_FILES, status=1)
+    assert run(TEN_FILES, "overwrite").startswith("11\n") and sorted(ran()) == ["f3", "f9"]
+
+
+@pytest.mark.parametrize("read", ["open(path).read()", "os.popen(f'cat {path}').read()"])
+def test_an_input_that_is_replaced_while_the_step_runs_fails_it(start, run, read):
+    script = f"""
+        def read(task):
+            path, n = task
+            open("ran", "a").write(f"{{n}}\\n")
+            while n == 1 and not os.path.exists("go"): time.sleep(0.01)
+            yield {read}, n
+        with logstep.Job("out", threads=1, overwrite=True) as job:
+            print(list(job.run([("data", n) for n in range(3)], map=read, reduce=lambda _, it: 0)))
+    """
+    write("data", "old")
+    first = start(script)
+    await_true(lambda: "1" in ran())
+    write("data", "new"), write("go", "")
+    assert "data changed while the step ran" in first.communicate(timeout=120)[1]
+    assert run(script).startswith("[('new', 0)]")
+
+
+def test_a_sample_that_is_added_after_a_kill_is_not_taken_for_output(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run(["samples"], map=lambda folder: [(0, os.popen(f"ls {folder}/").read())])
+            os.kill(os.getpid(), 9)
+    """
+    write("samples/a/reads", "")
+    run(script, status=-9)
+    ended = max(it.stat().st_mtime_ns for it in Path("out.state").rglob("*"))
+    await_true(lambda: write("clock", "") or os.stat("clock").st_mtime_ns > ended)
+    write("samples/b/reads", "")
+    assert "its `tasks` changed (samples/b" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "task, work",
+    [
+        ("'table'", "with open(path, 'r+b') as file: file.seek(n); file.write(b'x')"),
+        ("'results'", "os.system(f'echo x >{path}/{n}')"),
+        ("f'results/{n}'", "os.system(f'echo x >{path}')"),
+    ],
+)
+def test_what_tasks_write_does_not_stop_a_resume_after_a_lost_engine(start, run, task, work):
+    script = f"""
+        def work(task):
+            path, n = task
+            {work}
+            open("ran", "a").write(f"{{n}}\\n")
+            while n == 5 and not os.path.exists("go"): time.sleep(0.01)
+            yield n, 0
+        with logstep.Job("out", threads=1, save_every="10ms", overwrite=len(sys.argv) > 1) as job:
+            print(len(list(job.run([({task}, n) for n in range(9)], map=work))))
+    """
+    write("table", "." * 9), write("results/0", "of an earlier run")
+    first = start(script)
+    await_true(lambda: "5" in ran() and saved_tasks())
+    first.send_signal(signal.SIGKILL)
+    await_true(lambda: not processes_in_this_folder())
+    # As the script of a host does whose engine has died while the others go on.
+    for mark in "ended", "inputs/step-1.ended":
+        write(f"out.state/{mark}", ""), os.utime(f"out.state/{mark}", (1, 1))
+    Path("go").touch()
+    assert run(script).startswith("9\n") and ran().count("0") == 1
+    assert run(script, "overwrite").startswith("9\n") and "is reused" in run(script)

@@ -12,7 +12,7 @@ background job has a watcher. A function learns from its caller whether its stat
 know is refused, and so is text that it cannot read beforehand (`eval`, `source`). Running the text as it is under
 `pipefail` lost: it misses `a | b; c`, which the guide lists.
 
-**Test.** `tests/against_bash.rs` in `jobs/stream` runs 300 generated commands under logstep and under bash, and again
+**Test.** `tests/against_bash.rs` in `jobs/stream` runs 200 generated commands under logstep and under bash, and again
 with one program killed. `LOGSTEP_COMMANDS=10000` tries more.
 
 **Cost.** Commands with `eval`, `source`, `PIPESTATUS`, or `kill` beside a background job used to run and are now

@@ -99,15 +99,20 @@ pub fn is_first(options: &ClusterOptions) -> Result<bool> {
     })
 }
 
-/// Whether other hosts of `--hosts` may have run without this one, given the hostlist of those that
-/// they found `missing`. A launcher's hosts all meet before any of them works.
-pub fn was_absent(options: &ClusterOptions, missing: &str) -> Result<bool> {
-    let Some(hosts) = options.hosts.as_ref().filter(|_| !missing.is_empty()) else {
-        return Ok(false);
+/// Whether the hosts that were started with this one may have finished a job without it. `missing` is
+/// the hostlist of those that the job knew of and lacked.
+pub fn was_absent(options: &ClusterOptions, state: &Path, missing: &str) -> Result<bool> {
+    let missing: HashSet<_> = match missing {
+        "" => HashSet::new(),
+        list => hostlist::expand(list)?.into_iter().collect(),
+    };
+    let Some(hosts) = &options.hosts else {
+        let Some(task) = launched(options) else { return Ok(false) };
+        let was_listed = rendezvous::was_listed(state, &task)?;
+        return Ok(was_listed.is_some_and(|it| !it || missing.contains(&task.host_name())));
     };
     let HostEntry { names, index, .. } =
         roster::from_list(hosts, options.host_index, options.port)?;
-    let missing: HashSet<_> = hostlist::expand(missing)?.into_iter().collect();
     Ok(missing.contains(&names[index]) && !names.iter().all(|name| missing.contains(name)))
 }
 

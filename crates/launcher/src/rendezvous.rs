@@ -58,6 +58,14 @@ pub(super) fn meet(
     })
 }
 
+/// Whether this task's rank is known to have met the others of its launch. `None` if no task of that
+/// launch has come yet.
+pub(super) fn was_listed(state: &Path, task: &LauncherRank) -> Result<Option<bool>> {
+    let board = Board { dir: state.join("rendezvous"), job: task.job, writer: 0 };
+    let post = board.read().with_context(|| format!("cannot read {}", board.file().display()))?;
+    Ok(post.map(|it| matches!(it, Post::List(all) if all.iter().any(|it| it.rank == task.rank))))
+}
+
 /// One host's part.
 struct Meeting {
     board: Board,

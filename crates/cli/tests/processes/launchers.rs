@@ -171,6 +171,27 @@ fn a_host_that_never_starts_is_left_out_and_a_late_one_stands_by() {
 }
 
 #[test]
+fn under_overwrite_a_late_task_starts_nothing_and_a_new_step_runs_the_job_again() {
+    const OPTIONS: &str = "--threads 1 --start-wait 1s --overwrite";
+    let job = Job::paced(&data::skewed(MIB), 10);
+    let step = Step::new(4, 1);
+    job.allow(0);
+    let early = [0, 1].map(|rank| step.start(&job, rank, OPTIONS));
+    wait_until("the others run the job", || job.count("live_nodes") == 2);
+    // One comes just before the end, and one after it.
+    let late = step.start(&job, 2, OPTIONS);
+    job.allow_all();
+    job.finish(early.into_iter().chain([late]));
+    job.sh("rm ran");
+    job.finish([step.start(&job, 3, OPTIONS)]);
+    assert!(job.attempts().is_empty());
+
+    let step = Step::new(3, 1);
+    job.finish([0, 1, 2].map(|rank| step.start(&job, rank, "--threads 1 --overwrite")));
+    assert_eq!(job.tasks_since(0), 10);
+}
+
+#[test]
 fn another_user_who_takes_the_socket_of_a_host_s_tasks_keeps_nobody_out() {
     const SQUAT: &str = "import socket, sys, time
 taken = socket.socket(socket.AF_UNIX)

@@ -127,7 +127,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
         ownership::claim(state)?;
-        first_look(&mut log_client)
+        patiently(&mut log_client, LogClient::first_look)
     })?;
     if log_status.ending == Some(Ending::Complete) {
         workload.warn_of_earlier_output();
@@ -152,7 +152,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         &mut || is_under_way(&mut log_client),
     )?;
     if placement.is_left_out {
-        log_status = first_look(&mut log_client)?;
+        log_status = patiently(&mut log_client, LogClient::look)?;
         if log_status.ending == Some(Ending::Complete) {
             return Ok(None);
         }
@@ -175,7 +175,7 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
 fn is_under_way(log_client: &mut LogClient) -> bool {
     let is_at_work = |status: Status| status.state == State::Running && status.live_nodes > 0;
     status::read(log_client.workload.state()).is_ok_and(is_at_work)
-        || log_client.first_look().is_ok_and(|log| log.ending == Some(Ending::Complete))
+        || log_client.look().is_ok_and(|log| log.ending == Some(Ending::Complete))
 }
 
 /// The other seats that the previous job of a series ended without. If its log cannot be read, this
@@ -199,10 +199,13 @@ fn explaining_delay<T>(quiet: bool, call: impl FnOnce() -> T) -> T {
 }
 
 /// Reads the end of the log, and retries for a while, since the file server may be restarting.
-fn first_look(log_client: &mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>> {
+fn patiently(
+    log_client: &mut LogClient,
+    look: fn(&mut LogClient) -> Result<LogStatus<LoggedEpoch, Ending>>,
+) -> Result<LogStatus<LoggedEpoch, Ending>> {
     let deadline = Instant::now() + STORAGE_WAIT;
     loop {
-        match log_client.first_look() {
+        match look(log_client) {
             Err(error) if may_pass(&error) && Instant::now() < deadline => {}
             // An earlier launch's ending would show later, and pass for this one's.
             Ok(_) if log_client.is_log_hidden() && Instant::now() < deadline => {}

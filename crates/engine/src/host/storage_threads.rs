@@ -229,7 +229,8 @@ impl LogClient {
         self.epoch_log.opened().is_some_and(|it| Some(it.opening.launch.id) == self.overwritable)
     }
 
-    fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
+    /// Any later look.
+    pub fn look(&mut self) -> Result<LogStatus<LoggedEpoch, Ending>> {
         let heartbeat = self.catch_up()?;
         let leader = self.epoch_log.opened().and_then(|opened| opened.as_ref().hosts.first());
         if leader.is_some_and(|leader| leader.id == self.me) {

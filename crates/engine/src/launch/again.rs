@@ -38,7 +38,7 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
     let Some(host) = logstep_launcher::host_number(&spec.options) else {
         return Ok(!is_unpublished);
     };
-    let was_absent = logstep_launcher::was_absent(&spec.options, &last.missing)?;
+    let was_absent = logstep_launcher::was_absent(&spec.options, &spec.state, &last.missing)?;
 
     let folder = spec.state.join(RERUNS).join(format!("again-{:016x}", last.launch.id));
     let failed = || format!("cannot use {}", folder.display());

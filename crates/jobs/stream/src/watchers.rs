@@ -91,7 +91,7 @@ fn check_syntax(text: &str) -> Result<()> {
 fn rewrite(text: &str, script: &Script, surroundings: Surroundings) -> Result<String> {
     refusals::variables(text)?;
     let mut rewriter = Rewriter { text, surroundings, edits: Vec::new() };
-    let top = Place { status: Status::Unchecked, has_plain_stdin: true };
+    let top = Place { status: Status::Unchecked, has_plain_stdin: true, loops: 0 };
     rewriter.list(&script.body, top)?;
     for substitution in &script.in_documents {
         rewriter.substitution(substitution, top)?;
@@ -124,6 +124,8 @@ struct Place {
     /// No watcher can be above it. Otherwise bash may judge differently whether a background job
     /// gets the shell's input or `/dev/null`.
     has_plain_stdin: bool,
+    /// How many loops are around it within the nearest watcher.
+    loops: usize,
 }
 
 impl Status {
@@ -143,7 +145,7 @@ impl Place {
     }
 
     fn watched(status: Status) -> Self {
-        Self { status, has_plain_stdin: false }
+        Self { status, has_plain_stdin: false, loops: 0 }
     }
 }
 
@@ -279,15 +281,17 @@ impl Rewriter<'_> {
 
     fn command(&mut self, command: &Command, place: Place) -> Result<()> {
         match &command.kind {
-            Kind::Simple(words) => self.simple(command.span.start, words, place.status)?,
+            Kind::Simple(words) => self.simple(command.span.start, words, place)?,
             Kind::Subshell(body) => self.list(body, place)?,
             Kind::Function(body) => self.command(body, Place::watched(Status::Returned))?,
             Kind::Compound(parts) => {
+                let is_loop = parts.iter().any(|(role, _)| matches!(role, Role::Repeated));
+                let place = Place { loops: place.loops + usize::from(is_loop), ..place };
                 for (role, body) in parts {
                     let status = match role {
                         Role::Condition => Status::Tested,
                         Role::Branch => place.status,
-                        Role::Repeated => Status::Unchecked,
+                        Role::Repeated | Role::FallingThrough => Status::Unchecked,
                     };
                     self.list(body, place.with(status))?;
                 }
@@ -303,9 +307,11 @@ impl Rewriter<'_> {
         Ok(())
     }
 
-    fn simple(&mut self, start: usize, spans: &[Span], status: Status) -> Result<()> {
+    fn simple(&mut self, start: usize, spans: &[Span], place: Place) -> Result<()> {
+        let Place { status, loops, .. } = place;
         let words: Vec<_> = spans.iter().map(|span| &self.text[span.clone()]).collect();
         refusals::command(&words, self.surroundings)?;
+        refusals::jump(&words, loops)?;
         if words.first().is_some_and(|name| self.may_be_function(name))
             && status != Status::Returned
         {
@@ -322,13 +328,15 @@ impl Rewriter<'_> {
     /// Rewrites the word that a trap is to run.
     fn handler(&self, word: &str) -> Result<String> {
         let quoted = |text: &str| format!("'{}'", text.replace('\'', r"'\''"));
+        // It may end the shell before the check of the program that has set it off.
+        let check = format!(r#"_ls_after '' "$?" "$_" {QUIETLY}"#);
         let inside = word.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
         if let Some(text) = inside.filter(|text| !text.contains('\'')) {
-            return Ok(quoted(&rewrite(text, &Script::parse(text)?, self.surroundings)?));
+            let text = rewrite(text, &Script::parse(text)?, self.surroundings)?;
+            return Ok(quoted(&format!("{check}; {text}")));
         }
         refusals::expanded_handler(word)?;
-        let check = format!("\n_ls_after '' \"$?\" \"$_\" {QUIETLY}");
-        Ok(format!("{word}{}", quoted(&check)))
+        Ok(quoted(&format!("{check}; ")) + word + &quoted(&format!("\n{check}")))
     }
 
     fn substitution(&mut self, substitution: &Substitution, place: Place) -> Result<()> {

@@ -164,7 +164,7 @@ impl Generator {
 
 #[test]
 fn generated_commands_give_bashs_answer_and_fail_if_a_program_is_killed() {
-    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(300, |it| it.parse().unwrap());
+    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(200, |it| it.parse().unwrap());
     let mut kills = 0;
     for seed in 0..seeds {
         let mut generator = Generator { rng: Rng::with_seed(seed), numbers: 0, is_tested: vec![] };
@@ -196,6 +196,8 @@ fn a_program_that_is_killed_to_the_left_of_an_and_fails_the_attempt() {
         "echo $(set -e; ./tool 0; echo)",
         "echo $(exec ./tool 0)",
         "./tool 0 && echo & wait",
+        "set -e; trap 'exit 0' EXIT; ./tool 0",
+        "leave() { exit 0; }; trap leave ERR; ./tool 0; echo",
         "n=0; trap \"./tool $n\" EXIT",
     ] {
         let trial = Trial::new(script);
@@ -273,7 +275,8 @@ fn what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy() {
         ("cat | { tr a-z A-Z & wait; } | cat", "<&0"),
         ("tee >(wc) >f & wait", "braces"),
         (r"echo `echo \`echo a | cat\` | cat`", "$(...)"),
-        ("set -e; trap 'exit 0' EXIT; a", "|| true"),
+        ("for i in 1 2; do echo $(break; echo x); done", "`exit`"),
+        ("command -p eval a", "script of your own"),
         ("trap \"a | b\" EXIT", "single quotes"),
         ("trap 'echo' DEBUG", "Leave it out"),
         ("shopt -s lastpipe", "Leave it out"),

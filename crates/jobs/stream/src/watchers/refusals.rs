@@ -19,6 +19,8 @@ pub fn variables(text: &str) -> Result<()> {
          write `{{ STAGE || true; }}`"
     );
     ensure!(!text.contains("BASH_SUBSHELL"), "it uses BASH_SUBSHELL. Use $BASHPID");
+    let takes_ours = text.contains("exec 197>") || text.contains("exec 197<");
+    ensure!(!takes_ours, "logstep needs descriptor 197. Use another");
     Ok(())
 }
 
@@ -48,6 +50,16 @@ pub fn command(words: &[&str], surroundings: Surroundings) -> Result<()> {
         _ => return Ok(()),
     };
     bail!("{what} would work otherwise under logstep's checks. Leave it out, or {USE_A_SCRIPT}")
+}
+
+/// Looks at a simple command that has so many `loops` around it, in the same shell.
+pub fn jump(words: &[&str], loops: usize) -> Result<()> {
+    let [name @ ("break" | "continue"), rest @ ..] = words else { return Ok(()) };
+    ensure!(
+        rest.first().and_then(|levels| levels.parse().ok()).unwrap_or(1) <= loops,
+        "`{name}` cannot leave a pipeline's stage, a substitution or a function. Use `exit` or `return`"
+    );
+    Ok(())
 }
 
 /// Looks at a background job. `stages` is empty unless it is just one pipeline.
@@ -93,10 +105,6 @@ pub fn handler_of_trap<'a>(words: &'a [&'a str]) -> Result<Option<&'a [&'a str]>
         _ => return Ok(None),
     };
     let handler = unquoted(rest[0]);
-    ensure!(
-        !handler.contains("exit 0"),
-        "a trap's `exit 0` would hide a failure. Leave it out, and allow a failure with `|| true`"
-    );
     let runs_nothing = handler.is_empty() || handler.starts_with('-');
     Ok((!runs_nothing).then_some(rest))
 }
@@ -111,7 +119,7 @@ pub fn expanded_handler(word: &str) -> Result<()> {
 }
 
 fn without_prefixes<'a>(mut words: &'a [&'a str]) -> &'a [&'a str] {
-    while let ["builtin" | "command", rest @ ..] = words {
+    while let ["command", "-p" | "--", rest @ ..] | ["builtin" | "command", rest @ ..] = words {
         words = rest;
     }
     words

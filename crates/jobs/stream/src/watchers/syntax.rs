@@ -56,6 +56,8 @@ pub enum Role {
     Branch,
     /// The next turn may replace it.
     Repeated,
+    /// The next branch may.
+    FallingThrough,
 }
 
 pub struct Redirection {
@@ -324,7 +326,7 @@ impl<'a> Parser<'a> {
             let body = self.list()?;
             let falls_through = self.take(";;&") || self.take(";&");
             self.take(";;");
-            parts.push((if falls_through { Role::Repeated } else { Role::Branch }, body));
+            parts.push((if falls_through { Role::FallingThrough } else { Role::Branch }, body));
         }
     }
 

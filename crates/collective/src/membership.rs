@@ -19,6 +19,7 @@
 
 mod bits;
 mod config;
+mod evictions;
 mod interface;
 mod links;
 mod member;
@@ -40,6 +41,7 @@ pub use message::Message;
 
 use self::{
     config::Timing,
+    evictions::Evictions,
     links::Links,
     member::Member,
     message::{Author, Body, Header},
@@ -89,6 +91,7 @@ struct HostState {
     links: Links,
     roll: RollCall,
     probe: Probe,
+    evictions: Evictions,
 }
 
 #[derive(Debug)]
@@ -129,6 +132,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             links: Links::new(config.roster.overlay(config.seat)),
             roll: RollCall::new(view, &config.roster, Duration::ZERO),
             probe: Probe::default(),
+            evictions: Evictions::default(),
             config,
         };
         Self {
@@ -423,6 +427,7 @@ impl<O: AsRef<View> + Clone, E: Clone> Membership<O, E> {
             self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
         let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
+        before.inspect(|before| host_state.evictions.handle_view(before, view, host_state.now));
         let index = view.hosts.iter().position(|host| host.id == host_state.entry.id);
         self.role = match (&mut self.role, before, index) {
             (Role::Member(member), Some(before), Some(index)) => {

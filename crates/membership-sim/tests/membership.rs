@@ -59,6 +59,20 @@ fn a_silent_host_is_left_out_in_time_and_rejoins_as_the_junior() {
 }
 
 #[test]
+fn a_host_that_keeps_being_dropped_is_excluded_the_third_time() {
+    each_victim(4, |world, victim| {
+        for excluded in [0, 0, 1] {
+            world.inject(Fault::Pause(victim));
+            expect_work(world, 3, SUSPECT_AFTER + SOON);
+            let view = &world.witness.openings().next_back().expect("an epoch").view;
+            assert_eq!(view.excluded.len(), excluded);
+            world.inject(Fault::Wake(victim));
+            world.run_for(LONG);
+        }
+    });
+}
+
+#[test]
 fn a_pause_shorter_than_the_limit_drops_nobody() {
     each_victim(8, |world, victim| {
         world.inject(Fault::Pause(victim));

@@ -1,7 +1,7 @@
 //! What a host remembers of its nodes' attempts. No I/O.
 //!
 //! A node cannot report its own crash, and a new leader knows nothing of earlier epochs. The host
-//! outlives both. So a node tells its host before each call into the job, and the host keeps every
+//! outlives both. So a node tells its host before each call into the job and each commit, and the host keeps every
 //! failure.
 
 use std::{
@@ -35,9 +35,10 @@ impl AttemptHistory {
         self.running.insert((node, attempt.serial), attempt);
     }
 
-    /// A call has ended. Says whether that is the first success after a failure.
+    /// A call has ended. Says whether that is the first success after a failure, or a trial that
+    /// has been passed. The leader that ordered the trial may have missed the first.
     pub fn handle_end(&mut self, node: u32, serial: u64, has_mapped: bool) -> bool {
-        self.running.remove(&(node, serial));
+        let is_trial = self.running.remove(&(node, serial)).is_some_and(|it| it.is_trial);
         self.has_worked |= has_mapped;
         let has_recovered = has_mapped && std::mem::take(&mut self.is_failing);
         if has_recovered {
@@ -47,12 +48,23 @@ impl AttemptHistory {
                 .take_while(|(it, _)| !it.has_recovered)
                 .for_each(|(it, _)| it.has_recovered = true);
         }
-        has_recovered
+        has_recovered || has_mapped && is_trial
     }
 
     /// Keeps a failure for later leaders.
     pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
         self.is_failing |= failure.attempt.work.is_map();
+        self.keep(failure, now);
+    }
+
+    /// The same for one that the leader has passed on, in case its own host is lost.
+    pub fn handle_copy(&mut self, failure: Failure, now: Duration) {
+        if self.failures.iter().all(|(known, _)| known.id() != failure.id()) {
+            self.keep(failure, now);
+        }
+    }
+
+    fn keep(&mut self, failure: Failure, now: Duration) {
         if self.failures.len() >= CAPACITY {
             self.failures.pop_front();
         }
@@ -71,7 +83,7 @@ impl AttemptHistory {
         let calls = (node.serial, 0)..=(node.serial, u64::MAX);
         let calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
         let Some(how) = how else { return Vec::new() };
-        let alone = calls.iter().filter(|(_, attempt)| attempt.work.is_map()).count() <= 1;
+        let alone = calls.iter().filter(|(_, attempt)| !attempt.work.is_step()).count() <= 1;
         // A reducer may be given up for crashes that a task beside it has caused.
         let task = calls.iter().find(|(_, attempt)| attempt.work.is_map());
         let beside = task.map(|(_, task)| format!(" while it also ran {task}")).unwrap_or_default();
@@ -97,6 +109,25 @@ impl AttemptHistory {
         self.failures.retain(|(it, then)| {
             !(it.has_recovered && it.cause == Cause::Error && now > *then + FORGIVEN)
         });
-        self.failures.iter().map(|(it, then)| Failure { age: now - *then, ..it.clone() }).collect()
+        self.failures
+            .iter()
+            .map(|(it, then)| Failure { age: it.age + (now - *then), ..it.clone() })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::health::Work;
+
+    #[test]
+    fn a_trial_that_is_passed_is_news_though_the_host_had_recovered_before() {
+        for is_trial in [false, true] {
+            let (mut history, work, milestone) =
+                (AttemptHistory::default(), Work::Map(7.into()), <_>::default());
+            history.handle_start(0, Attempt { serial: 1, work, input: None, is_trial, milestone });
+            assert_eq!(history.handle_end(0, 1, true), is_trial);
+        }
     }
 }

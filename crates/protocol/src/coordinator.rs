@@ -58,7 +58,7 @@ use crate::{
     judge::Holdup,
     members::Members,
     message::{
-        health::Failure,
+        health::{Failure, Milestone},
         orders::{Command, Orders, WriteId},
         record::Halt,
         report::Report,
@@ -141,7 +141,7 @@ impl Coordinator {
     /// Starts to lead, from what the log holds. Times are counted from now.
     pub fn new(vigil: Vigil, ledger: Ledger, settings: Settings) -> Self {
         let Vigil { members, mut health, losses, second_attempts, .. } = vigil;
-        health.keep_going = settings.keep_going;
+        health.handle_start(settings.keep_going);
         let mut coordinator = Self {
             map: Map::new(&ledger, &members, second_attempts, settings.task_bytes),
             members,
@@ -207,6 +207,9 @@ impl Coordinator {
         self.health.handle_evidence(report.evidence, &holdup, &self.members, now);
         self.health.handle_report(report.health, &mut self.map.scheduler, &mut self.members, now);
 
+        if let Some(cause) = self.health.fatal_commit(&self.members) {
+            self.halt(Halt::Failed(cause));
+        }
         // Ctrl-C also kills the job's own commands. Check for it first, so that the job ends as
         // stopped and not as failed.
         let failure =
@@ -234,6 +237,7 @@ impl Coordinator {
             self.health.consult_judge(self.is_busy(), &self.members, now);
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
+        self.next.commands.extend(self.health.poll_copies(&self.members));
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
         if self.commits.is_settled() && !self.repairs.is_under_way() && is_worthwhile {
             self.start_activity(now);
@@ -286,6 +290,11 @@ impl Coordinator {
     /// Gives failures that the leader has found itself. Its host keeps them for later leaders.
     pub fn poll_findings(&mut self) -> Vec<Failure> {
         self.health.poll_findings()
+    }
+
+    /// How far the job has come, which tells a commit that is made again from the next.
+    pub fn milestone(&self) -> Milestone {
+        self.health.milestone()
     }
 
     /// Where the job stands. Only what is durable counts as saved.

@@ -196,6 +196,10 @@ impl TaskQueue {
             waited,
             overdue,
             outstanding: self.outstanding(),
+            stuck: match self.overdue(now).count() as u64 {
+                all if all >= self.threads => self.outstanding(),
+                some => some,
+            },
             demand: if wanted { self.demand() } else { Demand::default() },
             reserve: self.reserve.wanted(task_time),
             ..mem::take(&mut self.news)

@@ -134,3 +134,19 @@ fn name_a_task_that_takes_down_its_host(first: &str) {
     survivors.iter().for_each(|exit| exit.assert_refused(&["its whole host was lost"]));
     assert!(job.count("saved_tasks") > 0 && job.excluded().is_empty(), "{}", job.status());
 }
+
+#[test]
+fn a_commit_that_crashes_every_leader_is_named() {
+    for count in [1, 3] {
+        let job = Job::numbered(20, "", "");
+        let (preload, hosts) = (job.preload("fatal_manifests"), Job::loopback_hosts(count));
+        let start = |index| {
+            job.start_under(&["env", &preload], &format!("{hosts} --host-index {index} --nodes 2"))
+        };
+        for host in (0..count).map(start).collect::<Vec<_>>() {
+            host.wait().assert_refused(&["a commit failed: tried", "signal 9"]);
+        }
+        assert!(job.count("epoch") <= 20, "{}", job.status());
+        job.finish([job.start("")]);
+    }
+}

@@ -1,6 +1,6 @@
 //! On the rig: a host with a slow link or slow storage is excluded, and returns once it is mended.
 
-use crate::harness::{Host, Job, MIB, Rig, data, ms, wait_until};
+use crate::harness::{Host, Job, MIB, Pipeline, Rig, data, ms, wait_until};
 
 const OPTIONS: &str = "--threads 1 --memory 256MiB";
 
@@ -108,6 +108,31 @@ fn the_job_finishes_even_if_such_a_host_has_nobody_to_be_compared_with() {
         scene.job.allow_all();
         scene.finish();
     }
+}
+
+/// Each sender writes its values of a giant key to storage, in the middle of the shuffle.
+#[test]
+fn a_host_whose_writes_hang_in_a_shuffle_is_excluded() {
+    let Some(rig) = Rig::up(3) else { return };
+    // The last task holds the wave back. It has no pairs, so no save follows it.
+    let map = "echo 0 >>ran; [ $LOGSTEP_TASK = 24 ] && until [ -e go ]; do sleep 0.1; done
+        until [ $(wc -l <ran) -ge 3 ]; do sleep 0.1; done; sleep 0.1; grep -v '^last$' || true";
+    let input = data::keyed(24 * MIB, |_, _| "giant".into());
+    let lines = input.iter().filter(|&&byte| byte == b'\n').count().div_ceil(24).to_string();
+    let mut job =
+        Job::stream(&[&input, b"last\n"], Pipeline { map: "grep -v '^last$'", reduce: "" })
+            .args(["--task-lines", &lines]);
+    job.set("--map", map);
+    job.store_in(&rig.shared());
+    let options = "--threads 1 --memory 64MiB --save-every 500ms";
+    let hosts: Vec<_> = (0..3).map(|host| rig.start(&job, host, options)).collect();
+    job.await_saved_over(23);
+    rig.act("choke 0 1");
+    job.write("go", "");
+    wait_until("the output appears", || job.output().exists());
+    job.assert_excluded(1, "");
+    rig.act("heal");
+    job.finish(hosts);
 }
 
 /// The leader's host can no longer open an epoch, and neither can the next in seniority.

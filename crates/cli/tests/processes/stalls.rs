@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Job, wait_until};
@@ -79,4 +80,18 @@ fn a_heartbeat_that_cannot_be_read_holds_up_neither_a_successor_nor_a_rerun_nor_
         hosts.extend((survivors == 0).then(|| job.start("")));
         job.finish(hosts);
     }
+}
+
+#[test]
+fn a_job_that_is_stopped_as_its_leader_dies_saves_what_the_other_hosts_hold() {
+    let job = Job::numbered(2, "sleep 0.1; [ $HOST = 1 ] && mkdir once || sleep 600", "");
+    let hosts = job.start_numbered(2, "--threads 1 --suspect-after 300s");
+    wait_until("host 1 holds a task", || job.count("done_tasks") == 1);
+    let leader = hosts[0].nodes().remove(0);
+    leader.signal(Signal::STOP);
+    hosts[0].signal(Signal::INT);
+    wait_until("the request is taken", || job.sh("cat host-0.log").contains("then stopping"));
+    leader.signal(Signal::KILL);
+    hosts.into_iter().for_each(|host| host.wait().assert_code(75));
+    assert_eq!(job.count("saved_tasks"), 1);
 }

@@ -125,15 +125,27 @@ impl<'a> ViewPlanner<'a> {
             || *now >= roll.last.application + timing.quiet;
         (urgent || (gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
-            excluded: self.exclusions(&hosts),
+            excluded: self.exclusions(&stay, &hosts),
             hosts: hosts.into_iter().cloned().collect(),
         })
     }
 
-    /// The exclusions that stand in a view of these hosts.
-    fn exclusions(&self, hosts: &[&Host]) -> Vec<Exclusion> {
-        let all = self.view.excluded.iter().chain(self.unfit.values().copied());
-        all.filter(|it| hosts.iter().all(|host| host.address != it.address)).cloned().collect()
+    /// The exclusions that stand in a view of these hosts, of which some are members that `stay`.
+    fn exclusions(&self, stay: &BTreeSet<usize>, hosts: &[&Host]) -> Vec<Exclusion> {
+        let HostState { evictions, now, .. } = self.host_state;
+        let is_dead = |index| {
+            is_replaced(self.host_state, self.view, index)
+                || self.accusations().any(|(_, whom, why)| (whom, why) == (index, Suspicion::Gone))
+        };
+        // One that storage has failed says so itself, and does not come back before it answers again.
+        let is_stalled = |index| self.statement(index).is_some_and(|says| says.stalled);
+        let relapses = (0..self.view.hosts.len())
+            .filter(|index| !stay.contains(index) && !self.unfit.contains_key(index))
+            .filter(|&index| !is_dead(index) && !is_stalled(index))
+            .filter_map(|index| evictions.exclusion(&self.view.hosts[index], *now));
+        let all =
+            self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(relapses);
+        all.filter(|it| hosts.iter().all(|host| host.address != it.address)).collect()
     }
 
     /// How long the roll call must bring no news before going on without the members that have not
@@ -174,8 +186,9 @@ impl<'a> ViewPlanner<'a> {
         })
     }
 
-    /// Evicts the member that is party to the most accusations. Among equals that is the one whose
-    /// links to the most hosts have timed out, and then the later in the view. Returns whether there was one.
+    /// Evicts the member that is party to the most accusations. Among equals that is the one with the
+    /// most links that have timed out and earlier evictions, and then the later in the view. Returns whether
+    /// there was one.
     fn evict_worst(&self, stay: &mut BTreeSet<usize>, counts: impl Fn(Suspicion) -> bool) -> bool {
         let conflicts: BTreeSet<_> = self
             .accusations()
@@ -187,7 +200,9 @@ impl<'a> ViewPlanner<'a> {
             *degrees.entry(index).or_default() += 1;
         }
         let timeouts = |index| self.statement(index).map_or(0, |says| says.timeouts);
-        let worst = degrees.into_iter().max_by_key(|&(at, degree)| (degree, timeouts(at), at));
+        let HostState { evictions, now, .. } = self.host_state;
+        let record = |index| timeouts(index) + evictions.count(&self.view.hosts[index], *now);
+        let worst = degrees.into_iter().max_by_key(|&(at, degree)| (degree, record(at), at));
         worst.is_some_and(|(index, _)| stay.remove(&index))
     }
 

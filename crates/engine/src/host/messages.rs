@@ -129,6 +129,8 @@ pub enum ToHost {
     CannotWork(String),
     /// An attempt has failed. The host keeps the failure for later leaders.
     Failed(Failure),
+    /// A failure elsewhere, to be repeated to later leaders.
+    Remember(Failure),
     /// A call that is no longer wanted does not heed its cancellation, so the node must be replaced.
     Stuck,
     /// The leader asks for a new epoch, in which to do failed work again.

@@ -192,6 +192,9 @@ impl Nodes {
                 self.history.handle_failure(failure.clone(), self.now);
                 return Ok(Some(ToHost::Failed(failure)));
             }
+            (NodeEvent::Said(ToHost::Remember(failure)), _) => {
+                self.history.handle_copy(failure, self.now)
+            }
             (NodeEvent::Said(ToHost::CannotWork(cause)), Lifecycle::Working { .. }) => {
                 return Ok(Some(ToHost::CannotWork(self.inability.insert(cause).clone())));
             }
@@ -429,16 +432,19 @@ impl Nodes {
         let (id, place) =
             (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
         let failures = self.history.handle_exit(id, crash, place, self.now);
+        let calls = failures.iter().map(|it| &it.attempt.work).filter(|work| work.is_call());
+        let calls: Vec<_> = calls.map(ToString::to_string).collect();
+        if !failures.is_empty() {
+            self.pass_on(failures, false);
+        }
         // A crash during a call into the job does not count against this slot. The leader counts
         // those, and ends the job if there are too many.
-        if !failures.is_empty() {
-            let calls: Vec<_> = failures.iter().map(|it| it.attempt.work.to_string()).collect();
+        if !calls.is_empty() {
             let (slot, host) = (dead.slot, &self.node_config.host_name);
             self.console.say(format!(
                 "node {slot} on {host} {how} while it ran {}; starting it again",
                 calls.join(", ")
             ));
-            self.pass_on(failures, false);
             self.fill(dead.slot, dead.crashes);
             return Ok(());
         }

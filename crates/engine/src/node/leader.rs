@@ -104,7 +104,11 @@ impl Leader {
         let (orders, renewal) = match &mut self.state {
             State::Loading(vigil, _) | State::Recovering(vigil, _) => {
                 vigil.handle_host_status(host_status);
-                vigil.handle_report(report, now)
+                let decided = vigil.handle_report(report, now);
+                for failure in vigil.poll_findings() {
+                    self.node_state.uplink.tell_host(ToHost::Failed(failure));
+                }
+                decided
             }
             State::Leading(leading) => {
                 leading.coordinator.handle_host_status(host_status);
@@ -136,17 +140,23 @@ impl Leader {
     /// Starts to read the log once the plan is here, or halts the launch if that will never be.
     fn recover(&self, vigil: Vigil, writer: EpochWriter) -> State {
         let (node_state, (done, result)) = (self.node_state.clone(), mpsc::channel());
-        let stopped = node_state.uplink.is_stopping().then_some(Halt::Stopped);
+        let may_stop = node_state.uplink.is_stopping() && vigil.has_nothing_to_save();
+        let stopped = may_stop.then_some(Halt::Stopped);
         match (
             self.runtime.get().cloned(),
             node_state.uplink.failure().map(Halt::Failed).or(stopped),
         ) {
-            (Some(runtime), _) => drop(blocking(move || {
-                if let Some(recovered) = Committer::recover(writer, runtime) {
-                    let _ = done.send(recovered);
-                }
-                node_state.uplink.news.notify_one();
-            })),
+            (Some(runtime), _) => {
+                let watched = node_state.monitor.watch(Work::Commit);
+                drop(blocking(move || {
+                    let recovered = Committer::recover(writer, runtime);
+                    drop(watched);
+                    if let Some(recovered) = recovered {
+                        let _ = done.send(recovered);
+                    }
+                    node_state.uplink.news.notify_one();
+                }));
+            }
             (None, Some(halt)) => drop(blocking(move || writer.halt(halt))),
             (None, None) => return State::Loading(vigil, writer),
         }
@@ -212,9 +222,9 @@ impl Leading {
         else {
             unreachable!("the coordinator asked for two effects at once");
         };
-        let watched = node_state.monitor.watch(Work::Commit);
+        let watched = node_state.monitor.watch_commit(self.coordinator.milestone());
         drop(blocking(move || {
-            let _watched = watched;
+            watched.wait_for_host();
             if let Some(outcome) = committer.carry_out(effect, usage) {
                 let _ = done.send((committer, outcome));
                 node_state.uplink.news.notify_one();

@@ -309,6 +309,11 @@ impl Member<'_> {
                 }),
                 Command::Save(write_id) => self.save(write_id),
                 Command::Health(orders) => self.obey_health(orders),
+                Command::Remember(failures) => {
+                    for (_, failure) in failures {
+                        self.node_state.uplink.tell_host(ToHost::Remember(failure));
+                    }
+                }
                 Command::Count(tasks) => {
                     add_counters(
                         &mut self.counters,

@@ -14,6 +14,7 @@ use logstep_api::Context;
 use logstep_collective::view::{Epoch, NodeId, Rank};
 use logstep_io::{
     sync::Mutex,
+    thread,
     time::{Instant, sleep},
 };
 use logstep_protocol::message::health::{
@@ -52,6 +53,12 @@ struct State {
     /// When bytes last went to or from storage, for whatever work.
     last_traffic: Option<Instant>,
     harmless_silence: Duration,
+    /// The longest silences of the last two saves, and of the last two commits.
+    save_silences: [Duration; 2],
+    commit_silences: [Duration; 2],
+    /// How many threads wait for the router to take their pairs, and when one last stopped waiting.
+    waiting_senders: usize,
+    last_send: Option<Instant>,
     /// For the next report.
     failures: Vec<Failure>,
     /// Failures that the host has passed on, each for a report of the given epoch, which may not
@@ -65,13 +72,14 @@ struct Entry {
     /// The context, if this is a call into the job.
     cx: Option<Context>,
     has_timed_out: bool,
+    longest_silence: Duration,
 }
 
 /// Work that is under way, until this is dropped.
 pub struct Watched {
     monitor: Arc<Monitor>,
     serial: u64,
-    is_call: bool,
+    is_known_to_host: bool,
     has_mapped: bool,
 }
 
@@ -91,15 +99,32 @@ impl Monitor {
 
     /// Starts to track some of the engine's own work.
     pub fn watch(self: &Arc<Self>, work: Work) -> Watched {
-        self.start(work, None)
+        self.start(work, None, false)
     }
 
     /// Starts to track a call into the job. It blocks until the host is sure to hear of it, since
     /// the call may crash the node at once.
     pub fn watch_call(self: &Arc<Self>, work: Work, call: Call) -> Watched {
-        let watched = self.start(work, Some(call));
-        self.host.flush();
+        let watched = self.start(work, Some(call), true);
+        watched.wait_for_host();
         watched
+    }
+
+    /// Starts to track a commit, which may crash the node too. This does not block, so follow it with
+    /// [`Watched::wait_for_host`].
+    pub fn watch_commit(self: &Arc<Self>, milestone: Milestone) -> Watched {
+        self.handle_milestone(milestone);
+        self.start(Work::Commit, None, true)
+    }
+
+    /// Hands pairs to the router. While that waits, it is other nodes that hold the shuffle up.
+    pub fn wait_for_router<T>(&self, send: impl Future<Output = T>) -> T {
+        self.state.lock().waiting_senders += 1;
+        let sent = thread::block_on(send);
+        let mut state = self.state.lock();
+        state.waiting_senders -= 1;
+        state.last_send = Some(Instant::now());
+        sent
     }
 
     /// Notes that a wave has moved a pair.
@@ -125,7 +150,9 @@ impl Monitor {
     pub fn handle_epoch(&self, epoch: Epoch) {
         let mut state = self.state.lock();
         state.epoch = epoch;
-        state.running.retain(|_, entry| entry.attempt.work.is_map());
+        let abandoned = state.running.extract_if(.., |_, entry| !entry.attempt.work.is_map());
+        let abandoned: Vec<_> = abandoned.collect();
+        abandoned.iter().for_each(|(_, entry)| state.handle_end(entry));
     }
 
     pub fn handle_milestone(&self, milestone: Milestone) {
@@ -156,6 +183,10 @@ impl Monitor {
         let computing = reducers.flat_map(|it| &it.cx).filter(|cx| cx.take_progress()).count();
         if self.has_moved.swap(false, Relaxed) || computing > 0 {
             state.end_silence();
+        }
+        let silences: Vec<_> = state.running.values().map(|it| state.silence_of(it)).collect();
+        for (entry, silence) in state.running.values_mut().zip(silences) {
+            entry.longest_silence = entry.longest_silence.max(silence);
         }
         HealthReport { delays: self.delays(state, me), ..report }
     }
@@ -199,20 +230,21 @@ impl Monitor {
         }
     }
 
-    fn start(self: &Arc<Self>, work: Work, call: Option<Call>) -> Watched {
+    fn start(self: &Arc<Self>, work: Work, call: Option<Call>, is_known_to_host: bool) -> Watched {
         let mut state = self.state.lock();
-        let (serial, milestone, is_call) = (state.next_serial, state.milestone, call.is_some());
+        let (serial, milestone) = (state.next_serial, state.milestone);
         let (cx, input, is_trial) =
             call.map_or((None, None, false), |it| (Some(it.cx.clone()), it.input, it.is_trial));
         let attempt = Attempt { serial, work, input, is_trial, milestone };
-        if is_call {
+        if is_known_to_host {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
         state.next_serial += 1;
+        let (since, longest_silence) = (Instant::now(), Duration::ZERO);
         state
             .running
-            .insert(serial, Entry { attempt, since: Instant::now(), cx, has_timed_out: false });
-        Watched { monitor: self.clone(), serial, is_call, has_mapped: false }
+            .insert(serial, Entry { attempt, since, cx, has_timed_out: false, longest_silence });
+        Watched { monitor: self.clone(), serial, is_known_to_host, has_mapped: false }
     }
 
     fn delays(&self, state: &State, me: Rank) -> Delays {
@@ -222,6 +254,7 @@ impl Monitor {
             host_name: self.host_name.clone(),
             age: entry.since.elapsed(),
             silence: state.silence_of(entry),
+            usual_silence: state.usual_silence(&entry.attempt.work),
         };
         let is_reducing =
             state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
@@ -230,8 +263,10 @@ impl Monitor {
         let notable = notable.filter(|it| !(is_reducing && it.attempt.work == Work::Store));
         let of_kind =
             |wanted: fn(&Work) -> bool| notable.clone().filter(move |it| wanted(&it.attempt.work));
-        let holds_up = || of_kind(|work| !work.is_map() && *work != Work::Shuffle);
-        let holder = holds_up().find(|it| it.attempt.work != Work::Send).or(holds_up().next());
+        let holder =
+            of_kind(|work| !matches!(work, Work::Map(_) | Work::Shuffle | Work::Send)).next();
+        let sender = of_kind(|work| *work == Work::Send).find(|_| state.waiting_senders == 0);
+        let holder = holder.or(sender);
         let me_if = |it: Option<&Entry>| it.map(|_| u64::from(me.0).into()).unwrap_or_default();
         Delays {
             longest: notable.clone().next().map(describe),
@@ -276,7 +311,27 @@ impl Monitor {
 impl State {
     fn silence_of(&self, entry: &Entry) -> Duration {
         let traffic = self.last_traffic.filter(|_| !matches!(entry.attempt.work, Work::Reduce(_)));
-        self.last_move.max(traffic).map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+        let send = self.last_send.filter(|_| entry.attempt.work == Work::Send);
+        let moved = self.last_move.max(traffic).max(send);
+        moved.map_or(entry.since, |moved| moved.max(entry.since)).elapsed()
+    }
+
+    /// One long silence may have been a stall of the file server, so it takes two.
+    fn usual_silence(&self, work: &Work) -> Duration {
+        match work {
+            Work::Save => self.save_silences[0].min(self.save_silences[1]),
+            Work::Commit => self.commit_silences[0].min(self.commit_silences[1]),
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn handle_end(&mut self, entry: &Entry) {
+        let silences = match entry.attempt.work {
+            Work::Save => &mut self.save_silences,
+            Work::Commit => &mut self.commit_silences,
+            _ => return,
+        };
+        *silences = [silences[1], entry.longest_silence];
     }
 
     fn end_silence(&mut self) {
@@ -289,6 +344,11 @@ impl State {
 }
 
 impl Watched {
+    /// Blocks until the host is sure to hear that the work has begun.
+    pub fn wait_for_host(&self) {
+        self.monitor.host.flush();
+    }
+
     /// Notes that the call has finished a map task.
     pub fn succeed(mut self) {
         self.has_mapped = true;
@@ -331,16 +391,12 @@ impl Watched {
 impl Drop for Watched {
     fn drop(&mut self) {
         let mut state = self.monitor.state.lock();
-        if state
-            .running
-            .get(&self.serial)
-            .is_some_and(|it| !matches!(it.attempt.work, Work::Map(_) | Work::Save | Work::Commit))
-        {
+        if state.running.get(&self.serial).is_some_and(|it| it.attempt.work.is_step()) {
             state.end_silence();
         }
-        state.running.remove(&self.serial);
+        state.running.remove(&self.serial).inspect(|entry| state.handle_end(entry));
         state.has_worked |= self.has_mapped;
-        if self.is_call {
+        if self.is_known_to_host {
             let Self { serial, has_mapped, .. } = *self;
             self.monitor.host.tell(ToHost::CallEnded { serial, has_mapped });
         }

@@ -16,6 +16,7 @@ use tokio::sync::mpsc::Sender;
 use super::{
     inbox::{Inbox, Tray},
     map_output::LocalRuns,
+    monitor::Monitor,
     parking,
     runtime::JobRuntime,
 };
@@ -38,6 +39,7 @@ pub struct Routes<'a> {
     /// For the pairs that this node reduces itself.
     pub inbox: &'a Inbox,
     /// For all others.
+    pub monitor: &'a Monitor,
     pub router: Sender<Vec<Block>>,
 }
 
@@ -173,7 +175,7 @@ impl Outbox {
 impl Routes<'_> {
     fn send(&self, blocks: Vec<Block>) {
         // The router is gone only if the epoch has ended, so the error can be ignored.
-        let _ = thread::block_on(self.router.send(blocks));
+        let _ = self.monitor.wait_for_router(self.router.send(blocks));
     }
 }
 

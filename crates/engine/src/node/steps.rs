@@ -215,8 +215,14 @@ impl Steps {
         let first = mesh.topology().first_destination(me);
         let sent = blocking(move || {
             let _sending = sending;
-            let routes =
-                Routes { splitters: &splitters, me, first, inbox: &for_sender, router: to_router };
+            let routes = Routes {
+                splitters: &splitters,
+                me,
+                first,
+                inbox: &for_sender,
+                monitor: &runtime.node_state.monitor,
+                router: to_router,
+            };
             outbox.send(&giants, routes, &runtime)
         });
         let received = blocking(move || for_receiver.receive(from_router));

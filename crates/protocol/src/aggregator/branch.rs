@@ -120,6 +120,7 @@ impl Branch {
                 retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));
                 Command::Health(HealthOrders { retries, ..orders.clone() })
             }
+            Command::Remember(failures) => Command::Remember(addressed(&self.ranks, failures)),
             Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
             Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(_) => {

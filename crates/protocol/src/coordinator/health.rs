@@ -11,11 +11,11 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, mem, ops::Range, time::Duration};
+use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 
-use logstep_collective::view::{Exclusion, HostId, NodeId};
+use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::ROUND;
+use logstep_timing::{FORGIVEN, ROUND};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -28,16 +28,20 @@ use crate::{
     message::{
         evidence::Evidence,
         health::{
-            Cause as FailureCause, Failure, HealthOrders, HealthReport, Milestone, Origin, Running,
-            StandingOrders,
+            Cause as FailureCause, Delays, Failure, HealthOrders, HealthReport, Milestone, Origin,
+            Running, StandingOrders, Work,
         },
+        orders::Command,
     },
     saved::{ledger::Ledger, progress::LongestRunning},
 };
 
+/// So many hosts after the leader's keep a copy of the failures that only that one would know of.
+const DEPUTIES: usize = 2;
+
 /// The leader's view of what is going wrong, for one epoch.
 pub struct Health {
-    pub keep_going: bool,
+    keep_going: bool,
     /// Of the leader's host.
     pub host_status: HostStatus,
     judge: Judge,
@@ -60,6 +64,8 @@ struct Failures {
     early: Vec<Failure>,
     /// Those that the leader has found itself, and has yet to tell its host.
     found: Vec<Failure>,
+    /// Those that its deputies have yet to be told of.
+    uncopied: Vec<Failure>,
 }
 
 /// Whether this epoch is to end.
@@ -110,6 +116,12 @@ impl Health {
         }
     }
 
+    /// Takes that the coordinator takes over, with a clock of its own.
+    pub fn handle_start(&mut self, keep_going: bool) {
+        self.keep_going = keep_going;
+        self.steps.forget_outage();
+    }
+
     pub fn retire(self, memory: &mut Memory) {
         (memory.speeds, memory.orphans) = (self.judge.into_speeds(), self.orphans);
     }
@@ -148,13 +160,27 @@ impl Health {
     }
 
     /// Keeps the failures in a report for when there is a scheduler, and acts on a verdict at once.
+    ///
+    /// Reading the log counts as a commit, at a milestone of its own. If that has stalled lately, the log
+    /// may just be long.
     pub fn handle_early_report(
         &mut self,
         report: HealthReport,
         members: &Members,
+        now: Duration,
     ) -> Option<Renewal> {
-        self.failures.early.extend(report.failures);
-        let is_due = !self.is_renewing() && self.judge.wants_an_epoch(members, self.milestone());
+        for failure in report.failures {
+            let is_commit = failure.attempt.work == Work::Commit;
+            match is_commit && failure.is_open(self.milestone()) && failure.age < FORGIVEN {
+                true => self.handle_failure(failure, members, now),
+                false => self.failures.early.push(failure),
+            }
+        }
+        self.look_for_stalls(&report.delays, None, members, now);
+        let is_due = match self.epoch {
+            EpochState::Over => false,
+            _ => self.is_renewing() || self.judge.wants_an_epoch(members, self.milestone()),
+        };
         is_due.then(|| self.end_epoch(members, || 0..1))
     }
 
@@ -168,25 +194,12 @@ impl Health {
         now: Duration,
     ) {
         let crashes = self.orphans.review(scheduler.pending(), &scheduler.second_attempts, members);
-        self.failures.found.extend(crashes.iter().cloned());
-        for failure in
-            mem::take(&mut self.failures.early).into_iter().chain(report.failures).chain(crashes)
-        {
+        for failure in mem::take(&mut self.failures.early).into_iter().chain(report.failures) {
             self.handle_failure(failure, members, now);
         }
+        crashes.into_iter().for_each(|crash| self.handle_finding(crash, members, now));
         self.judge.failing.handle_recovered(&report.recovered, members);
-        if self.host_status.is_storage_stalled {
-            self.steps.handle_outage(now);
-        }
-        if !self.is_renewing() {
-            let (milestone, task_time) = (self.milestone(), scheduler.task_time());
-            for stall in self.steps.find_stalls(&report.delays, milestone, task_time, members, now)
-            {
-                self.renew(now, Cause::Stall);
-                self.failures.found.push(stall.clone());
-                self.handle_failure(stall, members, now);
-            }
-        }
+        self.look_for_stalls(&report.delays, scheduler.task_time(), members, now);
         self.longest = report.delays.longest;
         self.tend_tasks(scheduler, members, now);
         self.look_for_a_hung_task(scheduler.task_time(), members, now);
@@ -247,6 +260,15 @@ impl Health {
         mem::take(&mut self.failures.found)
     }
 
+    /// The same for the hosts that are next to lead.
+    pub fn poll_copies(&mut self, members: &Members) -> Option<Command> {
+        let deputies =
+            || members.hosts().iter().skip(1).take(DEPUTIES).map(|host| Rank(host.ranks.start));
+        let failures = self.failures.uncopied.drain(..);
+        let copies: Vec<_> = failures.flat_map(|failure| deputies().zip(repeat(failure))).collect();
+        (!copies.is_empty()).then_some(Command::Remember(copies))
+    }
+
     /// A job that is stopping needs no new epoch, unless its last save has stalled.
     pub fn withdraw_renewal_unless_stalled(&mut self) {
         if matches!(self.epoch, EpochState::Ending { cause, .. } if cause != Cause::Stall) {
@@ -295,6 +317,11 @@ impl Health {
         self.steps.fatal(self.milestone(), members).or_else(bad_tasks)
     }
 
+    /// Why the job has to fail without saving, if it does.
+    pub fn fatal_commit(&self, members: &Members) -> Option<String> {
+        self.steps.fatal_commit(self.milestone(), members)
+    }
+
     pub fn longest_running(&self) -> Option<LongestRunning> {
         self.longest.as_ref().map(|Running { work, host_name, age, .. }| LongestRunning {
             work: work.to_string(),
@@ -303,8 +330,32 @@ impl Health {
         })
     }
 
-    fn milestone(&self) -> Milestone {
+    pub fn milestone(&self) -> Milestone {
         self.orders.standing.milestone
+    }
+
+    fn look_for_stalls(
+        &mut self,
+        delays: &Delays,
+        task_time: Option<Duration>,
+        members: &Members,
+        now: Duration,
+    ) {
+        if self.host_status.is_storage_stalled {
+            self.steps.handle_outage(now);
+        }
+        if !self.is_renewing() {
+            for stall in self.steps.find_stalls(delays, self.milestone(), task_time, members, now) {
+                self.renew(now, Cause::Stall);
+                self.handle_finding(stall, members, now);
+            }
+        }
+    }
+
+    fn handle_finding(&mut self, failure: Failure, members: &Members, now: Duration) {
+        self.failures.found.push(failure.clone());
+        self.failures.uncopied.push(failure.clone());
+        self.handle_failure(failure, members, now);
     }
 
     fn handle_failure(&mut self, failure: Failure, members: &Members, now: Duration) {
@@ -319,7 +370,13 @@ impl Health {
             self.orphans.handle_suspect(task);
         }
         if failure.attempt.work.is_map() {
-            return self.tasks.handle_failure(failure, now);
+            return self.tasks.handle_failure(failure, members, now);
+        }
+        if failure.attempt.work == Work::Commit
+            && failure.is_crash()
+            && failure.is_open(self.milestone())
+        {
+            self.failures.uncopied.push(failure.clone());
         }
         if failure.epoch == members.epoch() && !failure.is_crash() {
             // Wait a moment before ending the epoch. If other hosts fail too, this host is not the
@@ -354,8 +411,7 @@ impl Health {
             let hung = Running { silence: longest.age, ..longest.clone() };
             let stall = steps::stall_of(&hung, u8::MAX, self.milestone(), members);
             self.orders.standing.stuck = members.rank_of(hung.node);
-            self.failures.found.push(stall.clone());
-            self.handle_failure(stall, members, now);
+            self.handle_finding(stall, members, now);
         }
     }
 

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::{CONGESTED, LOCAL_REQUEST, THROTTLE_CUT};
+use logstep_timing::{CONGESTED, LOCAL_REQUEST, OVERDUE, THROTTLE_CUT};
 
 use crate::message::report::Demand;
 
@@ -26,17 +26,19 @@ pub struct Throttle {
     /// Whether the window has held anything back since it last grew.
     binding: bool,
     last_cut: Option<Duration>,
+    last_delay: Duration,
 }
 
 impl Throttle {
     /// For tasks that each read about `task_bytes`. If that is 0, the window starts out unlimited.
     pub fn new(task_bytes: u64) -> Self {
         let window = (FIRST_BURST_BYTES as f64 / task_bytes as f64).max(LEAST_TASKS);
-        Self { window, outstanding: 0, binding: false, last_cut: None }
+        Self { window, outstanding: 0, binding: false, last_cut: None, last_delay: Duration::ZERO }
     }
 
     /// Takes the latency of a probe of storage, or how long an unanswered probe has waited so far.
     pub fn handle_delay(&mut self, delay: Duration, now: Duration) {
+        self.last_delay = delay;
         let strain = delay.div_duration_f64(CONGESTED);
         let calm = self.last_cut.map_or(Duration::MAX, |cut| now.saturating_sub(cut));
         if strain > 1.0 && calm >= THROTTLE_CUT {
@@ -56,7 +58,10 @@ impl Throttle {
     }
 
     /// Limits the nodes' demand to what fits in the window, beside their `outstanding` tasks.
-    pub fn allow(&mut self, asked: Demand, outstanding: u64) -> Demand {
+    /// Those that are `stuck` may never end, so they take no room for as long as storage answers.
+    pub fn allow(&mut self, asked: Demand, outstanding: u64, stuck: u64) -> Demand {
+        let stuck = if self.last_delay < OVERDUE { stuck } else { 0 };
+        let outstanding = outstanding.saturating_sub(stuck);
         let room = (self.window as u64).saturating_sub(outstanding);
         let now = asked.now.min(room);
         let ahead = asked.ahead.min(room - now);
@@ -89,7 +94,7 @@ mod tests {
         for tick in 0..1000 {
             let busy = (reading + computing.iter().sum::<f64>()) as u64;
             reading +=
-                throttle.allow(Demand { now: 8000 - busy.min(8000), ahead: 0 }, busy).now as f64;
+                throttle.allow(Demand { now: 8000 - busy.min(8000), ahead: 0 }, busy, 0).now as f64;
             let read = reading.min(megabytes / 10.0);
             reading -= read;
             computing.push_back(read);
@@ -105,6 +110,15 @@ mod tests {
     fn a_slow_server_is_kept_busy_with_a_short_queue() {
         let (rate, worst) = settle(100.0);
         assert!(rate > 90.0 && worst < Duration::from_secs(2), "{rate} {worst:?}");
+    }
+
+    #[test]
+    fn hung_tasks_do_not_fill_the_window_unless_storage_hangs_too() {
+        for (delay, allowed) in [(2 * CONGESTED, 12), (2 * OVERDUE, 0)] {
+            let mut throttle = Throttle::new(1 << 30);
+            throttle.handle_delay(delay, Duration::ZERO);
+            assert_eq!(throttle.allow(Demand { now: 32, ahead: 0 }, 12, 12).now, allowed);
+        }
     }
 
     #[test]

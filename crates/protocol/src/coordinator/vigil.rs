@@ -1,7 +1,8 @@
 //! The leader before it has the plan and the ledger.
 //!
 //! It can deal nothing yet. But if its own host is slow to get the shared files, every other host
-//! waits for it. So it already judges hosts, and hands over if it finds its own at fault.
+//! waits for it. So it already judges hosts, and hands over if it finds its own at fault. It also
+//! gives up a reading of the log that has stalled.
 
 use std::{mem, time::Duration};
 
@@ -16,6 +17,7 @@ use crate::{
     judge::Holdup,
     members::Members,
     message::{
+        health::Failure,
         orders::{Assignment, Orders, Pace, Supply},
         report::Report,
     },
@@ -27,6 +29,15 @@ pub struct Vigil {
     pub(super) health: Health,
     pub(super) losses: Option<RecentLosses>,
     pub(super) second_attempts: SecondAttempts,
+    unsaved: Unsaved,
+}
+
+/// Whether any node has finished tasks that are not saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unsaved {
+    Unknown,
+    Nothing,
+    Something,
 }
 
 impl Vigil {
@@ -36,7 +47,13 @@ impl Vigil {
         let health =
             Health::new(mem::take(&mut memory.speeds), mem::take(&mut memory.orphans), &members);
         let second_attempts = mem::take(&mut memory.second_attempts);
-        Self { members, health, losses: memory.losses.recent(now), second_attempts }
+        Self {
+            members,
+            health,
+            losses: memory.losses.recent(now),
+            second_attempts,
+            unsaved: Unsaved::Unknown,
+        }
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
@@ -52,7 +69,12 @@ impl Vigil {
 
     /// Takes a sum of reports. Gives its answer, and perhaps a request for a new epoch.
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
-        let Report { evidence, health, silent, .. } = report;
+        let Report { claims, evidence, health, silent, .. } = report;
+        if !claims.finished.is_empty() {
+            self.unsaved = Unsaved::Something;
+        } else if self.unsaved == Unsaved::Unknown && silent.is_empty() {
+            self.unsaved = Unsaved::Nothing;
+        }
         let holdup = Holdup {
             needs_everyone: false,
             needs_leader: true,
@@ -61,9 +83,20 @@ impl Vigil {
             silent: &silent,
         };
         self.health.handle_evidence(evidence, &holdup, &self.members, now);
-        let renewal = self.health.handle_early_report(health, &self.members);
+        let renewal = self.health.handle_early_report(health, &self.members, now);
         let pace = Pace { pause: LONGEST_TICK, supply: Supply::Unknown, ..Pace::default() };
         let assignment = Assignment { pace, ..Assignment::default() };
-        (Orders { assignment, ..Orders::default() }, renewal)
+        let commands = self.health.poll_copies(&self.members).into_iter().collect();
+        (Orders { assignment, commands, ..Orders::default() }, renewal)
+    }
+
+    /// Gives failures that the leader has found itself. Its host keeps them for later leaders.
+    pub fn poll_findings(&mut self) -> Vec<Failure> {
+        self.health.poll_findings()
+    }
+
+    /// Whether every node has reported, and none has a finished task.
+    pub fn has_nothing_to_save(&self) -> bool {
+        self.unsaved == Unsaved::Nothing
     }
 }

@@ -157,8 +157,8 @@ impl FailingHosts {
             // Deal the host no new tasks while a trial is under way or may yet be. Otherwise it
             // must get new tasks, since nothing else can show whether it has recovered.
             let is_pending = |it: &&Failure| task_of(it).is_some_and(|task| !done.contains(task));
-            let awaits_retry = now < streak.last_failure + QUARANTINE && own.iter().any(is_pending);
-            if streak.is_long && (streak.trials_due > 0 || awaits_retry) {
+            let awaits_proof = streak.trials_due > 0 || own.iter().any(is_pending);
+            if streak.is_long && awaits_proof && now < streak.last_failure + QUARANTINE {
                 findings.drained.add(&host.rank_set());
             }
         }

@@ -11,8 +11,11 @@ use logstep_timing::{FORGIVEN, OVERDUE};
 use super::Fault;
 use crate::{
     members::Members,
-    message::health::{Cause, Failure, Milestone, Work, epochs_of},
+    message::health::{Cause, Failure, Milestone, Origin, Work, epochs_of},
 };
+
+/// Another host gets to lead once the same commit has crashed so many leaders on one.
+const LEADER_CRASHES: usize = 3;
 
 /// This launch's failures, other than those of map tasks.
 #[derive(Default)]
@@ -43,8 +46,11 @@ impl Setbacks {
             by_host.entry(failure.node.host).or_default().push(failure);
         }
         let fault = |(host, failures): (HostId, Vec<&Failure>)| {
-            let fault =
-                succeeded_elsewhere(&failures, milestone).or_else(|| keeps_stalling(&failures));
+            let (commits, others): (Vec<_>, Vec<_>) =
+                failures.into_iter().partition(|it| it.attempt.work == Work::Commit);
+            let fault = succeeded_elsewhere(&others, milestone)
+                .or_else(|| keeps_stalling(&others))
+                .or_else(|| self.cannot_commit(host, commits, milestone));
             Some((members.host(host)?.id, fault?))
         };
         by_host.into_iter().filter_map(fault).collect()
@@ -58,14 +64,35 @@ impl Setbacks {
         let is_telling = match (&failure.attempt.work, failure.cause) {
             (Work::Shuffle, _) => false,
             (work, Cause::Error) => work.is_call() && is_present(),
+            (Work::Commit, Cause::Crash { .. }) => true,
             (work, Cause::Crash { .. }) => {
                 !self.crashed_mapping.contains(&failure.node) && !self.is_still_ahead(work)
             }
-            (_, Cause::Stall) => is_present(),
+            (_, Cause::Stall) => is_present() && failure.origin != Origin::Crowd,
             (_, Cause::Timeout) => true,
         };
         let company = self.hosts.get(&failure.epoch).map_or(0, BTreeSet::len);
         is_telling && failure.age < FORGIVEN && 2 * company <= members.hosts().len()
+    }
+
+    /// A commit can move to another host only if the leader's is excluded. That is worth one try,
+    /// once the same commit has failed there again and again.
+    fn cannot_commit(
+        &self,
+        host: HostId,
+        mut own: Vec<&Failure>,
+        milestone: Milestone,
+    ) -> Option<Fault> {
+        let has_moved = self.failures.iter().any(|it| {
+            it.attempt.work == Work::Commit && it.is_open(milestone) && it.node.host != host
+        });
+        own.retain(|it| it.is_open(milestone) && !has_moved);
+        let crash =
+            own.iter().filter(|it| it.is_crash()).nth(LEADER_CRASHES - 1).map(|crash| Fault {
+                reason: format!("work fails there: {}: {}", crash.attempt, crash.summary()),
+                trial: Trial::Write { within: None },
+            });
+        crash.or_else(|| keeps_stalling(&own))
     }
 
     /// Whether some of a reducer's keys have yet to be reduced. The wave after a crash may be smaller,

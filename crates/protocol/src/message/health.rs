@@ -28,7 +28,7 @@ pub enum Work {
     Reduce(KeyRange),
     /// Weighing the keys of a wave, or checking a file.
     Plan,
-    /// Reading a wave's pairs, and handing them to the router.
+    /// Reading a wave's pairs, and handing them to the router. It holds nobody up while it waits for that.
     Send,
     /// Relaying and receiving them.
     Shuffle,
@@ -57,6 +57,8 @@ pub struct Running {
     pub age: Duration,
     /// How long its node has gone without moving a pair or a byte.
     pub silence: Duration,
+    /// How long its node's last two pieces of such work both went without, if it is a save or a commit.
+    pub usual_silence: Duration,
 }
 
 /// A failed attempt.
@@ -129,6 +131,8 @@ pub enum Origin {
     FullDisk,
     /// Its whole host was lost. Only the leader can tell of that.
     LostHost,
+    /// It stalled while most hosts were held up too.
+    Crowd,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that
@@ -243,6 +247,11 @@ impl Work {
     /// Whether it is a batch of map tasks.
     pub fn is_map(&self) -> bool {
         matches!(self, Self::Map(_))
+    }
+
+    /// Whether it is a step of a wave or of the output, or a part of one.
+    pub fn is_step(&self) -> bool {
+        !matches!(self, Self::Map(_) | Self::Save | Self::Commit)
     }
 
     /// Whether it is a call into the job, which `--task-timeout` limits and which may crash.

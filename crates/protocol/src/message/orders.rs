@@ -17,7 +17,11 @@ use logstep_store::{
 use logstep_timing::LONGEST_TICK;
 use serde::{Deserialize, Serialize};
 
-use super::{answer::Damage, health::HealthOrders, splitters::Splitters};
+use super::{
+    answer::Damage,
+    health::{Failure, HealthOrders},
+    splitters::Splitters,
+};
 use crate::{
     appended::Placement,
     saved::{
@@ -126,6 +130,8 @@ pub enum Command {
     Count(RangeSet),
     /// Deal with failures and delays.
     Health(HealthOrders),
+    /// Have the host keep failures that otherwise only the leader's would know of.
+    Remember(Vec<(Rank, Failure)>),
 }
 
 /// A step of a wave, or of the output.

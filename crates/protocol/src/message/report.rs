@@ -66,6 +66,8 @@ pub struct Claims {
     pub overdue: RangeSet,
     /// How many tasks they have, running or queued.
     pub outstanding: u64,
+    /// How many of those are overdue, or are queued behind ones that are.
+    pub stuck: u64,
     /// The tasks that they ask for.
     pub demand: Demand,
     /// How many tasks would keep them busy until a silent leader has been replaced.
@@ -89,8 +91,8 @@ impl Report {
     #[must_use]
     pub fn levels(&self) -> Self {
         let Self { seen, saving, fullest, .. } = *self;
-        let Claims { outstanding, reserve, .. } = self.claims;
-        let claims = Claims { outstanding, reserve, ..Claims::default() };
+        let Claims { outstanding, stuck, reserve, .. } = self.claims;
+        let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
         let silent = self.silent.clone();
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
         let evidence = self.evidence.levels();
@@ -131,6 +133,7 @@ impl Claims {
         self.lost.add(&other.lost);
         self.overdue.add(&other.overdue);
         self.outstanding = self.outstanding.saturating_add(other.outstanding);
+        self.stuck = self.stuck.saturating_add(other.stuck);
         self.demand.add(other.demand);
         self.reserve = self.reserve.saturating_add(other.reserve);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);

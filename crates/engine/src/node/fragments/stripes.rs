@@ -75,7 +75,8 @@ impl Stripes {
                 };
                 let blocks = theirs.chunks(BLOCK_BYTES).zip((*start..).step_by(BLOCK_BYTES));
                 // The router is gone only if the epoch has ended, so the error can be ignored.
-                let _ = thread::block_on(router.send(blocks.map(block).collect::<Result<_>>()?));
+                let _ =
+                    monitor.wait_for_router(router.send(blocks.map(block).collect::<Result<_>>()?));
             }
         }
         drop((router, sending));
@@ -100,6 +101,7 @@ impl Stripes {
     pub fn receive(&self, mut router: Receiver<Vec<Block>>) -> Result<()> {
         let mut open = BTreeMap::new();
         for block in std::iter::from_fn(|| thread::block_on(router.recv())).flatten() {
+            let _writing = self.runtime.node_state.monitor.watch(Work::Store);
             let (Label { file, offset }, bytes) = postcard::take_from_bytes(&block.bytes)?;
             let file = match open.entry(file.to_owned()) {
                 Entry::Occupied(entry) => entry.into_mut(),

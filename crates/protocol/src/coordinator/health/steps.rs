@@ -19,7 +19,7 @@ use crate::{
 /// The job fails once the same work has ended in an error or a timeout in this many epochs.
 const ERRORS: usize = 3;
 
-/// The job fails once a reducer of the same key has been running in this many crashes.
+/// The job fails once a commit, or a reducer of the same key, has been running in this many crashes.
 const CRASHES: usize = 5;
 
 /// This launch's failures, other than those of map tasks.
@@ -39,6 +39,11 @@ impl FailedSteps {
         self.last_outage = Some(now);
     }
 
+    /// Takes that the clock starts again. No work that is watched from now on began before.
+    pub fn forget_outage(&mut self) {
+        self.last_outage = None;
+    }
+
     /// The work that has made no progress for too long, if any.
     pub fn find_stalls(
         &self,
@@ -50,19 +55,24 @@ impl FailedSteps {
     ) -> Vec<Failure> {
         let usual = |running: &Running| {
             // Long tasks suggest that the job's other calls are long too, but not that a shuffle is.
-            let task_time = task_time.filter(|_| running.work != Work::Shuffle).unwrap_or_default();
-            let longest =
-                task_time.saturating_mul(10).max(delays.harmless_silence.saturating_mul(3));
+            let is_in_shuffle = running.work.is_step() && delays.shuffle.is_some();
+            let task_time = task_time.filter(|_| !is_in_shuffle).unwrap_or_default();
+            let harmless = delays.harmless_silence.max(running.usual_silence);
+            let longest = task_time.saturating_mul(10).max(harmless.saturating_mul(3));
             STALL.first.max(longest)
         };
         let few_are_late = are_few(&delays.ranks, members);
         let patience = |running: &Running| {
-            let earlier: Vec<_> =
-                self.open(milestone).filter(|it| it.cause == Cause::Stall).collect();
+            let is_alike =
+                |work: &Work| *work == running.work || work.is_step() && running.work.is_step();
+            let earlier = self.open(milestone).filter(|it| it.cause == Cause::Stall);
+            let earlier: Vec<_> = earlier.filter(|it| is_alike(&it.attempt.work)).collect();
             // If the same host stalls again while the others are done, suspect the host and not the
-            // work, and do not allow it more time.
-            let is_relapse =
-                few_are_late && earlier.iter().any(|it| it.node.host == running.node.host);
+            // work, and do not allow it more time. But only the leader commits, and its host has just
+            // shown that it can write, by opening this epoch.
+            let is_relapse = few_are_late
+                && running.work != Work::Commit
+                && earlier.iter().any(|it| it.node.host == running.node.host);
             let stalls = (epochs_of(earlier) as u32).saturating_sub(is_relapse.into());
             // If many nodes make no progress, the work may just be long or the file server slow, so
             // allow twice the time.
@@ -74,12 +84,16 @@ impl FailedSteps {
             let silence = it.silence.min(since_outage);
             silence > usual(it) && silence > patience(it)
         };
-        // A node may wait long for its turn in a shuffle, which stalls only if nothing moves at all.
-        let held_up = delays.most_silent.iter().filter(|it| it.work != Work::Send);
+        // If no node holds a shuffle up, it has stalled only once nothing moves at all.
+        let held_up = delays.most_silent.iter();
         let Some(first) = held_up.clone().chain(&delays.shuffle).find(has_stalled) else {
             return Vec::new();
         };
-        let stall = |(running, place)| stall_of(running, place, milestone, members);
+        // A report names only a few of the delays, however many there are.
+        let is_everywhere = 2 * members.hosts_of(&delays.ranks).count() > members.hosts().len();
+        let origin = if is_everywhere { Origin::Crowd } else { Origin::Unknown };
+        let stall =
+            |(running, place)| Failure { origin, ..stall_of(running, place, milestone, members) };
         match first.work {
             Work::Shuffle => vec![stall((first, 0))],
             _ => held_up.filter(|it| it.silence >= first.silence / 2).zip(0..).map(stall).collect(),
@@ -132,6 +146,17 @@ impl FailedSteps {
         let crashes = self.open(milestone).filter(|it| it.is_crash());
         let (crash, times) = keeps_crashing(crashes.clone())?;
         Some(error_message(crash, times) + &other_causes(crash, crashes))
+    }
+
+    /// The error with which the job must end at once, if a commit keeps crashing its leader. It cannot
+    /// save first, since that takes a commit.
+    pub fn fatal_commit(&self, milestone: Milestone, members: &Members) -> Option<String> {
+        let crashes =
+            || self.open(milestone).filter(|it| it.is_crash() && it.attempt.work == Work::Commit);
+        let times = crashes().count();
+        let is_hopeless =
+            times >= CRASHES && hosts_of(crashes()).len() >= members.hosts().len().min(2);
+        Some(error_message(crashes().next_back().filter(|_| is_hopeless)?, times))
     }
 
     /// The failures whose work has not succeeded since.

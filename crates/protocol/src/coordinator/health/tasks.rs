@@ -70,7 +70,7 @@ struct Case {
 }
 
 impl FailedTasks {
-    pub fn handle_failure(&mut self, failure: Failure, now: Duration) {
+    pub fn handle_failure(&mut self, failure: Failure, members: &Members, now: Duration) {
         let Work::Map(tasks) = &failure.attempt.work else { return };
         if failure.cause == Cause::Stall {
             return self.stalled.push(tasks.clone());
@@ -96,8 +96,9 @@ impl FailedTasks {
                 _ => RETRY.first,
             };
             case.next_attempt = now + pause.saturating_sub(failure.age);
+            // The task may have succeeded since an earlier epoch's error, and then been lost.
+            case.has_news |= failure.cause != Cause::Error || failure.epoch == members.epoch();
             case.failures.push(failure);
-            case.has_news = true;
             case.offered_to.clear();
         }
     }

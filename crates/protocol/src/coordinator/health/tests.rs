@@ -89,12 +89,22 @@ impl Bench {
 
     /// Says whether a reducer on host 1 is given up after so many seconds of silence.
     fn gives_up(&mut self, seconds: u64) -> bool {
-        let (work, silence) = (Work::Reduce(KeyRange::ALL), Duration::from_secs(seconds));
-        let node = NodeId { host: HostId(1), serial: 0 };
-        let running = Running { work, node, host_name: String::new(), age: silence, silence };
-        let delays = Delays { ranks: 1.into(), most_silent: vec![running], ..Delays::default() };
+        self.gives_up_on(delay(1, Work::Reduce(KeyRange::ALL), seconds))
+    }
+
+    fn gives_up_on(&mut self, delays: Delays) -> bool {
         self.tick(Claims::default(), HealthReport { delays, ..HealthReport::default() });
         self.health.is_renewing()
+    }
+
+    /// Has hosts repeat a failure of this work for each epoch and host.
+    fn replay(&mut self, work: Work, cause: Cause, places: &[(u32, u64)]) {
+        let failure = |&(epoch, host)| Failure {
+            epoch: Epoch(epoch),
+            ..self.failure(host, work.clone(), cause)
+        };
+        let failures = places.iter().map(failure).collect();
+        self.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
     }
 
     fn excluded(&mut self) -> usize {
@@ -103,6 +113,18 @@ impl Bench {
             .poll_renewal(&self.scheduler, &self.members, self.now)
             .map_or(0, |renewal| renewal.without.len())
     }
+}
+
+/// Work on a host that has been silent for so many seconds.
+fn running(host: u64, work: Work, seconds: u64) -> Running {
+    let (node, silence) = (NodeId { host: HostId(host), serial: 0 }, Duration::from_secs(seconds));
+    let usual_silence = Duration::ZERO;
+    Running { work, node, host_name: String::new(), age: silence, silence, usual_silence }
+}
+
+fn delay(host: u64, work: Work, seconds: u64) -> Delays {
+    let most_silent = vec![running(host, work, seconds)];
+    Delays { ranks: host.into(), most_silent, ..Delays::default() }
 }
 
 fn shared(task: u64) -> Retry {
@@ -342,9 +364,8 @@ fn a_command_that_fails_on_every_thread_of_8000_hosts_still_fits_a_report() {
 #[test]
 fn a_task_that_keeps_failing_gets_the_oldest_thread_and_the_next_time_waits_ten_times_as_long() {
     let replaces = |bench: &mut Bench, seconds| {
-        let (age, node) = (Duration::from_secs(seconds), NodeId { host: HostId(2), serial: 0 });
-        let work = Work::Map(8.into());
-        let longest = Some(Running { work, node, host_name: String::new(), age, silence: age });
+        let (age, longest) =
+            (Duration::from_secs(seconds), Some(running(2, Work::Map(8.into()), seconds)));
         let delays = Delays { longest, ..Delays::default() };
         bench.now += age;
         bench.tick(Claims::default(), HealthReport { delays, ..HealthReport::default() });
@@ -464,4 +485,68 @@ fn a_failed_reducer_does_not_count_against_a_host_that_has_rejoined_since() {
         bench.tick(Claims::default(), HealthReport { failures, ..HealthReport::default() });
         assert_eq!(bench.excluded(), excluded);
     }
+}
+
+#[test]
+fn a_shuffle_that_a_sender_holds_up_counts_against_its_host_however_long_tasks_are() {
+    let mut bench = Bench::new();
+    bench
+        .tick(Claims { timed: (1, Duration::from_secs(600)), ..Claims::default() }, <_>::default());
+    bench.replay(Work::Send, Cause::Stall, &[(8, 1)]);
+    let shuffle = Some(running(2, Work::Shuffle, 21));
+    assert!(bench.gives_up_on(Delays { shuffle, ..delay(1, Work::Send, 21) }));
+    assert_eq!(bench.excluded(), 1);
+}
+
+#[test]
+fn a_commit_that_stalls_again_gets_ten_times_as_long_and_costs_one_leader_at_most() {
+    for (earlier, patience, excluded) in
+        [(&[][..], 20, 0), (&[(8, 0)], 200, 1), (&[(6, 3), (7, 3), (8, 0)], 20_000, 0)]
+    {
+        let mut bench = Bench::new();
+        bench.replay(Work::Commit, Cause::Stall, earlier);
+        assert!(!bench.gives_up_on(delay(0, Work::Commit, patience - 1)));
+        assert!(bench.gives_up_on(delay(0, Work::Commit, patience + 1)));
+        let Some(Command::Remember(copies)) = bench.health.poll_copies(&bench.members) else {
+            panic!("no other host hears of the stall");
+        };
+        assert_eq!(Vec::from_iter(copies.iter().map(|(rank, _)| rank.0)), [1, 2]);
+        assert_eq!(bench.excluded(), excluded);
+    }
+}
+
+#[test]
+fn stalls_of_different_commits_do_not_add_up() {
+    let mut bench = Bench::new();
+    bench.replay(Work::Commit, Cause::Stall, &[(8, 0)]);
+    bench.health.orders.standing.milestone.saves += 1;
+    assert!(bench.gives_up_on(delay(0, Work::Commit, 21)));
+    assert_eq!(bench.excluded(), 0);
+}
+
+#[test]
+fn a_reading_of_the_log_that_stalls_is_given_up() {
+    let Bench { mut health, members, now, .. } = Bench::new();
+    let mut gives_up = |seconds| {
+        let report = HealthReport { delays: delay(0, Work::Commit, seconds), ..<_>::default() };
+        health.handle_early_report(report, &members, now).is_some()
+    };
+    assert!(!gives_up(19) && gives_up(21));
+}
+
+#[test]
+fn a_stall_of_most_hosts_counts_against_none_of_the_few_that_a_report_names() {
+    let mut bench = Bench::new();
+    bench.replay(Work::Save, Cause::Stall, &[(8, 1)]);
+    assert!(bench.gives_up_on(Delays { ranks: (0..HOSTS).into(), ..delay(1, Work::Save, 401) }));
+    assert_eq!(bench.excluded(), 0);
+}
+
+#[test]
+fn a_task_is_not_given_up_for_errors_of_earlier_epochs_alone() {
+    let mut bench = Bench::new();
+    bench.replay(Work::Map(7.into()), Cause::Error, &[(8, 0), (8, 1), (8, 2), (8, 3)]);
+    assert_eq!(bench.health.fatal(&bench.members, false), None);
+    bench.fail(1, shared(7));
+    assert!(bench.health.fatal(&bench.members, false).is_some());
 }

@@ -21,6 +21,7 @@ mod damage;
 mod effect;
 mod health;
 mod host_status;
+mod lost_reducers;
 mod map;
 mod memory;
 mod pacing;
@@ -166,6 +167,11 @@ impl Coordinator {
     pub fn retire(self, memory: &mut Memory) {
         self.health.retire(memory);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
+        if let Activity::Wave(wave) = self.activity
+            && let Some((scope, splitters)) = wave.into_reducers()
+        {
+            memory.lost_reducers.handle_epoch_end(self.members, scope, splitters);
+        }
         memory.second_attempts = self.map.scheduler.second_attempts;
     }
 

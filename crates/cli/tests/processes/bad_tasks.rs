@@ -150,3 +150,16 @@ fn a_commit_that_crashes_every_leader_is_named() {
         job.finish([job.start("")]);
     }
 }
+
+#[test]
+fn a_reducer_that_takes_down_its_whole_host_is_named() {
+    let node = CRASH.rsplit_once('\n').unwrap().0;
+    let kill = format!("{node}; kill -9 $(cut -d' ' -f4 /proc/$pid/stat) $pid; sleep 60");
+    let reduce = format!("all=$(cat); case $all in *00150*) {kill};; esac; echo \"$all\"");
+    let job = Job::numbered(200, "", &reduce);
+    let exits: Vec<_> = job.start_numbered(12, "--threads 1").into_iter().map(Host::wait).collect();
+    let survivors: Vec<_> =
+        exits.iter().filter(|exit| exit.stderr.contains("failed: tried")).collect();
+    assert!(survivors.len() >= 4, "{} hosts lived to name it", survivors.len());
+    survivors.iter().for_each(|exit| exit.assert_refused(&["reducer", "its whole host was lost"]));
+}

@@ -21,7 +21,7 @@ use steps::FailedSteps;
 use tasks::FailedTasks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{HostStatus, Memory, scheduler::Scheduler};
+use super::{HostStatus, Memory, lost_reducers::Suspicion, scheduler::Scheduler};
 use crate::{
     judge::{Fault, Holdup, Judge, Speeds},
     members::Members,
@@ -44,6 +44,8 @@ pub struct Health {
     keep_going: bool,
     /// Of the leader's host.
     pub host_status: HostStatus,
+    /// It lapses once a wave has succeeded.
+    pub suspicion: Suspicion,
     judge: Judge,
     tasks: FailedTasks,
     orphans: Orphans,
@@ -104,6 +106,7 @@ impl Health {
         Self {
             keep_going: false,
             host_status: HostStatus::default(),
+            suspicion: Suspicion::default(),
             judge: Judge::new(speeds, members),
             tasks: FailedTasks::default(),
             orphans,
@@ -204,7 +207,7 @@ impl Health {
         self.tend_tasks(scheduler, members, now);
         self.look_for_a_hung_task(scheduler.task_time(), members, now);
 
-        let failed = self.steps.avoided(self.milestone(), members);
+        let failed = self.steps.avoided(self.milestone(), members).plus(&self.suspicion.avoided);
         members.set_avoided(failed.plus(&self.judge.failing.doubted(members)));
         members.set_slow(self.judge.slow(members));
         self.orders.standing.slow = members.slow().clone();
@@ -289,7 +292,9 @@ impl Health {
     /// Whether work that has crashed nodes is about to run again, so that unsaved tasks are at
     /// risk.
     pub fn expects_crash(&self, now: Duration) -> bool {
-        self.tasks.expects_crash(now) || self.steps.expects_crash(self.milestone())
+        self.tasks.expects_crash(now)
+            || self.steps.expects_crash(self.milestone())
+            || !self.suspicion.avoided.is_empty()
     }
 
     /// Whether the held tasks should be saved before their time.
@@ -314,7 +319,10 @@ impl Health {
             true => is_idle.then(|| self.tasks.error_message(usize::MAX))?,
             false => self.tasks.error_message(1),
         };
-        self.steps.fatal(self.milestone(), members).or_else(bad_tasks)
+        self.steps
+            .fatal(self.milestone(), members)
+            .or_else(|| self.suspicion.verdict.clone())
+            .or_else(bad_tasks)
     }
 
     /// Why the job has to fail without saving, if it does.

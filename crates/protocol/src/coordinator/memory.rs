@@ -6,7 +6,9 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use logstep_collective::view::{HostId, View};
 
-use super::{health::Orphans, pacing::Losses, second_attempts::SecondAttempts};
+use super::{
+    health::Orphans, lost_reducers::LostReducers, pacing::Losses, second_attempts::SecondAttempts,
+};
 use crate::judge::Speeds;
 
 /// One node's memory of earlier epochs.
@@ -18,6 +20,7 @@ pub struct Memory {
     pub(super) losses: Losses,
     pub(super) speeds: Speeds,
     pub(super) orphans: Orphans,
+    pub(super) lost_reducers: LostReducers,
     pub(super) second_attempts: SecondAttempts,
 }
 
@@ -33,6 +36,7 @@ impl Memory {
             self.losses.add(now);
         }
         let has_lost_leader = self.hosts.first().is_some_and(|(id, _)| lost.contains(id));
+        self.lost_reducers.handle_epoch(&lost);
         self.orphans.handle_epoch(lost, has_lost_leader, now);
         self.second_attempts.handle_epoch(has_lost_leader);
         self.hosts = view.hosts.iter().map(|host| (host.id, host.address)).collect();

@@ -44,8 +44,9 @@ impl Vigil {
     /// For an epoch that `memory` has been told of, at the same `now`.
     pub fn new(view: &View, memory: &mut Memory, now: Duration) -> Self {
         let members = Members::of(view);
-        let health =
+        let mut health =
             Health::new(mem::take(&mut memory.speeds), mem::take(&mut memory.orphans), &members);
+        health.suspicion = memory.lost_reducers.suspicion(&members);
         let second_attempts = mem::take(&mut memory.second_attempts);
         Self {
             members,

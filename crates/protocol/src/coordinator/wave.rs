@@ -69,9 +69,9 @@ pub enum Next {
 enum Kind {
     Survey,
     Sample,
-    Shuffle,
-    /// Holds the id that names its files.
-    Reduce(WriteId),
+    Shuffle(Splitters),
+    /// Also holds the id that names its files.
+    Reduce(Splitters, WriteId),
     /// Holds the result, which counts once the files that it names are written.
     Write(Box<Reduced>),
 }
@@ -152,7 +152,13 @@ impl Wave {
 
     /// Whether every node waits for the slowest, with nothing else to do for the wave.
     pub fn needs_everyone(&self) -> bool {
-        !matches!(self.step, Kind::Reduce(_) | Kind::Write(_))
+        !matches!(self.step, Kind::Reduce(..) | Kind::Write(_))
+    }
+
+    /// Who has which of its keys, if its reducers are running.
+    pub fn into_reducers(self) -> Option<(Scope, Splitters)> {
+        let Kind::Reduce(splitters, _) = self.step else { return None };
+        Some((self.scope, splitters))
     }
 
     pub fn measures(&self) -> &WaveMeasures {
@@ -162,8 +168,8 @@ impl Wave {
     pub fn describe(&self, nodes: u32) -> String {
         let doing = match self.step {
             Kind::Survey | Kind::Sample => "planning",
-            Kind::Shuffle => "shuffling",
-            Kind::Reduce(_) | Kind::Write(_) => "reducing",
+            Kind::Shuffle(_) => "shuffling",
+            Kind::Reduce(..) | Kind::Write(_) => "reducing",
         };
         let (stage, waiting) = (
             self.scope.stage.next().0,
@@ -195,7 +201,6 @@ impl Wave {
                 Next::Step(self.narrow(&survey, ledger, members))
             }
             (Kind::Sample, Answer::Sampled(sketch, _)) => {
-                self.step = Kind::Shuffle;
                 self.measures.planning += took;
                 let weigh = |(most, all): (u64, u64), it| (most.max(it), all.saturating_add(it));
                 let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
@@ -214,21 +219,22 @@ impl Wave {
                 } else {
                     Vec::new()
                 };
+                self.step = Kind::Shuffle(splitters.clone());
                 Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
             }
-            (Kind::Shuffle | Kind::Write(_), Answer::Shuffled(it)) if it.sent != it.received => {
+            (Kind::Shuffle(_) | Kind::Write(_), Answer::Shuffled(it)) if it.sent != it.received => {
                 Next::AuditFailed("a shuffle")
             }
-            (Kind::Shuffle, Answer::Shuffled(shuffled)) => {
+            (Kind::Shuffle(splitters), Answer::Shuffled(shuffled)) => {
                 let write_id = write_id.advance();
-                (self.step, self.measures.shuffling) = (Kind::Reduce(write_id), took);
+                (self.step, self.measures.shuffling) = (Kind::Reduce(splitters, write_id), took);
                 self.measure(shuffled.loads);
                 // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
                 Next::Step(Step::Reduce { write_id, even_if_empty })
             }
-            (Kind::Reduce(write_id), Answer::Reduced { saved_runs, fragments, mut parts }) => {
+            (Kind::Reduce(_, write_id), Answer::Reduced { saved_runs, fragments, mut parts }) => {
                 parts.sort_by_key(|part| part.place);
                 let is_whole = !self.partial && ledger.open(self.scope.stage).is_none();
                 let writing =

@@ -1,0 +1,157 @@
+//! Finding a reducer that takes down its whole host.
+//!
+//! A dead host can say nothing, but the leader knows which keys it had. Keys that are on a lost host
+//! every time that one is lost in a wave are a *lead*. Hosts that are restarted in turn may all have
+//! the same place in their views, and so about the same keys. So a lead is moved to another place.
+
+use std::{collections::BTreeSet, net::SocketAddr};
+
+use logstep_api::Stage;
+use logstep_collective::view::{HostId, Rank};
+use logstep_store::{ranges::RangeSet, run::KeyRange};
+
+use crate::{
+    members::{MemberHost, Members},
+    message::{health::Work, orders::Scope, splitters::Splitters},
+};
+
+/// The job fails once the same keys have been lost with so many machines in a row.
+const MACHINES: usize = 6;
+
+/// It outlives epochs, in the leader's [`Memory`](super::Memory).
+#[derive(Default)]
+pub struct LostReducers {
+    /// The wave that was reducing when the last epoch ended.
+    wave: Option<(Members, Scope, Splitters)>,
+    leads: Vec<Lead>,
+}
+
+/// What those leads mean for one epoch.
+#[derive(Default)]
+pub struct Suspicion {
+    /// The ranks that are to reduce nothing. They include the leader's host, which alone has the leads.
+    pub avoided: RangeSet,
+    /// Why the job has to fail, if it does.
+    pub verdict: Option<String>,
+}
+
+struct Lead {
+    stage: Stage,
+    keys: KeyRange,
+    machines: BTreeSet<SocketAddr>,
+    /// The place that the last of them had in its view.
+    place: usize,
+}
+
+impl LostReducers {
+    /// Takes the wave that is reducing as an epoch ends.
+    pub fn handle_epoch_end(&mut self, members: Members, scope: Scope, splitters: Splitters) {
+        self.wave = Some((members, scope, splitters));
+    }
+
+    /// Takes the hosts that the next epoch has lost.
+    pub fn handle_epoch(&mut self, lost: &BTreeSet<HostId>) {
+        let Some((members, scope, splitters)) = self.wave.take() else { return };
+        // Many hosts are bound to have some keys in common with the last.
+        if lost.is_empty() || lost.len() > members.hosts().len().div_ceil(8) {
+            return;
+        }
+        let mut leads = Vec::new();
+        for (place, host) in members.hosts().iter().enumerate().filter(|it| lost.contains(&it.1.id))
+        {
+            let Some(keys) = keys_of(host, &scope, &splitters) else { continue };
+            let new = Lead { stage: scope.stage, keys, machines: [host.address].into(), place };
+            let followed: Vec<_> = self.leads.iter().filter_map(|old| old.follow(&new)).collect();
+            leads.extend(if followed.is_empty() { vec![new] } else { followed });
+        }
+        self.leads = leads;
+    }
+
+    pub fn suspicion(&self, members: &Members) -> Suspicion {
+        let recurring = self.leads.iter().filter(|lead| lead.machines.len() > 1);
+        let places = recurring.flat_map(|lead| [0, lead.place]);
+        let hosts: Vec<_> =
+            places.filter_map(|place| Some(members.hosts().get(place)?.rank_set())).collect();
+        let verdict =
+            self.leads.iter().find(|lead| lead.machines.len() >= MACHINES).map(Lead::error_message);
+        Suspicion { avoided: hosts.iter().collect(), verdict }
+    }
+}
+
+impl Lead {
+    /// What is left of it after the `next` loss, if that had some of its keys.
+    fn follow(&self, next: &Self) -> Option<Self> {
+        let from = (&self.keys.from).max(&next.keys.from).clone();
+        let to = self.keys.to.iter().chain(&next.keys.to).min().cloned();
+        let (keys, machines) = (KeyRange { from, to }, &self.machines | &next.machines);
+        (self.stage == next.stage && keys.contains(&keys.from)).then_some(Self {
+            keys,
+            machines,
+            ..*next
+        })
+    }
+
+    fn error_message(&self) -> String {
+        let hosts: Vec<_> = self.machines.iter().map(|it| it.ip().to_string()).collect();
+        let (reducer, times, hosts) =
+            (Work::Reduce(self.keys.clone()), hosts.len(), hosts.join(", "));
+        format!("{reducer} failed: tried {times} times, on {hosts}: its whole host was lost")
+    }
+}
+
+/// Keys and ranks ascend together, so a host's keys are one range.
+fn keys_of(host: &MemberHost, scope: &Scope, splitters: &Splitters) -> Option<KeyRange> {
+    let from = splitters.first_from(Rank(host.ranks.start))?;
+    let to = splitters.first_from(Rank(host.ranks.end)).or_else(|| scope.keys.to.clone());
+    Some(KeyRange { from, to }).filter(|keys| keys.contains(&keys.from))
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_collective::view::{Epoch, Host, Node, View};
+
+    use super::*;
+
+    /// Twenty hosts share the keys below 200. In each wave one is lost, and comes back as the junior.
+    /// `victim` picks its rank, given that of key 150. Gives the losses before a verdict, if any.
+    fn losses_until_named(victim: fn(Rank) -> Rank) -> Option<usize> {
+        let host = |id: u64| Host {
+            id: HostId(id),
+            address: ([10, 0, 0, id as u8], 1).into(),
+            build: Default::default(),
+            threads: 1,
+            memory_bytes: 1 << 20,
+            nodes: vec![Node { serial: 0, port: 2 }],
+        };
+        let (mut hosts, mut lost_reducers) =
+            (Vec::from_iter((0..20).map(host)), LostReducers::default());
+        (0..100).find(|_| {
+            let mut members = Members::of(&View::new(Epoch(1), hosts.clone()));
+            let Suspicion { avoided, verdict } = lost_reducers.suspicion(&members);
+            members.set_avoided(avoided);
+            let reducers = members.reducers();
+            let start =
+                |(at, &(rank, _)): (usize, _)| (vec![(200 * at / reducers.len()) as u8], rank);
+            let splitters = Splitters::new((0..).zip(&reducers).map(start), false);
+            let lost = hosts.remove(victim(splitters.finder().reducer_of(&[150]).unwrap()).index());
+            let scope = Scope { stage: Stage::FIRST, groups: 0.into(), keys: KeyRange::ALL };
+            lost_reducers.handle_epoch_end(members, scope, splitters);
+            lost_reducers.handle_epoch(&[lost.id].into());
+            hosts.push(lost);
+            verdict.is_some()
+        })
+    }
+
+    #[test]
+    fn a_key_that_takes_down_each_host_is_named() {
+        // It may meet a machine again that has come back.
+        let losses = losses_until_named(|rank_of_key| rank_of_key);
+        assert!(losses.is_some_and(|it| (MACHINES..MACHINES + 3).contains(&it)), "{losses:?}");
+    }
+
+    #[test]
+    fn hosts_that_are_restarted_in_turn_get_no_key_blamed() {
+        assert_eq!(losses_until_named(|_| Rank(1)), None);
+        assert_eq!(losses_until_named(|_| Rank(19)), None);
+    }
+}

@@ -13,4 +13,4 @@ longer hang a proposal ([flaky 6](flaky-06-locked-heartbeat-holds-up-everyone.md
 **Test.** `slow_hosts::the_job_finishes_though_no_write_of_the_first_two_hosts_returns`, and the simulator's
 `ChokedWrites`.
 
-**Cost.** About twice `--suspect-after` for each senior that hangs. It is named as lost, and loses its unsaved work.
+**Cost.** About twice `--suspect-after` for each senior that hangs. It is excluded, and loses its unsaved work.

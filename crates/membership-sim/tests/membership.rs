@@ -121,6 +121,11 @@ fn a_host_that_is_cut_off_from_a_busy_file_server_is_left_out() {
             }
         }
         assert_eq!(members(world), Vec::from_iter((0..4).filter(|&host| host != victim)));
+        let excluded = &world.witness.openings().next_back().expect("an epoch").view.excluded;
+        assert_eq!(
+            Vec::from_iter(excluded.iter().map(|it| Network::machine(it.address))),
+            [victim]
+        );
     });
 }
 

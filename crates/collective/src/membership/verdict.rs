@@ -5,11 +5,13 @@ use std::{
     time::Duration,
 };
 
+use logstep_timing::OVERDUE;
+
 use super::{
     Admission, HostState,
     message::{Author, Statement, Suspicion},
 };
-use crate::view::{Exclusion, Host, View};
+use crate::view::{Exclusion, Host, Trial, View};
 
 /// Works out the next view from one member's copy of the roll call.
 pub(super) struct ViewPlanner<'a> {
@@ -104,9 +106,7 @@ impl<'a> ViewPlanner<'a> {
             return None;
         }
         let urgent = stay.len() < size || lost_nodes || roll.renew();
-        if urgent {
-            stay.retain(|&index| index >= me);
-        }
+        let passed_over = stay.extract_if(..me, |_| urgent).collect();
 
         let joiners = roll.able_applicants().filter(|(_, says)| says.ready);
         let hosts = stay.iter().map(|&index| self.entry(index));
@@ -125,27 +125,41 @@ impl<'a> ViewPlanner<'a> {
             || *now >= roll.last.application + timing.quiet;
         (urgent || (gathered && grows())).then(|| View {
             epoch: self.view.epoch.next(),
-            excluded: self.exclusions(&stay, &hosts),
+            excluded: self.exclusions(&stay, &passed_over, &hosts),
             hosts: hosts.into_iter().cloned().collect(),
         })
     }
 
     /// The exclusions that stand in a view of these hosts, of which some are members that `stay`.
-    fn exclusions(&self, stay: &BTreeSet<usize>, hosts: &[&Host]) -> Vec<Exclusion> {
-        let HostState { evictions, now, .. } = self.host_state;
-        let is_dead = |index| {
-            is_replaced(self.host_state, self.view, index)
-                || self.accusations().any(|(_, whom, why)| (whom, why) == (index, Suspicion::Gone))
+    /// Those that are `passed_over` have failed to propose it.
+    fn exclusions(
+        &self,
+        stay: &BTreeSet<usize>,
+        passed_over: &BTreeSet<usize>,
+        hosts: &[&Host],
+    ) -> Vec<Exclusion> {
+        let leaves = |index: &usize| !stay.contains(index) && !self.unfit.contains_key(index);
+        let exclusion = |index: usize| {
+            let host = &self.view.hosts[index];
+            let is_stalled =
+                self.is_here(index) && self.statement(index).is_some_and(|says| says.stalled);
+            if is_stalled || passed_over.contains(&index) {
+                let reason =
+                    "its storage is slow, or does not answer, while that of other hosts does";
+                let trial = Trial::Write { within: Some(OVERDUE) };
+                return Some(Exclusion { address: host.address, reason: reason.into(), trial });
+            }
+            let relapse = self.host_state.evictions.exclusion(host, self.host_state.now);
+            relapse.filter(|_| !self.is_dead(index))
         };
-        // One that storage has failed says so itself, and does not come back before it answers again.
-        let is_stalled = |index| self.statement(index).is_some_and(|says| says.stalled);
-        let relapses = (0..self.view.hosts.len())
-            .filter(|index| !stay.contains(index) && !self.unfit.contains_key(index))
-            .filter(|&index| !is_dead(index) && !is_stalled(index))
-            .filter_map(|index| evictions.exclusion(&self.view.hosts[index], *now));
-        let all =
-            self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(relapses);
+        let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
+        let all = self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(new);
         all.filter(|it| hosts.iter().all(|host| host.address != it.address)).collect()
+    }
+
+    fn is_dead(&self, index: usize) -> bool {
+        is_replaced(self.host_state, self.view, index)
+            || self.accusations().any(|(_, whom, why)| (whom, why) == (index, Suspicion::Gone))
     }
 
     /// How long the roll call must bring no news before going on without the members that have not

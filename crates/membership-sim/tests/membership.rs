@@ -111,6 +111,21 @@ fn a_stall_of_the_whole_file_system_is_only_a_delay() {
 }
 
 #[test]
+fn so_it_is_with_little_patience() {
+    for seed in 0..40 {
+        let setup = Setup { seed, suspect_after: Duration::from_secs(1), ..Setup::default() };
+        let mut world = World::new(setup, Clockwork::default());
+        world.launch(&Command::new(0..4), Duration::from_secs(1));
+        expect_work(&mut world, 4, SOON);
+        for is_stalled in [true, false] {
+            world.inject(Fault::StallStorage(is_stalled));
+            world.run_for(SUSPECT_AFTER);
+        }
+        assert_eq!(epochs(&world), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_host_that_is_cut_off_from_a_busy_file_server_is_left_out() {
     each_victim(4, |world, victim| {
         world.inject(Fault::CutFromStorage(victim, true));

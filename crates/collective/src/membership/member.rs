@@ -275,6 +275,7 @@ impl Member {
                 host,
                 ready: !host_state.settling,
                 stalled,
+                has_errors: host_state.probe.has_errors(now),
                 accused,
                 timeouts,
                 excludes,

@@ -77,6 +77,8 @@ pub(super) struct Statement {
     pub ready: bool,
     /// Whether storage has stopped answering it.
     pub stalled: bool,
+    /// Whether its calls to storage have failed lately, as opposed to hung.
+    pub has_errors: bool,
     /// Members that it cannot work with, by their places in the view.
     pub accused: Vec<(usize, Suspicion)>,
     /// With how many hosts its nodes' links have lately timed out. An accusation does not say which

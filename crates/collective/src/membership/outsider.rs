@@ -264,6 +264,7 @@ impl Outsider {
                 && !host_state.settling
                 && self.may_rejoin(host_state),
             stalled: host_state.is_stalled(),
+            has_errors: false,
             accused: Vec::new(),
             timeouts: 0,
             excludes: exclusion.into_iter().collect(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::HEARTBEAT;
+use logstep_timing::{FLAPPING, HEARTBEAT, LOOK_OFTEN};
 
 #[derive(Debug, Default)]
 pub(super) struct Probe {
@@ -14,6 +14,8 @@ pub(super) struct Probe {
     last_answered: Duration,
     /// The end of the last call that failed, or of the last probe that was slow.
     last_trouble: Option<Duration>,
+    /// The end of the last call that failed, other than by taking too long.
+    last_error: Option<Duration>,
     last_reply: Duration,
     /// When another host last complained of a stall, and for how long in all storage has been seen
     /// to answer since.
@@ -35,17 +37,24 @@ impl Probe {
         self.under_way = false;
         let since_last = now - std::mem::replace(&mut self.last_reply, now);
         if answered {
-            self.complaint.1 += since_last.min(HEARTBEAT);
+            self.complaint.1 += since_last.min(LOOK_OFTEN);
             (self.unanswered_since, self.last_answered) = (None, self.last_start);
         }
-        if !answered || now > self.last_start + HEARTBEAT {
+        if now > self.last_start + HEARTBEAT {
             self.last_trouble = Some(now);
+        } else if !answered {
+            self.handle_error(now);
         }
     }
 
     /// Takes the failure of another call to storage.
     pub fn handle_error(&mut self, now: Duration) {
-        self.last_trouble = Some(now);
+        (self.last_trouble, self.last_error) = (Some(now), Some(now));
+    }
+
+    /// Whether calls have failed lately. A file server in trouble fails those of any host at random.
+    pub fn has_errors(&self, now: Duration) -> bool {
+        self.last_error.is_some_and(|error| now < error + FLAPPING)
     }
 
     pub fn is_stalled(&self, now: Duration, limit: Duration) -> bool {
@@ -64,9 +73,10 @@ impl Probe {
     /// from a stall of the whole file system. A busy server does so only with pauses in between.
     pub fn refutes_complaint(&self, now: Duration, recovery: Duration) -> bool {
         let (at, answered_for) = self.complaint;
+        // The first answer after a general stall counts for a moment, though it shows nothing.
         self.last_answered > at
             && (self.has_been_sound(now, recovery)
-                || answered_for >= recovery && self.has_been_sound(now, Duration::ZERO))
+                || answered_for >= recovery + HEARTBEAT && self.has_been_sound(now, Duration::ZERO))
     }
 
     pub fn has_been_sound(&self, now: Duration, time: Duration) -> bool {

@@ -138,19 +138,22 @@ impl<'a> ViewPlanner<'a> {
         passed_over: &BTreeSet<usize>,
         hosts: &[&Host],
     ) -> Vec<Exclusion> {
+        let HostState { probe, evictions, now, .. } = self.host_state;
         let leaves = |index: &usize| !stay.contains(index) && !self.unfit.contains_key(index);
         let exclusion = |index: usize| {
             let host = &self.view.hosts[index];
-            let is_stalled =
-                self.is_here(index) && self.statement(index).is_some_and(|says| says.stalled);
+            let says = self.statement(index);
+            let is_stalled = self.is_here(index) && says.is_some_and(|says| says.stalled);
             if is_stalled || passed_over.contains(&index) {
+                if probe.has_errors(*now) || says.is_some_and(|says| says.has_errors) {
+                    return None;
+                }
                 let reason =
                     "its storage is slow, or does not answer, while that of other hosts does";
                 let trial = Trial::Write { within: Some(OVERDUE) };
                 return Some(Exclusion { address: host.address, reason: reason.into(), trial });
             }
-            let relapse = self.host_state.evictions.exclusion(host, self.host_state.now);
-            relapse.filter(|_| !self.is_dead(index))
+            evictions.exclusion(host, *now).filter(|_| !self.is_dead(index))
         };
         let new = (0..self.view.hosts.len()).filter(leaves).filter_map(exclusion);
         let all = self.view.excluded.iter().chain(self.unfit.values().copied()).cloned().chain(new);

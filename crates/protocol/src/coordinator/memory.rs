@@ -31,10 +31,12 @@ impl Memory {
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =
             |(id, address): &&(_, _)| !members.contains(id) && !excluded.contains(address);
-        let lost: BTreeSet<_> = self.hosts.iter().filter(is_lost).map(|&(id, _)| id).collect();
+        let (lost, addresses): (BTreeSet<_>, _) =
+            self.hosts.iter().filter(is_lost).copied().unzip();
         if !lost.is_empty() {
-            self.losses.add(now);
+            self.losses.add(now, addresses);
         }
+        self.losses.handle_exclusions(&excluded);
         let has_lost_leader = self.hosts.first().is_some_and(|(id, _)| lost.contains(id));
         self.lost_reducers.handle_epoch(&lost);
         self.orphans.handle_epoch(lost, has_lost_leader, now);

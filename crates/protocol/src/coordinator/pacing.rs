@@ -5,7 +5,11 @@
 //! time between two losses would never end. So where hosts are lost often, waves are kept much
 //! shorter than that time.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use logstep_api::Stage;
 use logstep_timing::SHORTEST_WAVE;
@@ -20,9 +24,9 @@ const WAVES_A_LOSS: u32 = 10;
 /// are left.
 const FIRST_SHARE: u64 = 8;
 
-/// When the last few epochs that lost a host began, by a node's own clock.
+/// When the last few epochs that lost a host began, by a node's own clock, and which they lost.
 #[derive(Clone, Debug, Default)]
-pub struct Losses(VecDeque<Duration>);
+pub struct Losses(VecDeque<(Duration, BTreeSet<SocketAddr>)>);
 
 /// The number of intervals between recent losses, and how long before this epoch the first of those
 /// losses was.
@@ -48,17 +52,22 @@ pub enum Limit {
 }
 
 impl Losses {
-    /// Notes that an epoch has begun without a host that the epoch before had.
-    pub fn add(&mut self, now: Duration) {
-        self.0.push_back(now);
+    /// Notes that an epoch has begun without hosts that the epoch before had.
+    pub fn add(&mut self, now: Duration, lost: BTreeSet<SocketAddr>) {
+        self.0.push_back((now, lost));
         if self.0.len() > 4 {
             self.0.pop_front();
         }
     }
 
+    /// Forgets the losses of hosts that are excluded now, since those will not recur.
+    pub fn handle_exclusions(&mut self, excluded: &BTreeSet<SocketAddr>) {
+        self.0.retain(|(_, lost)| !lost.is_subset(excluded));
+    }
+
     /// How they look from an epoch that starts `now`, if there have been several.
     pub fn recent(&self, now: Duration) -> Option<RecentLosses> {
-        let first = self.0.front().filter(|_| self.0.len() > 1)?;
+        let (first, _) = self.0.front().filter(|_| self.0.len() > 1)?;
         Some(RecentLosses(self.0.len() as u32 - 1, now.saturating_sub(*first)))
     }
 }
@@ -129,9 +138,10 @@ mod tests {
     #[test]
     fn waves_are_short_only_while_hosts_are_lost_often() {
         let (seconds, stage) = (Duration::from_secs, Stage::FIRST.next());
+        let host = SocketAddr::from(([10, 0, 0, 1], 1));
         let (mut pacing, mut losses) = (Pacing::new(seconds(60), None), Losses::default());
         for (at, limit) in [(100, None), (130, Some(Limit::OneIn(8)))] {
-            losses.add(seconds(at));
+            losses.add(seconds(at), [host].into());
             pacing = Pacing::new(seconds(60), losses.recent(seconds(at)));
             assert_eq!(pacing.limit(stage, Duration::ZERO), limit);
             assert_eq!(pacing.is_wave_due(Some(seconds(3)), 0, Duration::ZERO), limit.is_some());
@@ -140,5 +150,7 @@ mod tests {
         assert_eq!(pacing.limit(stage, Duration::ZERO), Some(Limit::Bytes(3000)));
         pacing.handle_wave_start(seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
+        losses.handle_exclusions(&[host].into());
+        assert!(losses.recent(seconds(130)).is_none());
     }
 }

@@ -69,6 +69,13 @@ pub trait Job: Send + Sync + 'static {
     /// Checks the inputs and cuts them into tasks. Runs in one process, once each launch.
     fn plan(&self) -> Result<Plan>;
 
+    /// For a job that has finished, and whose [`plan`](Self::plan) now fails. If that is only because
+    /// something is gone that `output` has taken in, the job may check against `output` that its tasks
+    /// would read the same, and give its plan without them.
+    fn plan_by_output(&self, _output: &std::path::Path) -> Result<Option<Plan>> {
+        Ok(None)
+    }
+
     /// Gives `add` each item of one of [`Plan::sources`], in an order that depends on the input alone.
     fn list(&self, source: &Source, _add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         anyhow::bail!("the job's plan has the source {}, and the job cannot list it", source.name)

@@ -54,7 +54,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = launch::complete(spec, plan)?;
     let ledger = saved_work(spec, &mut planned)?;
-    let Planned { plan, dependencies, shared } = planned;
+    let Planned { plan, dependencies, shared, .. } = planned;
     let Size { tasks, bytes: input } = match &plan.sources[..] {
         [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
         sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,

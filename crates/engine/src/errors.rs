@@ -39,9 +39,13 @@ pub fn is_storage_error(error: &Error) -> bool {
 /// the host's own.
 pub fn origin_of(error: &Error) -> Origin {
     let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
+    let is_ours = || is_storage_error(error) || wrong_mount_in(error).is_some();
     match system_errors(error).next() {
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) => Origin::Io,
+        _ if system_errors(error).all(|it| it.raw_os_error().is_none()) && !is_ours() => {
+            Origin::Job
+        }
         _ => Origin::Unknown,
     }
 }

@@ -35,6 +35,7 @@ use crate::{
     output::{self, Fate, Whereabouts},
     panics, report, shared,
     state::{
+        cleanup,
         commit_log::CommitLog,
         files::Folders,
         plans::{self, Dependencies, NodePlan},
@@ -48,6 +49,8 @@ pub(crate) struct Planned {
     pub plan: Plan,
     pub dependencies: Dependencies,
     pub shared: Vec<SharedFile>,
+    /// See [`Repairs`](repairs::Repairs).
+    distrusts_cursors: bool,
 }
 
 impl Planned {
@@ -59,10 +62,13 @@ impl Planned {
         &History { commit_log, records, .. }: &History,
         discards: &RangeSet,
     ) -> Result<Option<Ledger>> {
-        let Some(mut ledger) = commit_log.ledger(records)? else { return Ok(None) };
-        ledger.overwrite(discards);
         let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
-        self.dependencies.repaired = repairs::find(&**job, sources, &ledger, &bad, state)?;
+        let mut ledger = commit_log.ledger(records)?;
+        ledger.iter_mut().for_each(|ledger| ledger.overwrite(discards));
+        let repairs = repairs::find(&**job, sources, ledger.as_ref(), &bad, state)?;
+        (self.dependencies.repaired, self.distrusts_cursors) =
+            (repairs.tasks, repairs.distrusts_cursors);
+        let Some(ledger) = ledger else { return Ok(None) };
         resume::check(state, ledger, &self.dependencies).map(Some)
     }
 }
@@ -105,7 +111,7 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
     let out = out_folder(output, anchor)?;
     let saved = planned.resume(spec, &history, &discards)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
-    let Planned { plan, dependencies, mut shared } = planned;
+    let Planned { plan, dependencies, mut shared, distrusts_cursors } = planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) }),
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
@@ -120,6 +126,9 @@ pub fn prepare(spec: &JobSpec, anchor: &Anchor, voters: Option<&Voters>) -> Resu
     }
 
     Folders::new(anchor, &out, Arc::default()).create()?;
+    if distrusts_cursors {
+        cleanup::remove_cursors(&spec.state);
+    }
     let id = fastrand::u64(..);
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
@@ -208,7 +217,15 @@ pub fn finish(
     let mut fate = None;
     let mut check_and_publish = || {
         if !has_taken_part {
-            check_finished(spec, launch.id, &commit_log, &plan(spec)?)?;
+            match plan(spec) {
+                Ok(planned) => check_finished(spec, launch.id, &commit_log, &planned)?,
+                Err(error) => {
+                    let by_output =
+                        panics::catch("plan", || spec.job.plan_by_output(&sealed.output))?;
+                    let planned = complete(spec, by_output.ok_or(error)?)?;
+                    resume::check_finished_but_for_tasks(state, launch.id, &planned.dependencies)?;
+                }
+            }
         }
         output::check_is_whole(anchor, sealed)?;
         // Publishing would wait for a removed output to show, for up to a minute.
@@ -276,7 +293,7 @@ pub(crate) fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
     }
     let (shape, repaired) = (Shape::of(&plan)?, RangeSet::default());
     let dependencies = Dependencies { shape, settings, inputs, repaired };
-    Ok(Planned { plan, dependencies, shared })
+    Ok(Planned { plan, dependencies, shared, distrusts_cursors: false })
 }
 
 /// Refuses any change to a job that `launch` has finished.

@@ -61,7 +61,7 @@ use crate::{
     message::{
         health::{Failure, Milestone},
         orders::{Command, Orders, WriteId},
-        record::Halt,
+        record::{BadTasks, Halt},
         report::Report,
     },
     saved::{files::Change, ledger::Ledger, progress::Progress},
@@ -437,7 +437,8 @@ impl Coordinator {
         }
         let halt = match (halt, self.health.bad_tasks()) {
             (Halt::Failed(cause), bad) if !bad.is_empty() => {
-                Halt::BadTasks { cause, tasks: bad.clone() }
+                let tasks = BadTasks { all: bad.clone(), rejected: self.health.rejected_tasks() };
+                Halt::BadTasks { cause, tasks }
             }
             (halt, _) => halt,
         };

@@ -95,6 +95,12 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
         ),
         ("samtools cat all.bam all.bam | samtools sort >in".to_owned(), "two primary records"),
         (format!("{PAIRS} >some.bam; samtools cat some.bam some.bam >in"), "two primary records"),
+        // No slice has both copies of a read.
+        (
+            "samtools import -1 1.fq -2 2.fq -o once.bam; samtools cat once.bam once.bam >in"
+                .to_owned(),
+            "two primary records",
+        ),
     ] {
         job.sh(&make);
         job.run("--serial").assert_refused(&["in", why]);

@@ -119,3 +119,28 @@ fn a_truncated_file_can_be_repaired_though_some_of_it_is_saved() {
     job.sh("mv R1.whole R1");
     job.finish([job.start("--nodes 3 --threads 1")]);
 }
+
+#[test]
+fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
+    let _turn = machine::take_turn(8);
+    // Stored blocks, in which one base can be changed in place.
+    let job = campaign(
+        "python3 -c 'import gzip, sys; sys.stdout.buffer.write(gzip.compress(sys.stdin.buffer.read(), 0))'",
+    );
+    let mut damaged = fs::read(job.path("R1")).unwrap();
+    let bases = damaged[100_000..].split_mut(|&byte| byte == b'\n');
+    for line in bases.filter(|line| line.iter().all(|it| b"ACGT".contains(it))).take(5000) {
+        line.reverse();
+    }
+    job.sh("mv R1 R1.sound");
+    job.write("R1.damaged", damaged);
+    for loss in ["true", "rm -r out.state/scratch"] {
+        job.reset();
+        job.sh("cp R1.damaged R1; touch -r R1.sound R1");
+        job.run("--nodes 2 --threads 1 --save-every 1ms")
+            .assert_refused(&["R1", "checksum is wrong"]);
+        assert!(job.count("saved_tasks") > 0);
+        job.sh(&format!("cp -p R1.sound R1; {loss}"));
+        job.finish([job.start("--nodes 2 --threads 1")]);
+    }
+}

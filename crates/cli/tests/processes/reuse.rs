@@ -200,3 +200,19 @@ fn a_cram_is_not_copied_once_its_lanes_have_swapped_names() {
     job.sh("diff -r scratch new && rm s/00000*");
     job.run("--serial --cram --reuse old").assert_refused(&["has no CRAM file", "are gone"]);
 }
+
+#[test]
+fn a_finished_job_needs_nothing_of_the_output_that_it_reused_and_still_notices_changes() {
+    let job = cohort();
+    run_serially(&job, "1", "old", "--cram");
+    job.sh("sh sheet 1 2");
+    let job = job.args(["--reuse", "old", "--cram"]);
+    job.run("--nodes 1").assert_success();
+    job.sh("rm -r old sim/reads/P0001");
+    job.run("--nodes 1").assert_success();
+    job.run("--nodes 1 --overwrite").assert_success();
+    job.sh("sh sheet 2");
+    job.run("--nodes 1").assert_refused(&["list of samples"]);
+    job.sh("sh sheet 1 2 && touch sim/reads/P0002/00000_R1*");
+    job.run("--nodes 1").assert_refused(&["sample P0002 has changed"]);
+}

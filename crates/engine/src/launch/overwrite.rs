@@ -11,7 +11,7 @@ use logstep_api::Setting;
 use logstep_collective::view::HostId;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_protocol::{
-    message::record::{EpochRecord, OldOutput, Record, Sealed},
+    message::record::{BadTasks, EpochRecord, OldOutput, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_store::{
@@ -125,13 +125,13 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
 fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
-    bad: &RangeSet,
+    bad: &BadTasks,
     Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let state = &spec.state;
     let old = plans::read_dependencies(state, saved.launch())?;
     // A resume drops these in any case.
-    saved.redo(&repairs::find(&*spec.job, &plan.sources, &saved, bad, state)?);
+    saved.redo(&repairs::find(&*spec.job, &plan.sources, Some(&saved), bad, state)?.tasks);
     let without = |tasks: &RangeSet| {
         let mut ledger = saved.clone();
         ledger.overwrite(tasks);

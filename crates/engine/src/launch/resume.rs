@@ -64,6 +64,18 @@ pub fn check_finished(state: &Path, launch: u64, new: &Dependencies) -> Result<(
     refuse(state, differences)
 }
 
+/// The same for a plan without tasks, whose job has checked what those read.
+pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencies) -> Result<()> {
+    let mut old = plans::read_dependencies(state, launch)?;
+    let everything = 0..u64::MAX;
+    let for_all = |input: &Input| Input { tasks: everything.clone(), ..input.clone() };
+    old.inputs.retain(|was| new.inputs.iter().any(|is| is.name == was.name));
+    let [was, is] = [&old, new].map(|plan| plan.inputs.iter().map(for_all).collect::<Vec<_>>());
+    let mut differences = changed_settings(&old.settings, &new.settings, |_| true);
+    differences.extend(changed_inputs(&was, &is, &everything.clone().into()));
+    refuse(state, differences)
+}
+
 /// Describes each difference between two lists of settings, among those that are `relevant`.
 pub fn changed_settings(
     old: &[Setting],

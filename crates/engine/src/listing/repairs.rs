@@ -2,35 +2,48 @@
 //!
 //! Earlier tasks of that file may already be saved, which would normally forbid any change to it.
 //! But a file that makes the job fail has to change, so those tasks are dropped and done again.
+//!
+//! So they are if the job has rejected what the file held, even if its stamp is the same. Damage may
+//! show only at a checksum at the end, and a file that is restored may keep its size and its time.
 
 use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use anyhow::Result;
 use logstep_api::{Item, Job, Source};
-use logstep_protocol::{saved::ledger::Ledger, shape::reserved_for};
+use logstep_protocol::{message::record::BadTasks, saved::ledger::Ledger, shape::reserved_for};
 use logstep_store::ranges::RangeSet;
 
 use super::pages::{self, Numbered};
 
-/// The tasks whose saved work is to be dropped, since they belong to a sequence that has a `bad`
-/// task and has changed since it was listed.
+/// What a resumed job must not go on from.
+pub struct Repairs {
+    /// The tasks whose saved work is to be dropped.
+    pub tasks: RangeSet,
+    /// Whether a sequence may find cursors that it made from damaged input. Their ids go by the
+    /// input's stamps, so they would pass the damage on.
+    pub distrusts_cursors: bool,
+}
+
+/// Finds the sequences that have a `bad` task, and have been rejected or changed since they were listed.
 pub fn find(
     job: &dyn Job,
     sources: &[Source],
-    ledger: &Ledger,
-    bad: &RangeSet,
+    ledger: Option<&Ledger>,
+    bad: &BadTasks,
     state: &Path,
-) -> Result<RangeSet> {
-    let (saved, mut redone) = (ledger.saved_tasks(), Vec::new());
-    for listing in ledger.listings() {
+) -> Result<Repairs> {
+    let (saved, mut redone) = (ledger.map(Ledger::saved_tasks).unwrap_or_default(), Vec::new());
+    let mut with_old_cursors = bad.rejected.clone();
+    for listing in ledger.iter().flat_map(|ledger| ledger.listings()) {
         let (place, tasks) = (listing.source, listing.task_range().into());
-        let is_at_stake = bad.meets(&tasks) && saved.meets(&tasks);
+        let is_at_stake =
+            bad.all.meets(&tasks) && (saved.meets(&tasks) || bad.rejected.meets(&tasks));
         let Some(source) = sources.get(place as usize).filter(|_| is_at_stake) else { continue };
         // The old items with a bad task, by their first task, and the new ones in their places.
         let mut items = BTreeMap::new();
         // If the old listing is damaged, the comparison that follows decides what that means.
         for old in pages::items(listing, state).map_while(Result::ok) {
-            if bad.meets(&old.0.clone().into()) {
+            if bad.all.meets(&old.0.clone().into()) {
                 items.insert(old.0.start, (old, None));
             }
         }
@@ -39,9 +52,18 @@ pub fn find(
             Ok(())
         })?;
         let end = reserved_for(place).end;
-        redone.extend(items.values().filter_map(|(old, new)| to_redo(old, new.as_ref(), end)));
+        for (old @ (tasks, item), new) in items.values() {
+            let is_same = |(_, new): &Numbered| new.files == item.files;
+            if item.sequence.is_none() || !new.as_ref().is_some_and(is_same) {
+                with_old_cursors = with_old_cursors.minus(&tasks.clone().into());
+            } else if bad.rejected.meets(&tasks.clone().into()) {
+                redone.push(tasks.clone());
+            }
+            redone.extend(to_redo(old, new.as_ref(), end));
+        }
     }
-    Ok(redone.into_iter().collect())
+    let distrusts_cursors = !sources.is_empty() && !with_old_cursors.is_empty();
+    Ok(Repairs { tasks: redone.into_iter().collect(), distrusts_cursors })
 }
 
 /// If the repair gives the later items of the source other numbers, their work is dropped too.

@@ -20,8 +20,8 @@ use logstep_store::run::MARKER;
 
 use super::{
     files::{
-        Folders, Pinned, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of, is_host,
-        leftovers,
+        CURSORS, Folders, Pinned, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
+        is_host, leftovers,
     },
     manifests::loose_files,
 };
@@ -149,6 +149,11 @@ pub fn remove_scratch(Pinned { state, .. }: &Pinned) {
     let scratch = state.join(SCRATCH);
     leftovers(&scratch, |_| true).iter().for_each(|entry| delete_all(&leftovers(entry, |_| true)));
     let _ = fs::remove_dir_all(scratch);
+}
+
+/// Deletes all cursors. One that is left may make its task fail, but gives no wrong answer.
+pub fn remove_cursors(state: &Path) {
+    delete_all(&leftovers(&state.join(SCRATCH), |name| name == CURSORS));
 }
 
 /// Gives nothing if they are too many, or if a manifest cannot be read.

@@ -5,14 +5,13 @@ use std::{ops::Range, path::Path};
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
-    message::record::{Halt, Record, Sealed},
+    message::record::{BadTasks, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
 };
 use logstep_store::{
     anchor::Anchor,
     log::{Appended, Log, LogId},
-    ranges::RangeSet,
     storage::until_seen,
 };
 
@@ -108,11 +107,14 @@ impl CommitLog {
     }
 
     /// The tasks that have failed for good since the last phase among the first `records`.
-    pub fn bad_tasks(&self, records: u64) -> Result<RangeSet> {
-        let mut bad = RangeSet::default();
+    pub fn bad_tasks(&self, records: u64) -> Result<BadTasks> {
+        let mut bad = BadTasks::default();
         for record in self.backwards(records) {
             match record? {
-                Record::Halt(Halt::BadTasks { tasks, .. }) => bad.add(&tasks),
+                Record::Halt(Halt::BadTasks { tasks, .. }) => {
+                    bad.all.add(&tasks.all);
+                    bad.rejected.add(&tasks.rejected);
+                }
                 Record::Phase(_) => break,
                 _ => {}
             }

@@ -44,6 +44,8 @@ pub(crate) const LEAVING: &str = "leaving";
 /// The subfolder of the state folder for files that can be made again: cursors, and jobs' own
 /// files.
 pub(crate) const SCRATCH: &str = "scratch";
+/// The folder of the cursors, within that.
+pub(crate) const CURSORS: &str = "cursors";
 
 /// Where the hosts of a rerun agree on who checks the inputs.
 pub(crate) const RERUNS: &str = "reruns";

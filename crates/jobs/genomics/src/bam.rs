@@ -68,9 +68,11 @@ impl Task<'_> {
             Some(share) => self.sort_strays(share)?,
         };
         let passes_on_strays = self.slice.count > 1 && self.slice.index < self.slice.count;
-        let singles: &[_] =
-            if passes_on_strays { &[Kind::Single] } else { &[Kind::Single, Kind::Stray] };
-        let mut pairs = Templates::new(&sorted, &[Kind::Pair], &self.path)?;
+        let [pairs, singles]: [&[_]; 2] = match passes_on_strays {
+            true => [&[Kind::Pair], &[Kind::Single]],
+            false => [&[Kind::Pair, Kind::SpotCheck], &[Kind::Single, Kind::Stray]],
+        };
+        let mut pairs = Templates::new(&sorted, pairs, &self.path)?;
         align(&mut pairs, true)?;
         if singles.iter().any(|&kind| pairs.has_seen(kind)) {
             align(&mut Templates::new(&sorted, singles, &self.path)?, false)?;
@@ -92,7 +94,7 @@ impl Task<'_> {
         let sorted = sorted.with_context(|| source::unreadable(&self.path))?;
 
         if let Some((_, written)) = &mut handovers {
-            let strays = Templates::new(&sorted, &[Kind::Stray], &self.path)?;
+            let strays = Templates::new(&sorted, &[Kind::Stray, Kind::SpotCheck], &self.path)?;
             self.stray_files()?.write(slice.index, strays)?;
             written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
         }

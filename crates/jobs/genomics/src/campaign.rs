@@ -157,6 +157,10 @@ impl Job for Campaign {
         plan::make(&self.reference, &self.sheet, &self.options)
     }
 
+    fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
+        plan::by_output(&self.reference, &self.sheet, &self.options, output, &self.folders)
+    }
+
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
         let items = rows.list(&self.folders, self.options.task_size);

@@ -313,6 +313,11 @@ impl Health {
         self.tasks.bad()
     }
 
+    /// Those of them that the job itself has found fault with.
+    pub fn rejected_tasks(&self) -> RangeSet {
+        self.tasks.rejected()
+    }
+
     /// Why the job has to fail, if it does. `is_idle` says that all other work is done.
     pub fn fatal(&self, members: &Members, is_idle: bool) -> Option<String> {
         let bad_tasks = || match self.keep_going {

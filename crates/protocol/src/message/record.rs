@@ -121,9 +121,18 @@ pub enum Halt {
     BadTasks {
         /// The message for the user.
         cause: String,
-        /// The tasks, whose input may be about to be repaired.
-        tasks: RangeSet,
+        /// The tasks.
+        tasks: BadTasks,
     },
+}
+
+/// Tasks that have failed for good.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BadTasks {
+    /// All of them. Their input may be about to be repaired.
+    pub all: RangeSet,
+    /// Those that have failed by [the job's own verdict](super::health::Origin::Job) at least once.
+    pub rejected: RangeSet,
 }
 
 impl Halt {

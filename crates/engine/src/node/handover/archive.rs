@@ -29,7 +29,7 @@ use logstep_io::fs::{self, File};
 use logstep_protocol::broker::{shard_bits, shard_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::state::files::list;
+use crate::state::files::{CURSORS, list};
 
 /// How many entries of an index are read at once.
 const ENTRIES_A_READ: usize = 4096;
@@ -46,7 +46,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(scratch: &Path) -> Self {
-        Self { folder: scratch.join("cursors").into(), bits: Arc::default() }
+        Self { folder: scratch.join(CURSORS).into(), bits: Arc::default() }
     }
 
     /// Sets the number of shards to write. Those of other cluster sizes are still read.

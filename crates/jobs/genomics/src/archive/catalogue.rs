@@ -72,9 +72,34 @@ impl<'a> Catalogue<'a> {
 
     /// All that may be the evidence of `sample`, in the order of the outputs.
     pub fn find(&self, sample: &Sample, needs_cram: bool) -> Vec<Candidate> {
-        let Paths { absolute, as_written } = sample.paths;
-        let found = [self.by_paths.get(&absolute.files), self.by_name.get(&sample.name)];
+        let found =
+            [self.by_paths.get(&sample.paths.absolute.files), self.by_name.get(&sample.name)];
         let indexes: BTreeSet<usize> = found.into_iter().flatten().flatten().copied().collect();
+        self.candidates(indexes, sample, needs_cram)
+    }
+
+    /// Those of them that were made under its name.
+    pub fn find_by_name(&self, sample: &Sample, needs_cram: bool) -> Vec<Candidate> {
+        self.candidates(
+            self.by_name.get(&sample.name).into_iter().flatten().copied(),
+            sample,
+            needs_cram,
+        )
+    }
+
+    /// Whether `output` has no evidence at all.
+    pub fn is_gone(output: &Path) -> Result<bool> {
+        let folder = output.join(FOLDER);
+        Ok(!folder.try_exists().with_context(|| format!("cannot read {}", folder.display()))?)
+    }
+
+    fn candidates(
+        &self,
+        indexes: impl IntoIterator<Item = usize>,
+        sample: &Sample,
+        needs_cram: bool,
+    ) -> Vec<Candidate> {
+        let Paths { absolute, as_written } = sample.paths;
         let candidate = |index: usize| {
             let (output, Entry { sample: name, paths, cram, receipt }) = &self.entries[index];
             let rows = [(absolute, paths.absolute), (as_written, paths.as_written)];

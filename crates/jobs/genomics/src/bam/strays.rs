@@ -42,10 +42,10 @@ impl StrayFiles {
         for share in 0..self.shares {
             let mut writer =
                 blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]));
-            while let Some([entry]) = next
-                && self.share_of(Entry::decode(entry)?.hash) == share
+            while let Some(entries) = next
+                && self.share_of(Entry::decode(&entries[0])?.hash) == share
             {
-                writer.push(entry).with_context(unwritable)?;
+                entries.iter().try_for_each(|entry| writer.push(entry)).with_context(unwritable)?;
                 next = strays.next()?;
             }
             offsets.push(writer.finish().with_context(unwritable)?);

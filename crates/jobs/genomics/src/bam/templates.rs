@@ -30,10 +30,15 @@ pub struct Entry<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Pair,
+    /// One of the few pairs that go with the strays. Those of all slices meet there, so a file that
+    /// has its reads twice is found out, though no one slice has both copies.
+    SpotCheck,
     Single,
     /// One of a pair, whose mate is not among these reads.
     Stray,
 }
+
+const PAIRS_A_SPOT_CHECK: u64 = 1024;
 
 /// One pass over sorted entries, which gives those of some kinds.
 pub struct Templates<'a> {
@@ -44,7 +49,7 @@ pub struct Templates<'a> {
     current: [Vec<u8>; 2],
     /// The entry after those. It is empty at the end.
     next: Vec<u8>,
-    seen: [bool; 3],
+    seen: [bool; 4],
 }
 
 impl<'a> Entry<'a> {
@@ -90,7 +95,7 @@ impl<'a> Templates<'a> {
     pub fn new(sorted: &'a Sorted, wanted: &'a [Kind], path: &'a Path) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
         merge.next(&mut next)?;
-        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 3] })
+        Ok(Self { merge, wanted, path, current: Default::default(), next, seen: [false; 4] })
     }
 
     /// Whether it has given or skipped any of this kind.
@@ -104,7 +109,8 @@ impl<'a> Templates<'a> {
             self.take(0)?;
             let kind = self.classify()?;
             self.seen[kind as usize] = true;
-            if kind == Kind::Pair {
+            let is_pair = matches!(kind, Kind::Pair | Kind::SpotCheck);
+            if is_pair {
                 self.take(1)?;
                 let mate = Entry::decode(&self.current[1])?;
                 if let Some(number @ 1..) = self.number_of_next(&mate) {
@@ -115,7 +121,7 @@ impl<'a> Templates<'a> {
                 }
             }
             if self.wanted.contains(&kind) {
-                return Ok(Some(&self.current[..1 + usize::from(kind == Kind::Pair)]));
+                return Ok(Some(&self.current[..1 + usize::from(is_pair)]));
             }
         }
         Ok(None)
@@ -135,6 +141,7 @@ impl<'a> Templates<'a> {
             (0, _) => Ok(Kind::Single),
             (_, 0) => Ok(Kind::Stray),
             (number, its_number) if number == its_number => Err(self.twice(&read, number)),
+            _ if read.hash.is_multiple_of(PAIRS_A_SPOT_CHECK) => Ok(Kind::SpotCheck),
             _ => Ok(Kind::Pair),
         }
     }

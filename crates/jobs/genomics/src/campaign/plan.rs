@@ -2,21 +2,69 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use logstep_align::{AltContigs, Genome};
-use logstep_api::{Input, Layout, Plan, Setting, Source};
+use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Caller, Campaign, work::Rows};
 use crate::{
     Options,
-    archive::Catalogue,
+    archive::{self, Catalogue, Choice},
     bcftools, cram, digests, index,
-    sheet::Sheet,
-    study::{Provenance, Study},
+    sheet::{Folders, RowSet, Sheet},
+    study::{Provenance, Sample, Study},
 };
 
 pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
+    let (mut plan, sheet, study) = without_sources(reference, sheet, options)?;
+    plan.sources = sources(&sheet, &study, options)?;
+    if options.cram {
+        plan.inputs.extend(lane_names(&study, &plan.sources)?);
+    }
+    Ok(plan)
+}
+
+/// The guide lets the user delete a reused output once the job has finished. The job's own `output`
+/// then tells whether each sample is still the one that was called.
+pub fn by_output(
+    reference: &Path,
+    sheet: &Path,
+    options: &Options,
+    output: &Path,
+    folders: &Folders,
+) -> Result<Option<Plan>> {
+    let gone =
+        options.reuse.iter().map(|old| Catalogue::is_gone(old)).collect::<Result<Vec<_>>>()?;
+    if !gone.contains(&true) || Catalogue::is_gone(output)? {
+        return Ok(None);
+    }
+    let (plan, sheet, study) = without_sources(reference, sheet, options)?;
+    let outputs = [output.to_owned()];
+    let catalogue = Catalogue::open(&outputs, &study.provenance, options.cram)?;
+    let all_sets = sheet.row_sets();
+    let samples: Vec<_> =
+        study.samples.iter().zip(all_sets.chunk_by(|a, b| a.sample() == b.sample())).collect();
+    let check = |&(sample, sets): &(&Sample, &[RowSet])| {
+        let own = catalogue.find_by_name(sample, options.cram);
+        ensure!(
+            matches!(archive::choose(&own, sets, folders)?, Choice::Evidence(_)),
+            "sample {} has changed since {} was made, and an output that --reuse names is gone. To \
+             call the cohort again, give another --output, with --reuse {1}",
+            sample.name,
+            output.display()
+        );
+        Ok(())
+    };
+    parallel::map_on(8, &samples, check).into_iter().collect::<Result<()>>()?;
+    Ok(Some(plan))
+}
+
+fn without_sources(
+    reference: &Path,
+    sheet: &Path,
+    options: &Options,
+) -> Result<(Plan, Sheet, Study)> {
     let manifest = index::check(reference)?;
     let sheet = Sheet::read(sheet)?;
     let (mut study, warnings) = Study::new(&sheet, &Genome::open(reference)?, options)?;
@@ -37,12 +85,8 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
     let roster = xxh3_64(&postcard::to_stdvec(&sheet.samples)?);
     let roster = format!("{} samples ({roster:016x})", sheet.samples.len());
     inputs.push(Input::of_all_tasks("the sheet's list of samples", roster));
-    let sources = sources(&sheet, &study, options)?;
-    if options.cram {
-        inputs.extend(lane_names(&study, &sources)?);
-    }
 
-    Ok(Plan {
+    let plan = Plan {
         stages: 2,
         inputs,
         shared: index::files(reference, manifest.kind()),
@@ -50,8 +94,9 @@ pub fn make(reference: &Path, sheet: &Path, options: &Options) -> Result<Plan> {
         settings: study.settings()?,
         layout: Layout::Joined(Campaign::VCF.into()),
         data: postcard::to_stdvec(&study)?,
-        ..Plan::of_sources(sources)
-    })
+        ..Plan::new(0)
+    };
+    Ok((plan, sheet, study))
 }
 
 /// What a sample's evidence depends on, apart from its reads and the options.

@@ -1,0 +1,15 @@
+# Slices of a damaged gzip file stayed saved after it was restored
+
+**Showed.** One bit of a sliced file flipped, and the last slice failed at the checksum. The file was restored with its old time.
+The same command then called the sound file corrupt, and once `STATE/scratch` was lost it exited 0 with the damaged reads.
+
+**Cause.** A lane's saved slices were dropped only if its stamp had changed, and its cursors carried the wrong running checksum.
+
+**Fix.** The log says which bad tasks failed by the job's own verdict, with no error of the system behind it. A resume does their
+sequences again whatever their stamps, and if a stamp is the same it also deletes the cursors. An outage of storage still costs no
+saved work.
+
+**Test.** `no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time`.
+
+**Cost.** A rerun without a repair does that lane again. Cursors share their files, so in this case the other unfinished lanes are
+inflated again from their starts, though not aligned again. The record of a halt has one more field.

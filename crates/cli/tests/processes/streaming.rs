@@ -173,3 +173,15 @@ fn a_resume_refuses_another_helper_variable_or_exported_function() {
     job.finish([job.start_under(&first, "--threads 1")]);
     assert_eq!(job.attempts(), [3]);
 }
+
+#[test]
+fn a_named_variable_that_differs_between_hosts_is_pointed_out_in_the_first_launch() {
+    let both = r#"touch at-$TAG; until [ -e at-0 ] && [ -e at-1 ]; do sleep 0.1; done"#;
+    let (job, hosts) = (Job::numbered(40, both, ""), Job::loopback_hosts(2));
+    let start = |index| {
+        let options = format!("{hosts} --host-index {index} --threads 1");
+        job.start_under(&["env", &format!("TAG={index}")], &options)
+    };
+    job.finish([0, 1].map(start));
+    assert!(job.sh("cat host-*.log").contains("write `$(printenv TAG)`"));
+}

@@ -9,10 +9,11 @@ mod search;
 mod tests;
 mod words;
 
-use std::{env, fs::File, io, path::PathBuf};
+use std::{env, fs::File, io, path::PathBuf, sync::Once};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{FileStamp, Setting};
+use logstep_io::process::print_line;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -46,14 +47,7 @@ impl Scripts {
             script.version = script.read(version_of)?;
             Ok(script)
         };
-        // A value may be a secret, so it is not kept.
-        let with_version = |name: String| {
-            let value = env::var_os(&name)?;
-            Some((
-                name,
-                format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes())),
-            ))
-        };
+        let with_version = |name: String| version_of_variable(&name).map(|version| (name, version));
         let Found { scripts, variables } = search::search(command)?;
         Ok(Self {
             scripts: scripts.into_iter().map(plan).collect::<Result<_>>()?,
@@ -67,7 +61,7 @@ impl Scripts {
             Setting::new(&format!("{SCRIPT}{} of {option}", path.display()), version)
         });
         let variables = self.variables.iter().map(move |(name, version)| {
-            Setting::new(&format!("{VARIABLE}{name} of {option}"), version)
+            Setting::new(&format!("{VARIABLE}{name} of {option} ({})", remedy(name)), version)
         });
         scripts.chain(variables)
     }
@@ -79,6 +73,7 @@ impl Scripts {
 
     /// Runs a command, and fails unless its scripts were the planned ones all along.
     pub fn guard(&self, run: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.warn_of_other_variables();
         let before = self.scripts.iter().map(Script::check).collect::<Result<Vec<_>>>()?;
         let ran = run();
         // An edit explains a failure better than the command's own error does.
@@ -87,6 +82,23 @@ impl Scripts {
             ensure!(script.check()? == before, "the script {path} was written while it ran");
         }
         ran
+    }
+
+    /// A command may mean to differ from host to host, but should then say so. Each node says it once.
+    fn warn_of_other_variables(&self) {
+        static WARNED: Once = Once::new();
+        let differs = |(name, planned): &&(String, String)| {
+            version_of_variable(name).as_ref() != Some(planned)
+        };
+        if let Some((name, _)) = self.variables.iter().find(differs) {
+            WARNED.call_once(|| {
+                print_line(&format!(
+                    "logstep: warning: ${name} is not the same on all hosts, so the answer may depend \
+                     on where a task runs, and the job may refuse to resume. Make it the same or, {}",
+                    remedy(name)
+                ));
+            });
+        }
     }
 }
 
@@ -111,6 +123,16 @@ impl Script {
         let result = File::open(&self.path).and_then(read);
         result.with_context(|| format!("cannot read the script {}", self.path.display()))
     }
+}
+
+/// A value may be a secret, so it is not kept.
+fn version_of_variable(name: &str) -> Option<String> {
+    let value = env::var_os(name)?;
+    Some(format!("a value with checksum {:016x}", xxh3_64(value.as_encoded_bytes())))
+}
+
+fn remedy(variable: &str) -> String {
+    format!("if it may differ, write `$(printenv {variable})`")
 }
 
 fn version_of(mut file: File) -> io::Result<String> {
